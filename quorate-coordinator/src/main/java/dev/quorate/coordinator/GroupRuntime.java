@@ -1,0 +1,31 @@
+package dev.quorate.coordinator;
+
+/**
+ * What a {@link GroupCoordinator} needs from the node that hosts it. Every call, in either
+ * direction, is made on the event loop that owns the group, and none calls back before it returns.
+ */
+public interface GroupRuntime {
+  /**
+   * Returns the group time in milliseconds: the clock that stamps log entries. It never decreases.
+   * Called only on the leader.
+   */
+  long getTimeMs();
+
+  /**
+   * Appends an entry with {@code payload} to the leader's log and returns its index. The entry at
+   * that index is this one unless {@link GroupCoordinator#stopLeading} is called first.
+   */
+  long append(byte[] payload);
+
+  /**
+   * Runs {@code action} once a quorum round that starts after this call has confirmed leadership
+   * and every entry committed before this call is applied. Drops it if leadership ends first.
+   */
+  void runAfterReadBarrier(Runnable action);
+
+  /**
+   * Sends {@code message} to the presumed leader of {@code groupId}, which may be this group. It
+   * may be lost, duplicated or reordered.
+   */
+  void sendToGroup(int groupId, byte[] message);
+}
