@@ -20,6 +20,7 @@
   <modules>
     <module>quorate-protocol</module>
     <module>quorate-client</module>
+    <module>quorate-test-databases</module>
     <module>quorate-jdbc</module>
     <module>quorate-raft</module>
     <module>quorate-coordinator</module>
@@ -45,6 +46,11 @@
       <dependency>
         <groupId>dev.quorate</groupId>
         <artifactId>quorate-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-test-databases</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

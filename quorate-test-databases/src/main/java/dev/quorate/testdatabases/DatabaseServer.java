@@ -1,0 +1,233 @@
+package dev.quorate.testdatabases;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A database server on a free loopback port, with its data in a temporary directory and a random
+ * password. {@link #close} or the exit of the JVM ends it and deletes the directory.
+ */
+public final class DatabaseServer implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_START_ATTEMPT_COUNT = 5;
+  private static final int LOG_TAIL_LENGTH = 2_000;
+  private static final Pattern DATABASE_NAME = Pattern.compile("[a-z][a-z0-9_]{0,62}");
+
+  /** Below Linux's ephemeral range, so no outgoing connection takes the port during a restart. */
+  private static final int MIN_PORT = 12_000;
+
+  private static final int MAX_PORT = 20_000;
+
+  /** The servers refuse to run as root. */
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  private static final String UNPRIVILEGED_USER = "nobody";
+
+  private final DatabaseProduct product;
+  private final ServerCommands commands;
+  private final Path directory;
+  private final Path logFile;
+  private final String password = UUID.randomUUID().toString();
+  private volatile int port;
+  private volatile @Nullable Process process;
+
+  private DatabaseServer(DatabaseProduct product) throws IOException {
+    this.product = product;
+    commands = Installations.findCommands(product);
+    directory = Files.createTempDirectory("quorate-database-");
+    logFile = directory.resolve("server.log");
+  }
+
+  /** Initializes a server and returns once it accepts connections. */
+  public static DatabaseServer start(DatabaseProduct product)
+      throws IOException, InterruptedException {
+    DatabaseServer server = new DatabaseServer(product);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "quorate-database-shutdown"));
+    try {
+      server.initialize();
+      server.launch(true);
+      return server;
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  public DatabaseProduct getProduct() {
+    return product;
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /** Returns a URL with credentials and a query part, so more options follow an ampersand. */
+  public String getJdbcUrl(String database) {
+    return commands.getJdbcUrl(port, database, password);
+  }
+
+  /** Creates an empty database and returns {@link #getJdbcUrl} for it. */
+  public String createDatabase(String name) throws SQLException {
+    if (!DATABASE_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("name must match " + DATABASE_NAME + ": " + name);
+    }
+    try (Connection connection = connectToSystemDatabase();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE DATABASE " + name);
+    }
+    return getJdbcUrl(name);
+  }
+
+  /** Returns the server's process followed by its descendants, or nothing if it is not running. */
+  public List<ProcessHandle> listProcesses() {
+    Process current = process;
+    return current == null || !current.isAlive()
+        ? List.of()
+        : Stream.concat(Stream.of(current.toHandle()), current.descendants()).toList();
+  }
+
+  /** Sends SIGKILL to every process of the server, as in a crash. */
+  public synchronized void kill() {
+    listProcesses().forEach(ProcessHandle::destroyForcibly);
+    if (process != null) {
+      process.onExit().join();
+    }
+  }
+
+  /** Kills the server if it is running, and returns once it has recovered on the same port. */
+  public synchronized void restart() throws IOException, InterruptedException {
+    kill();
+    launch(false);
+  }
+
+  /** Sends {@code signal}, such as {@code STOP} or {@code CONT}, to every process of the server. */
+  public synchronized void sendSignal(String signal) throws IOException {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\"", "sh", signal));
+    listProcesses().forEach(handle -> command.add(Long.toString(handle.pid())));
+    // The exit code is ignored because a backend may exit between the listing and the signal.
+    new ProcessBuilder(command).redirectError(Redirect.DISCARD).start().onExit().join();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    try {
+      if (process != null && process.isAlive()) {
+        sendSignal("CONT");
+        sendSignal(commands.getStopSignal());
+        process.onExit().join();
+      }
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private synchronized void initialize() throws IOException, InterruptedException {
+    List<String> command = commands.prepareInitialization(directory, password);
+    if (IS_ROOT) {
+      var users = directory.getFileSystem().getUserPrincipalLookupService();
+      Files.setOwner(directory, users.lookupPrincipalByName(UNPRIVILEGED_USER));
+    }
+    int exitCode = startProcess(command).waitFor();
+    if (exitCode != 0) {
+      throw describeFailure(command.get(0) + " exited with code " + exitCode);
+    }
+  }
+
+  /** Retries an early exit: another process may take the port, or old backends may be exiting. */
+  private synchronized void launch(boolean mayChangePort) throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < MAX_START_ATTEMPT_COUNT; attempt++) {
+      if (mayChangePort) {
+        port = findFreePort();
+      }
+      if (waitUntilReady(startProcess(commands.getServerCommand(directory, port)))) {
+        return;
+      }
+    }
+    throw describeFailure(product + " exited in " + MAX_START_ATTEMPT_COUNT + " start attempts");
+  }
+
+  /** Returns whether the server accepted a connection before it exited. */
+  private boolean waitUntilReady(Process server) throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (server.isAlive()) {
+      try {
+        connectToSystemDatabase().close();
+        return true;
+      } catch (SQLException notReady) {
+        if (System.nanoTime() - deadlineNs > 0) {
+          throw describeFailure(product + " was not ready in " + START_TIMEOUT + ": " + notReady);
+        }
+        Thread.sleep(POLL_INTERVAL.toMillis());
+      }
+    }
+    return false;
+  }
+
+  private Process startProcess(List<String> command) throws IOException {
+    List<String> fullCommand = new ArrayList<>();
+    if (IS_ROOT) {
+      fullCommand.addAll(
+          List.of("setpriv", "--reuid=" + UNPRIVILEGED_USER, "--regid=65534", "--clear-groups"));
+    }
+    fullCommand.addAll(command);
+    Process started =
+        new ProcessBuilder(fullCommand)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()))
+            .start();
+    process = started;
+    return started;
+  }
+
+  private Connection connectToSystemDatabase() throws SQLException {
+    return DriverManager.getConnection(getJdbcUrl(commands.getSystemDatabase()));
+  }
+
+  private IOException describeFailure(String problem) throws IOException {
+    String log = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8);
+    return new IOException(
+        problem + ". Its log ends:\n" + log.substring(Math.max(0, log.length() - LOG_TAIL_LENGTH)));
+  }
+
+  private static int findFreePort() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      int candidate = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+      try (ServerSocket socket = new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException inUse) {
+        if (attempt == MAX_PORT - MIN_PORT) {
+          throw inUse;
+        }
+      }
+    }
+  }
+}
