@@ -1,0 +1,38 @@
+package dev.quorate.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The initiator's handle of a global transaction. It is thread-safe. */
+public interface GlobalTransaction extends AutoCloseable {
+  /** Returns the id. {@link TransactionContext#getHeaderValue} is its text form. */
+  long getId();
+
+  /** Returns the context to pass to branches, other threads and other services. */
+  TransactionContext getContext();
+
+  /**
+   * Asks for commit, or for rollback if the context is rollback-only, and returns only if the
+   * transaction committed. It is safe to repeat.
+   *
+   * @throws TransactionRolledBackException if the transaction rolled back
+   * @throws OutcomeUnknownException if no outcome arrived; the transaction may have committed
+   */
+  void commit();
+
+  CompletableFuture<Void> commitAsync();
+
+  /**
+   * Asks for rollback and returns only if the transaction rolled back. Rows are restored later, and
+   * stay locked until then.
+   *
+   * @throws OutcomeUnknownException if no outcome arrived
+   * @throws QuorateException with {@link ErrorCode#ALREADY_COMMITTED} if a commit came first
+   */
+  void rollback();
+
+  CompletableFuture<Void> rollbackAsync();
+
+  /** Rolls back in the background unless commit or rollback was called. Never blocks or throws. */
+  @Override
+  void close();
+}

@@ -1,0 +1,43 @@
+package dev.quorate.client;
+
+import java.util.List;
+
+/**
+ * Phase-two work for one resource. A batch without orders only raises the stored term.
+ *
+ * @param term the fencing token: refuse the batch if the resource has stored a higher one
+ * @param cleanupTransactionIds committed: delete their undo records, and leave their barriers
+ * @param confirmTransactionIds committed: apply the deferred work in their records and delete those
+ * @param undos rolled back
+ * @param endedBranches branches that start no local commit: delete their barriers, never a record
+ * @param isFirstDelivery true if no order of the batch can have been delivered before
+ */
+public record PhaseTwoBatch(
+    long term,
+    List<Long> cleanupTransactionIds,
+    List<Long> confirmTransactionIds,
+    List<Undo> undos,
+    List<EndedBranch> endedBranches,
+    boolean isFirstDelivery) {
+
+  /**
+   * Undoes every branch of one transaction in this resource.
+   *
+   * @param unvotedBranchIds each needs a barrier first, unless its undo record exists
+   * @param preparedBranchCount the number of branches that voted PREPARED or PREPARED_DEFERRED
+   */
+  public record Undo(
+      long transactionId, List<Long> unvotedBranchIds, int preparedBranchCount, UndoMode mode) {}
+
+  /** What an undo does with a row that differs from its after image. */
+  public enum UndoMode {
+    /** Change nothing and report a conflict. */
+    VERIFY,
+    /** An operator's choice: write the before images regardless. */
+    RESTORE,
+    /** An operator's choice: keep the current rows and delete the records. */
+    KEEP
+  }
+
+  public record EndedBranch(long transactionId, long branchId) {}
+}

@@ -1,0 +1,36 @@
+package dev.quorate.client;
+
+import java.util.List;
+
+/** The result of a {@link PhaseTwoBatch}. */
+public sealed interface PhaseTwoReport {
+  /** Every order of the batch was applied durably. */
+  PhaseTwoReport ALL_APPLIED = new Applied(List.of(), List.of(), List.of());
+
+  /**
+   * Every order was applied durably, except those of blocked and conflicting transactions.
+   *
+   * @param blockedTransactionIds transactions whose order, of any kind, is to be delivered again
+   * @param conflicts transactions that await an operator
+   * @param missingRecordTransactionIds transactions of a first delivery that had fewer records than
+   *     prepared branches
+   */
+  record Applied(
+      List<Long> blockedTransactionIds,
+      List<Conflict> conflicts,
+      List<Long> missingRecordTransactionIds)
+      implements PhaseTwoReport {}
+
+  /** The batch failed as a whole, as when the database is unreachable. */
+  record Failed(String description) implements PhaseTwoReport {}
+
+  /** The batch was refused because the resource has stored the higher {@code storedTerm}. */
+  record Fenced(long storedTerm) implements PhaseTwoReport {}
+
+  /**
+   * An undo or a confirm that changed nothing because a row differs from its after image.
+   *
+   * @param description for the operator: the row and its before, after and current versions
+   */
+  record Conflict(long transactionId, String description) {}
+}

@@ -1,0 +1,63 @@
+package dev.quorate.client;
+
+import dev.quorate.protocol.ResourceName;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * A service instance's connection to a cluster. It is thread-safe, and one per process is enough.
+ *
+ * <p>Every future of this API completes on the client's event loop, so its callbacks must not
+ * block. A future fails with the {@link QuorateException} that the blocking form throws. A blocking
+ * method called on the event loop throws {@link IllegalStateException}.
+ */
+public interface QuorateClient extends AutoCloseable {
+  /**
+   * Connects with one event loop thread of its own. See {@link ClientRuntime} to share threads.
+   *
+   * @throws QuorateException if no seed accepts the client within the connect timeout
+   */
+  static QuorateClient connect(ClientConfig config) {
+    throw new UnsupportedOperationException("The network runtime is not part of this commit");
+  }
+
+  /** Returns the id that {@code quorate init} gave the cluster. */
+  String getClusterId();
+
+  /**
+   * Begins a transaction that rolls back unless it commits within {@code timeout}, and binds its
+   * {@link TransactionContext} to the calling thread until it is committed, rolled back or closed.
+   *
+   * @throws QuorateException if no group accepts it; the call is safe to repeat
+   */
+  GlobalTransaction begin(Duration timeout);
+
+  /** Like {@link #begin}, but binds nothing to any thread. */
+  CompletableFuture<GlobalTransaction> beginAsync(Duration timeout);
+
+  /**
+   * Reads a transaction's logged outcome, as after an {@link OutcomeUnknownException}.
+   *
+   * @throws QuorateException if its home group does not answer within the request timeout
+   */
+  Outcome queryOutcome(long transactionId);
+
+  CompletableFuture<Outcome> queryOutcomeAsync(long transactionId);
+
+  /**
+   * Opens a resource and polls for its phase-two orders until it is closed. Does not block. If one
+   * client opens a name several times, the oldest open handle's {@code handler} gets the orders.
+   */
+  Resource openResource(ResourceName name, PhaseTwoHandler handler);
+
+  /** Returns the event loop, on which asynchronous callers can run without a thread hand-off. */
+  Executor getEventLoop();
+
+  /**
+   * Waits briefly for the delivery of pending votes and decisions, then closes all connections and
+   * fails the remaining requests.
+   */
+  @Override
+  void close();
+}
