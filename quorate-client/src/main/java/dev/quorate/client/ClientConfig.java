@@ -81,7 +81,7 @@ public record ClientConfig(
    * @throws IllegalArgumentException naming {@code parameterName} unless it is 1 ms to 1 hour
    */
   public static int convertTimeoutToMs(String parameterName, Duration timeout) {
-    long seconds = timeout.getSeconds();
+    long seconds = timeout.toSeconds();
     long timeoutMs = seconds < 0 || seconds > Limits.MAX_TIMEOUT_MS ? -1 : timeout.toMillis();
     if (timeoutMs < 1 || timeoutMs > Limits.MAX_TIMEOUT_MS) {
       throw new IllegalArgumentException(

@@ -3,6 +3,7 @@ package dev.quorate.client;
 /** Event loop threads that several clients of one process share. Each client lives on one loop. */
 public interface ClientRuntime extends AutoCloseable {
   /** Creates a runtime with {@code threadCount} daemon threads. */
+  @SuppressWarnings("DoNotCallSuggester")
   static ClientRuntime create(int threadCount) {
     throw new UnsupportedOperationException("The network runtime is not part of this commit");
   }

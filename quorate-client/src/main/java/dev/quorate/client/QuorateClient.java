@@ -18,6 +18,7 @@ public interface QuorateClient extends AutoCloseable {
    *
    * @throws QuorateException if no seed accepts the client within the connect timeout
    */
+  @SuppressWarnings("DoNotCallSuggester")
   static QuorateClient connect(ClientConfig config) {
     throw new UnsupportedOperationException("The network runtime is not part of this commit");
   }
@@ -60,4 +61,7 @@ public interface QuorateClient extends AutoCloseable {
    */
   @Override
   void close();
+
+  /** Like {@link #close}, but sends nothing more, as if the process had ended. */
+  void abort();
 }
