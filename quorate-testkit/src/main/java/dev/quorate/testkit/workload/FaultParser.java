@@ -1,0 +1,96 @@
+package dev.quorate.testkit.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses the {@code [[fault]]} entries. */
+final class FaultParser {
+  private static final Pattern NAMED_TARGET = Pattern.compile("(leader|service):(.+)");
+  private static final Pattern INDEXED_TARGET =
+      Pattern.compile("(instance|database):(.+)\\.([0-9]{1,6})");
+  private static final long MIN_OFFSET_MS = -1_000_000_000_000L;
+
+  private FaultParser() {}
+
+  static List<Fault> parseFaults(TomlTable root, Schema schema, RandomGenerator random) {
+    List<Fault> faults = new ArrayList<>();
+    for (TomlTable entry : root.getTables("fault")) {
+      entry.checkFields(
+          "at_s", "kind", "target", "duration_s", "backlog_count", "offset_ms", "delay_ms");
+      FaultKind kind = entry.getConstant("kind", FaultKind.class);
+      FaultTarget target = parseTarget(entry, schema);
+      if (target instanceof FaultTarget.ServiceTarget && needsCoordinatorTarget(kind)) {
+        throw entry.createError(
+            "target",
+            "%s applies to coordinators only, found \"%s\""
+                .formatted(TomlTable.formatConstant(kind), target.formatLabel()));
+      }
+      faults.add(
+          new Fault(
+              faults.size(),
+              kind,
+              target,
+              entry.drawTimeMs("at_s", 0, random),
+              entry.drawTimeMs("duration_s", 0, random),
+              kind == FaultKind.KILL_WITH_BACKLOG
+                  ? entry.drawCount("backlog_count", 1, Integer.MAX_VALUE, random)
+                  : 0,
+              kind == FaultKind.CLOCK_STEP
+                  ? entry.drawTimeMs("offset_ms", MIN_OFFSET_MS, random)
+                  : 0,
+              kind == FaultKind.SLOW_FSYNC ? entry.drawTimeMs("delay_ms", 0, random) : 0));
+    }
+    return List.copyOf(faults);
+  }
+
+  private static boolean needsCoordinatorTarget(FaultKind kind) {
+    return switch (kind) {
+      case PARTITION_FROM_PEERS, DROP_INBOUND, KILL_WITH_BACKLOG, EMPTY_DISK, OLD_DISK -> true;
+      default -> false;
+    };
+  }
+
+  private static FaultTarget parseTarget(TomlTable entry, Schema schema) {
+    String text = entry.getString("target");
+    Matcher named = NAMED_TARGET.matcher(text);
+    if (named.matches()) {
+      return named.group(1).equals("leader")
+          ? new FaultTarget.TableLeader(schema.getTable(named.group(2), entry, "target"))
+          : new FaultTarget.WholeService(schema.getService(named.group(2), entry, "target"));
+    }
+    Matcher indexed = INDEXED_TARGET.matcher(text);
+    if (indexed.matches()) {
+      return parseIndexedTarget(indexed, entry, schema);
+    }
+    return switch (text) {
+      case "leader" -> new FaultTarget.Leader();
+      case "follower" -> new FaultTarget.Follower();
+      case "coordinators" -> new FaultTarget.Coordinators();
+      default ->
+          throw entry.createError(
+              "target",
+              "expected leader, follower, leader:TABLE, coordinators, service:NAME, instance:SERVICE.INDEX or database:SERVICE.INDEX, found \""
+                  + text
+                  + "\"");
+    };
+  }
+
+  /** The index must be valid in the file's topology; it wraps around in a scaled-down one. */
+  private static FaultTarget parseIndexedTarget(Matcher matcher, TomlTable entry, Schema schema) {
+    boolean isInstance = matcher.group(1).equals("instance");
+    Service service = schema.getService(matcher.group(2), entry, "target");
+    Service unscaled = schema.getUnscaledService(matcher.group(2), entry, "target");
+    int index = Integer.parseInt(matcher.group(3));
+    int count = isInstance ? unscaled.instanceCount() : unscaled.databaseCount();
+    if (index >= count) {
+      throw entry.createError(
+          "target", "expected an index in 0.." + (count - 1) + ", found " + index);
+    }
+    return isInstance
+        ? new FaultTarget.Instance(service, index % service.instanceCount())
+        : new FaultTarget.Database(service, index % service.databaseCount());
+  }
+}
