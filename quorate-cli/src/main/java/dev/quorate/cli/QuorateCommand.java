@@ -1,0 +1,40 @@
+package dev.quorate.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/quorate}. Each subcommand is a class of its own. */
+@Command(
+    name = "quorate",
+    description = "A Raft-replicated global transaction coordinator.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = QuorateCommand.ManifestVersion.class,
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class QuorateCommand {
+  private QuorateCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new QuorateCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(new ErrorReporter());
+  }
+
+  static final class ManifestVersion implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "quorate " + QuorateCommand.class.getPackage().getImplementationVersion()
+      };
+    }
+  }
+}
