@@ -1,0 +1,152 @@
+package dev.quorate.jdbc;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link QuorateDataSource}; {@link Builder} describes each. Every instance that
+ * wraps one database must declare the same tables and columns.
+ *
+ * <p>A table is named {@code table} or {@code schema.table}, without quotes. Names of tables and
+ * columns match regardless of case, and an unqualified table name matches in every schema.
+ */
+public record DataSourceOptions(
+    List<ReservableColumn> reservableColumns,
+    List<String> excludedTables,
+    List<String> tablesWithSafeTriggers,
+    boolean isStrict,
+    boolean checksDurability,
+    boolean createsTables,
+    Duration lockWaitTimeout,
+    Duration idleTransactionTimeout,
+    @Nullable DataSource phaseTwoDataSource) {
+
+  public static final DataSourceOptions DEFAULTS = builder().build();
+
+  /** A counter that transactions change concurrently and that stays at or above a bound. */
+  public record ReservableColumn(String table, String column, BigDecimal lowerBound) {}
+
+  public DataSourceOptions {
+    reservableColumns = List.copyOf(reservableColumns);
+    excludedTables = List.copyOf(excludedTables);
+    tablesWithSafeTriggers = List.copyOf(tablesWithSafeTriggers);
+    checkTimeout("lockWaitTimeout", lockWaitTimeout);
+    checkTimeout("idleTransactionTimeout", idleTransactionTimeout);
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  private static void checkTimeout(String name, Duration timeout) {
+    if (timeout.compareTo(Duration.ofMillis(1)) < 0 || timeout.compareTo(Duration.ofHours(1)) > 0) {
+      throw new IllegalArgumentException(name + " " + timeout + " is not between 1 ms and 1 hour");
+    }
+  }
+
+  /** Starts from the defaults. */
+  public static final class Builder {
+    private final List<ReservableColumn> reservableColumns = new ArrayList<>();
+    private final List<String> excludedTables = new ArrayList<>();
+    private final List<String> tablesWithSafeTriggers = new ArrayList<>();
+    private boolean isStrict;
+    private boolean checksDurability = true;
+    private boolean createsTables = true;
+    private Duration lockWaitTimeout = Duration.ofSeconds(10);
+    private Duration idleTransactionTimeout = Duration.ofSeconds(10);
+    private @Nullable DataSource phaseTwoDataSource;
+
+    private Builder() {}
+
+    /**
+     * Lets {@code SET column = column - ?} on a primary key take a shared reservation instead of
+     * the row's write lock. A debit below {@code lowerBound} fails with SQLSTATE 23514, and a
+     * credit becomes visible only after the global commit.
+     *
+     * <p>It lifts a hot row's limit of one commit per lock hold time. It is off by default because
+     * it changes when credits are visible; declare it for counters with over a hundred writes per
+     * second. See journal/reservable-columns.md.
+     */
+    public Builder addReservableColumn(String table, String column, long lowerBound) {
+      reservableColumns.add(new ReservableColumn(table, column, BigDecimal.valueOf(lowerBound)));
+      return this;
+    }
+
+    /**
+     * Declares that no global transaction writes {@code table}. Local writes to it then skip the
+     * lock check and work without the coordinator, and a global transaction's writes are refused.
+     */
+    public Builder excludeTable(String table) {
+      excludedTables.add(table);
+      return this;
+    }
+
+    /**
+     * Declares that the triggers of {@code table} need no undo and may fire again during undo.
+     * Global transactions cannot write a table with triggers otherwise.
+     */
+    public Builder declareTriggersSafe(String table) {
+      tablesWithSafeTriggers.add(table);
+      return this;
+    }
+
+    /**
+     * Refuses writes outside a global transaction, except to excluded tables. It exposes a lost
+     * transaction context, and is off by default because most services also write locally.
+     */
+    public Builder enableStrictMode() {
+      isStrict = true;
+      return this;
+    }
+
+    /** Accepts a database whose settings can lose committed transactions in a power loss. */
+    public Builder skipDurabilityCheck() {
+      checksDurability = false;
+      return this;
+    }
+
+    /** Never runs DDL; the tables of {@link QuorateSchema} must exist. */
+    public Builder skipTableCreation() {
+      createsTables = false;
+      return this;
+    }
+
+    /** Limits one statement's wait for global locks; 10 s by default. */
+    public Builder setLockWaitTimeout(Duration timeout) {
+      lockWaitTimeout = timeout;
+      return this;
+    }
+
+    /**
+     * Sets the time after which the database ends an idle transaction, so that a paused instance
+     * cannot block phase two; 10 s by default. SQLite has no such timeout.
+     */
+    public Builder setIdleTransactionTimeout(Duration timeout) {
+      idleTransactionTimeout = timeout;
+      return this;
+    }
+
+    /** Takes the connection that phase two retains from {@code source}, not from the main pool. */
+    public Builder setPhaseTwoDataSource(DataSource source) {
+      phaseTwoDataSource = source;
+      return this;
+    }
+
+    public DataSourceOptions build() {
+      return new DataSourceOptions(
+          reservableColumns,
+          excludedTables,
+          tablesWithSafeTriggers,
+          isStrict,
+          checksDurability,
+          createsTables,
+          lockWaitTimeout,
+          idleTransactionTimeout,
+          phaseTwoDataSource);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.quorate.jdbc.dialect;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a table, or an expression over its columns that a unique index covers.
+ *
+ * @param expression the SQL text of such an expression, with unqualified column names
+ */
+public record Column(
+    String name, ValueCodec codec, Set<Trait> traits, @Nullable String expression) {
+  /** A property that affects capture or undo. */
+  public enum Trait {
+    NOT_NULL,
+    /** An insert that omits the column stores something other than NULL. */
+    HAS_DEFAULT,
+    /** An insert that omits the column stores a new unique value: an identity or a serial. */
+    AUTO_INCREMENT,
+    /** Computed from other columns, so undo never writes it. */
+    GENERATED,
+    /** Changed by the database on an update, as by {@code ON UPDATE CURRENT_TIMESTAMP}. */
+    AUTO_UPDATED,
+    /** Absent from {@code SELECT *} and from an insert without a column list. */
+    HIDDEN,
+    /** An integer or decimal type, in which adding and then subtracting a value is exact. */
+    EXACT_NUMERIC,
+    /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
+    NULLS_NOT_DISTINCT
+  }
+
+  public Column {
+    traits = Set.copyOf(traits);
+  }
+
+  public Column(String name, ValueCodec codec, Set<Trait> traits) {
+    this(name, codec, traits, null);
+  }
+
+  /** Creates the hidden column for an indexed expression, which also serves as its name. */
+  public static Column createExpression(String expression, ValueCodec codec) {
+    return new Column(expression, codec, Set.of(Trait.GENERATED, Trait.HIDDEN), expression);
+  }
+
+  public boolean hasTrait(Trait trait) {
+    return traits.contains(trait);
+  }
+}

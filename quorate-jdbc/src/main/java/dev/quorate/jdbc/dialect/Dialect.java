@@ -1,0 +1,159 @@
+package dev.quorate.jdbc.dialect;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog access, SQL fragments and session settings of one database. Thread-safe.
+ *
+ * <p>A method that takes a connection may be called inside an application's transaction, unless it
+ * says otherwise. It must not end that transaction, and should not run a statement that can fail.
+ */
+public interface Dialect {
+  SqlSyntax getSyntax();
+
+  String quoteIdentifier(String catalogName);
+
+  default String quoteTable(TableName table) {
+    return quoteIdentifier(table.schema()) + "." + quoteIdentifier(table.name());
+  }
+
+  /**
+   * Returns a form in which two names of a column or an alias are equal exactly if the database
+   * considers them equal. A catalog spelling is passed as a quoted identifier.
+   */
+  String foldIdentifier(Identifier identifier);
+
+  /** Reads the session state that resolves unqualified table names, such as the search path. */
+  String readNamespace(Connection connection) throws SQLException;
+
+  /** Restores a result of {@link #readNamespace}, in autocommit mode. */
+  void restoreNamespace(Connection connection, String namespace) throws SQLException;
+
+  /** Returns the catalog spelling of the table or view that the session means by a name. */
+  Optional<TableName> resolveTable(
+      Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException;
+
+  /** Reads the current definition of {@code table}; empty if it does not exist. */
+  Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException;
+
+  /**
+   * Returns a query for a number that changes with any DDL, if it is cheap enough for every write
+   * transaction. Without it, the wrapper notices a schema change by the columns of {@code SELECT *}
+   * and by reloading definitions periodically.
+   */
+  default Optional<String> getSchemaVersionSql() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the suffix, with a leading space, that makes a query lock its rows exclusively.
+   *
+   * @param tableReference in a join, the alias or unqualified name of the table to lock
+   */
+  String getLockingClause(@Nullable String tableReference);
+
+  /** Returns the suffix, with a leading space, that takes shared row locks. */
+  String getSharedLockingClause();
+
+  /** Returns whether {@code kind} accepts RETURNING and returns one row per counted row. */
+  boolean supportsReturning(WriteKind kind);
+
+  /**
+   * Returns whether the driver answers {@code RETURN_GENERATED_KEYS} with every column, and not
+   * only with the auto-increment column.
+   */
+  default boolean returnsAllColumnsAsGeneratedKeys() {
+    return false;
+  }
+
+  /** Returns the label under which the driver returns an auto-increment value. */
+  default String getGeneratedKeyLabel(Column column) {
+    return column.name();
+  }
+
+  /** Returns the text before VALUES, with a leading space, that permits explicit identities. */
+  default String getIdentityOverrideClause() {
+    return "";
+  }
+
+  /**
+   * Returns an index-friendly predicate that matches any of {@code tupleCount} tuples.
+   *
+   * @param columns the SQL text of each column
+   * @param placeholders the SQL text of each column's parameter
+   */
+  default String formatTuplePredicate(
+      List<String> columns, List<String> placeholders, int tupleCount) {
+    String tuple = String.join(", ", placeholders);
+    String element = columns.size() == 1 ? tuple : "(" + tuple + ")";
+    return "("
+        + String.join(", ", columns)
+        + ") IN ("
+        + String.join(", ", Collections.nCopies(tupleCount, element))
+        + ")";
+  }
+
+  int getMaxParameterCount();
+
+  /** Returns the size of the largest undo payload that one statement can insert. */
+  long getMaxUndoPayloadBytes();
+
+  /** Returns the schema that holds {@code quorate_undo} and {@code quorate_resource}. */
+  String getHomeSchema();
+
+  /**
+   * Returns the insert of an undo record, with the parameters transaction id, branch id and
+   * payload. It assigns a sequence number above that of every committed record of the same
+   * transaction, fails on a duplicate key, and leaves the session's last generated key unchanged.
+   */
+  String getInsertUndoSql();
+
+  /**
+   * Returns the insert of a barrier, with the parameters transaction id and branch id. It waits for
+   * an uncommitted row with that key, and does nothing if a committed one exists.
+   */
+  String getInsertBarrierSql();
+
+  FailureKind classifyFailure(SQLException failure);
+
+  /** Describes a setting with which a power loss can lose a committed transaction, if any. */
+  Optional<String> findDurabilityRisk(Connection connection) throws SQLException;
+
+  /**
+   * Makes the server end a transaction that is idle for {@code idleTransactionTimeout}. Called once
+   * per physical connection, in autocommit mode.
+   */
+  void initializeSession(Connection connection, Duration idleTransactionTimeout)
+      throws SQLException;
+
+  /**
+   * Sets READ COMMITTED and a lock timeout on the connection that phase two retains. Called in
+   * autocommit mode.
+   *
+   * @return the action that restores the settings before the connection returns to its pool
+   */
+  SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
+      throws SQLException;
+
+  /** Returns how to take the write lock of a database that has only one. */
+  default Optional<SingleWriter> getSingleWriter() {
+    return Optional.empty();
+  }
+
+  /** Returns whether the driver lacks a statement cache, so that the wrapper keeps one. */
+  default boolean needsStatementCache() {
+    return false;
+  }
+
+  /** Restores session settings, in autocommit mode. */
+  @FunctionalInterface
+  interface SessionReset {
+    void resetSession() throws SQLException;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.quorate.jdbc.dialect;
+
+import java.util.List;
+
+/** A foreign key. Each child column references the parent column with the same index. */
+public record ForeignKey(
+    TableName childTable,
+    List<String> childColumns,
+    TableName parentTable,
+    List<String> parentColumns,
+    Action deleteAction,
+    Action updateAction) {
+
+  /** What a change of the parent row does to its child rows. */
+  public enum Action {
+    /** RESTRICT or NO ACTION. */
+    RESTRICT,
+    CASCADE,
+    /** SET NULL or SET DEFAULT. */
+    SET_VALUE
+  }
+}
