@@ -1,0 +1,111 @@
+package dev.quorate.raft;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.raft.message.Message;
+
+/**
+ * One node's replica of one Raft group. It is confined to one event loop, whose turn is:
+ *
+ * <ol>
+ *   <li>input: {@link #step} for each message, storage callbacks, and {@link #tick};
+ *   <li>{@link #applyCommittedEntries};
+ *   <li>the application's {@link #append} and {@link #runAfterReadBarrier} calls;
+ *   <li>{@link #flush}, then {@link dev.quorate.raft.storage.LogChannel#flush} once for all groups,
+ *       then the socket writes.
+ * </ol>
+ *
+ * <p>Every step is cheap when it has nothing to do. An exception from any method means that an
+ * invariant is violated, and the node must stop.
+ */
+public interface Replica {
+  /** The largest payload that {@link #append} accepts. */
+  int MAX_PAYLOAD_BYTES = 32 << 20;
+
+  /** Handles a message from a peer. */
+  void step(Message message);
+
+  /** Checks the timeouts. Call it at least every 10 ms. */
+  void tick();
+
+  /**
+   * Applies up to {@link RaftSettings#maxBatchBytes} of committed entries and runs the read
+   * barriers that have passed.
+   *
+   * @return whether entries remain, in which case the next turn must start without waiting
+   */
+  boolean applyCommittedEntries();
+
+  /**
+   * Sends this turn's entries and acknowledgements.
+   *
+   * @return whether the next turn must start without waiting
+   */
+  boolean flush();
+
+  /** Returns whether {@link StateMachine#startLeading} is in effect. */
+  boolean isLeading();
+
+  /**
+   * Appends {@code payload}, which is not copied and must not be modified, and returns its index.
+   * Requires {@link #isLeading}. It does not refuse when {@link #hasAppendCapacity} is false.
+   */
+  long append(byte[] payload);
+
+  /** Returns false while replication or the disk lags; the host must then stop reading requests. */
+  boolean hasAppendCapacity();
+
+  /**
+   * Runs {@code action} once a quorum round that starts after this call has confirmed leadership
+   * and every entry committed before this call is applied. Drops it if leadership ends first.
+   * Requires {@link #isLeading}.
+   */
+  void runAfterReadBarrier(Runnable action);
+
+  /** Returns the group time, which never decreases. Requires {@link #isLeading}. */
+  long getTimeMs();
+
+  /**
+   * Checks the highest position that a client or database has seen from a leader of this group, and
+   * halts the group if that proves that committed entries were lost. Requires {@link #isLeading}.
+   *
+   * @param index a committed index, or 0 if only the term is known
+   * @return false if this replica must not serve the witness: it is a replaced leader, or the group
+   *     is about to halt
+   */
+  boolean checkWitnessedPosition(long term, long index);
+
+  /** Reports that the connection from {@code nodeId} was closed, to elect sooner if it led. */
+  void handlePeerDisconnected(int nodeId);
+
+  /**
+   * Starts to transfer leadership to the voter {@code nodeId}, or to the most up-to-date voter if
+   * it is 0. The attempt is abandoned if the target does not catch up within about a second.
+   *
+   * @return false if this replica does not lead or the target is not a reachable voter
+   */
+  boolean transferLeadership(int nodeId);
+
+  /**
+   * Adds {@code nodeId} as a learner, or replaces its metadata. The leader promotes every learner
+   * to a voter once it has caught up.
+   */
+  MembershipChangeResult addMember(int nodeId, ByteString metadata);
+
+  /** Removes {@code nodeId}. If that is this leader, it transfers leadership instead. */
+  MembershipChangeResult removeMember(int nodeId);
+
+  long getTerm();
+
+  long getAppliedIndex();
+
+  /** Returns 0 if no leader is known. */
+  int getLeaderNodeId();
+
+  ReplicaStatus getStatus();
+
+  /**
+   * Ends this replica and deletes its storage. The group can be opened again once {@code onDeleted}
+   * has run.
+   */
+  void delete(Runnable onDeleted);
+}

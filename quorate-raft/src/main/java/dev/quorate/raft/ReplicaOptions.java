@@ -1,0 +1,26 @@
+package dev.quorate.raft;
+
+/**
+ * The identity and settings of one replica.
+ *
+ * @param foundingMembership the group's first members (see {@link Member#createFounder}), identical
+ *     on all of them, or {@link Membership#EMPTY}. It is used only if it lists {@code nodeId} and
+ *     the storage is that of a founding member which has never held this group. Any other empty
+ *     replica waits for a leader.
+ * @param firstLeaderNodeId the founder that starts the first election at once, while the others
+ *     wait; 0 for none
+ */
+public record ReplicaOptions(
+    int groupId,
+    int nodeId,
+    Membership foundingMembership,
+    int firstLeaderNodeId,
+    RaftSettings settings) {
+
+  public ReplicaOptions {
+    if (groupId < 0 || nodeId < 1) {
+      throw new IllegalArgumentException(
+          "expected groupId >= 0 and nodeId >= 1, got %d and %d".formatted(groupId, nodeId));
+    }
+  }
+}

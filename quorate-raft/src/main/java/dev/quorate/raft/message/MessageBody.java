@@ -1,0 +1,105 @@
+package dev.quorate.raft.message;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.raft.storage.LogEntry;
+import dev.quorate.raft.storage.SnapshotDescriptor;
+import java.util.List;
+
+/** The content of a {@link Message}. */
+public sealed interface MessageBody {
+  /** The phase and cause of an election. */
+  enum VoteKind {
+    /** Asks whether the recipient would vote in the sender's next term, and changes no state. */
+    PRE_VOTE,
+    ELECTION,
+    /** An election that the leader requested, so voters ignore that they have just heard it. */
+    TRANSFER
+  }
+
+  /**
+   * Requests a vote.
+   *
+   * @param voterIncarnation the incarnation that the candidate's membership lists for the recipient
+   */
+  record VoteRequest(VoteKind kind, LogPosition lastPosition, long voterIncarnation)
+      implements MessageBody {}
+
+  /**
+   * Answers a {@link VoteRequest}.
+   *
+   * @param requestTerm the term of the request
+   * @param requestPosition the position in the request. A candidate sends before its log is
+   *     durable, so after a restart it may have a log for which the vote was not granted.
+   * @param clockTerm the term of the leader from which {@code timeMs} is extrapolated; 0 if none
+   * @param timeMs the voter's estimate of the group time
+   */
+  record VoteResponse(
+      VoteKind kind,
+      boolean isGranted,
+      long requestTerm,
+      LogPosition requestPosition,
+      long clockTerm,
+      long timeMs)
+      implements MessageBody {}
+
+  /**
+   * Replicates entries, or is a heartbeat if it has none.
+   *
+   * @param round increases with each turn of the leader; responses echo it
+   * @param timeMs the leader's group time
+   * @param replicatedIndex every member has the entries up to here, so they can leave memory
+   * @param acknowledgements those of all members about once a second, and otherwise empty
+   */
+  record AppendRequest(
+      long round,
+      long timeMs,
+      LogPosition previous,
+      List<LogEntry> entries,
+      long commitIndex,
+      long replicatedIndex,
+      List<Acknowledgement> acknowledgements)
+      implements MessageBody {}
+
+  /**
+   * Answers all append requests up to {@code round}.
+   *
+   * @param matchIndex the last index that matches the leader's log and is durable
+   */
+  record AppendResponse(long round, long matchIndex) implements MessageBody {}
+
+  /**
+   * Reports that the follower lacks the previous entry of the request of {@code round}.
+   *
+   * @param retryIndex the index from which the leader should send again
+   */
+  record AppendRejection(long round, long retryIndex) implements MessageBody {}
+
+  /**
+   * Carries part of a snapshot file.
+   *
+   * @param transferId increases with each transfer of one term
+   */
+  record SnapshotChunk(long transferId, SnapshotDescriptor snapshot, long offset, ByteString data)
+      implements MessageBody {}
+
+  /**
+   * Answers a {@link SnapshotChunk}.
+   *
+   * @param writtenBytes how much of the file the follower has written
+   * @param isAborted whether the leader must start another transfer
+   */
+  record SnapshotResponse(long transferId, long writtenBytes, boolean isAborted)
+      implements MessageBody {}
+
+  /** Tells a voter whose log ends at {@code lastPosition} to start an election at once. */
+  record TimeoutNow(LogPosition lastPosition) implements MessageBody {}
+
+  /** Asks, for a replica that hears no leader, whether it is still a member. */
+  record MembershipQuery() implements MessageBody {}
+
+  /** States that the recipient is not a member as of the committed {@code position}. */
+  record RemovalNotice(LogPosition position) implements MessageBody {}
+
+  /** States that the group has lost committed entries, so that every replica stops. */
+  record HaltNotice(String reason) implements MessageBody {}
+}

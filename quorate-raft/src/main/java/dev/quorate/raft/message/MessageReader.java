@@ -1,0 +1,149 @@
+package dev.quorate.raft.message;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.raft.message.MessageBody.AppendRejection;
+import dev.quorate.raft.message.MessageBody.AppendRequest;
+import dev.quorate.raft.message.MessageBody.AppendResponse;
+import dev.quorate.raft.message.MessageBody.HaltNotice;
+import dev.quorate.raft.message.MessageBody.MembershipQuery;
+import dev.quorate.raft.message.MessageBody.RemovalNotice;
+import dev.quorate.raft.message.MessageBody.SnapshotChunk;
+import dev.quorate.raft.message.MessageBody.SnapshotResponse;
+import dev.quorate.raft.message.MessageBody.TimeoutNow;
+import dev.quorate.raft.message.MessageBody.VoteKind;
+import dev.quorate.raft.message.MessageBody.VoteRequest;
+import dev.quorate.raft.message.MessageBody.VoteResponse;
+import dev.quorate.raft.storage.LogEntry;
+import dev.quorate.raft.storage.SnapshotDescriptor;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decodes what {@link MessageWriter} wrote, and allocates only in proportion to its input. */
+final class MessageReader {
+  /** Bounds terms, indexes and times so that arithmetic on them cannot overflow. */
+  private static final long MAX_COUNTER = 1L << 61;
+
+  private static final List<BodyType> BODY_TYPES = List.of(BodyType.values());
+  private static final List<VoteKind> VOTE_KINDS = List.of(VoteKind.values());
+  private static final List<Boolean> BOOLEANS = List.of(false, true);
+
+  private final ByteBuffer input;
+
+  MessageReader(ByteBuffer input) {
+    this.input = input;
+  }
+
+  Message readMessage() throws MalformedMessageException {
+    int version = input.get();
+    if (version != MessageCodec.FORMAT_VERSION) {
+      throw new MalformedMessageException(
+          "Raft message has format version %d, expected %d"
+              .formatted(version, MessageCodec.FORMAT_VERSION));
+    }
+    return new Message(
+        input.getInt(),
+        input.getInt(),
+        input.getInt(),
+        input.getLong(),
+        readCounter(),
+        readCounter(),
+        readAcknowledgement(),
+        readBody());
+  }
+
+  private MessageBody readBody() throws MalformedMessageException {
+    return switch (readTag(BODY_TYPES)) {
+      case VOTE_REQUEST -> new VoteRequest(readTag(VOTE_KINDS), readPosition(), input.getLong());
+      case VOTE_RESPONSE ->
+          new VoteResponse(
+              readTag(VOTE_KINDS),
+              readTag(BOOLEANS),
+              readCounter(),
+              readPosition(),
+              readCounter(),
+              readCounter());
+      case APPEND_REQUEST -> readAppendRequest();
+      case APPEND_RESPONSE -> new AppendResponse(readCounter(), readCounter());
+      case APPEND_REJECTION -> new AppendRejection(readCounter(), readCounter());
+      case SNAPSHOT_CHUNK ->
+          new SnapshotChunk(
+              readCounter(),
+              new SnapshotDescriptor(readCounter(), readCounter(), readCounter(), readByteString()),
+              readCounter(),
+              readByteString());
+      case SNAPSHOT_RESPONSE ->
+          new SnapshotResponse(readCounter(), readCounter(), readTag(BOOLEANS));
+      case TIMEOUT_NOW -> new TimeoutNow(readPosition());
+      case MEMBERSHIP_QUERY -> new MembershipQuery();
+      case REMOVAL_NOTICE -> new RemovalNotice(readPosition());
+      case HALT_NOTICE -> new HaltNotice(readByteString().toStringUtf8());
+    };
+  }
+
+  private AppendRequest readAppendRequest() throws MalformedMessageException {
+    long round = readCounter();
+    long timeMs = readCounter();
+    LogPosition previous = readPosition();
+    int entryCount = readLength();
+    List<LogEntry> entries = new ArrayList<>();
+    for (int offset = 1; offset <= entryCount; offset++) {
+      entries.add(readEntry(previous.index() + offset));
+    }
+    long commitIndex = readCounter();
+    long replicatedIndex = readCounter();
+    List<Acknowledgement> acknowledgements = new ArrayList<>();
+    for (int remaining = readLength(); remaining > 0; remaining--) {
+      acknowledgements.add(readAcknowledgement());
+    }
+    return new AppendRequest(
+        round, timeMs, previous, entries, commitIndex, replicatedIndex, acknowledgements);
+  }
+
+  private LogEntry readEntry(long index) throws MalformedMessageException {
+    long term = readCounter();
+    long timeMs = readCounter();
+    int type = Byte.toUnsignedInt(input.get());
+    byte[] payload = new byte[readLength()];
+    input.get(payload);
+    return new LogEntry(index, term, timeMs, type, payload);
+  }
+
+  private Acknowledgement readAcknowledgement() throws MalformedMessageException {
+    return new Acknowledgement(
+        input.getInt(), input.getLong(), readCounter(), readCounter(), readCounter());
+  }
+
+  private LogPosition readPosition() throws MalformedMessageException {
+    return new LogPosition(readCounter(), readCounter());
+  }
+
+  private ByteString readByteString() throws MalformedMessageException {
+    return ByteString.copyFrom(input, readLength());
+  }
+
+  private <T> T readTag(List<T> values) throws MalformedMessageException {
+    int tag = Byte.toUnsignedInt(input.get());
+    if (tag >= values.size()) {
+      throw new MalformedMessageException("tag " + tag + " is not an index of " + values);
+    }
+    return values.get(tag);
+  }
+
+  private int readLength() throws MalformedMessageException {
+    int length = input.getInt();
+    if (length < 0 || length > input.remaining()) {
+      throw new MalformedMessageException(
+          "length " + length + " is outside 0.." + input.remaining());
+    }
+    return length;
+  }
+
+  private long readCounter() throws MalformedMessageException {
+    long value = input.getLong();
+    if (value < 0 || value > MAX_COUNTER) {
+      throw new MalformedMessageException("counter " + value + " is outside 0.." + MAX_COUNTER);
+    }
+    return value;
+  }
+}

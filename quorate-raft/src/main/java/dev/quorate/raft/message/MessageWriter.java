@@ -1,0 +1,176 @@
+package dev.quorate.raft.message;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.raft.message.MessageBody.AppendRejection;
+import dev.quorate.raft.message.MessageBody.AppendRequest;
+import dev.quorate.raft.message.MessageBody.AppendResponse;
+import dev.quorate.raft.message.MessageBody.HaltNotice;
+import dev.quorate.raft.message.MessageBody.MembershipQuery;
+import dev.quorate.raft.message.MessageBody.RemovalNotice;
+import dev.quorate.raft.message.MessageBody.SnapshotChunk;
+import dev.quorate.raft.message.MessageBody.SnapshotResponse;
+import dev.quorate.raft.message.MessageBody.TimeoutNow;
+import dev.quorate.raft.message.MessageBody.VoteKind;
+import dev.quorate.raft.message.MessageBody.VoteRequest;
+import dev.quorate.raft.message.MessageBody.VoteResponse;
+import dev.quorate.raft.storage.LogEntry;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one message, or only measures it if there is no output buffer. */
+final class MessageWriter {
+  private final @Nullable ByteBuffer output;
+  private int sizeBytes;
+
+  MessageWriter(@Nullable ByteBuffer output) {
+    this.output = output;
+  }
+
+  /** Returns the encoded size. */
+  int writeMessage(Message message) {
+    writeByte(MessageCodec.FORMAT_VERSION);
+    writeInt(message.groupId());
+    writeInt(message.senderNodeId());
+    writeInt(message.recipientNodeId());
+    writeLong(message.senderIncarnation());
+    writeLong(message.epoch());
+    writeLong(message.term());
+    writeAcknowledgement(message.recipientAcknowledgement());
+    writeBody(message.body());
+    return sizeBytes;
+  }
+
+  private void writeBody(MessageBody body) {
+    switch (body) {
+      case VoteRequest request -> {
+        writeEnum(BodyType.VOTE_REQUEST);
+        writeEnum(request.kind());
+        writePosition(request.lastPosition());
+        writeLong(request.voterIncarnation());
+      }
+      case VoteResponse response -> {
+        writeEnum(BodyType.VOTE_RESPONSE);
+        writeEnum(response.kind());
+        writeByte(response.isGranted() ? 1 : 0);
+        writeLong(response.requestTerm());
+        writePosition(response.requestPosition());
+        writeLong(response.clockTerm());
+        writeLong(response.timeMs());
+      }
+      case AppendRequest request -> {
+        writeEnum(BodyType.APPEND_REQUEST);
+        writeAppendRequest(request);
+      }
+      case AppendResponse response -> {
+        writeEnum(BodyType.APPEND_RESPONSE);
+        writeLong(response.round());
+        writeLong(response.matchIndex());
+      }
+      case AppendRejection rejection -> {
+        writeEnum(BodyType.APPEND_REJECTION);
+        writeLong(rejection.round());
+        writeLong(rejection.retryIndex());
+      }
+      case SnapshotChunk chunk -> {
+        writeEnum(BodyType.SNAPSHOT_CHUNK);
+        writeLong(chunk.transferId());
+        writeLong(chunk.snapshot().index());
+        writeLong(chunk.snapshot().term());
+        writeLong(chunk.snapshot().timeMs());
+        writeByteString(chunk.snapshot().metadata());
+        writeLong(chunk.offset());
+        writeByteString(chunk.data());
+      }
+      case SnapshotResponse response -> {
+        writeEnum(BodyType.SNAPSHOT_RESPONSE);
+        writeLong(response.transferId());
+        writeLong(response.writtenBytes());
+        writeByte(response.isAborted() ? 1 : 0);
+      }
+      case TimeoutNow timeout -> {
+        writeEnum(BodyType.TIMEOUT_NOW);
+        writePosition(timeout.lastPosition());
+      }
+      case MembershipQuery() -> writeEnum(BodyType.MEMBERSHIP_QUERY);
+      case RemovalNotice notice -> {
+        writeEnum(BodyType.REMOVAL_NOTICE);
+        writePosition(notice.position());
+      }
+      case HaltNotice notice -> {
+        writeEnum(BodyType.HALT_NOTICE);
+        writeByteString(ByteString.copyFromUtf8(notice.reason()));
+      }
+    }
+  }
+
+  private void writeAppendRequest(AppendRequest request) {
+    writeLong(request.round());
+    writeLong(request.timeMs());
+    writePosition(request.previous());
+    writeInt(request.entries().size());
+    for (LogEntry entry : request.entries()) {
+      // The index follows from the previous position.
+      writeLong(entry.term());
+      writeLong(entry.timeMs());
+      writeByte(entry.type());
+      writeInt(entry.payload().length);
+      sizeBytes += entry.payload().length;
+      if (output != null) {
+        output.put(entry.payload());
+      }
+    }
+    writeLong(request.commitIndex());
+    writeLong(request.replicatedIndex());
+    writeInt(request.acknowledgements().size());
+    for (Acknowledgement acknowledgement : request.acknowledgements()) {
+      writeAcknowledgement(acknowledgement);
+    }
+  }
+
+  private void writeAcknowledgement(Acknowledgement acknowledgement) {
+    writeInt(acknowledgement.nodeId());
+    writeLong(acknowledgement.incarnation());
+    writeLong(acknowledgement.term());
+    writeLong(acknowledgement.index());
+    writeLong(acknowledgement.committedIndex());
+  }
+
+  private void writePosition(LogPosition position) {
+    writeLong(position.term());
+    writeLong(position.index());
+  }
+
+  private void writeByteString(ByteString bytes) {
+    writeInt(bytes.size());
+    sizeBytes += bytes.size();
+    if (output != null) {
+      bytes.copyTo(output);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the wire format.
+  private void writeEnum(Enum<?> value) {
+    writeByte(value.ordinal());
+  }
+
+  private void writeByte(int value) {
+    sizeBytes += Byte.BYTES;
+    if (output != null) {
+      output.put((byte) value);
+    }
+  }
+
+  private void writeInt(int value) {
+    sizeBytes += Integer.BYTES;
+    if (output != null) {
+      output.putInt(value);
+    }
+  }
+
+  private void writeLong(long value) {
+    sizeBytes += Long.BYTES;
+    if (output != null) {
+      output.putLong(value);
+    }
+  }
+}
