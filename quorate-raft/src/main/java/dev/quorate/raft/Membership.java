@@ -102,7 +102,9 @@ public record Membership(List<Member> members) {
     }
     return new Membership(
         stored.getMembersList().stream()
-            .map(each -> new Member(each.getNodeId(), each.getVoterIncarnation(), each.getMetadata()))
+            .map(
+                each ->
+                    new Member(each.getNodeId(), each.getVoterIncarnation(), each.getMetadata()))
             .toList());
   }
 }

@@ -10,7 +10,6 @@ import dev.quorate.raft.message.MessageBody.RemovalNotice;
 import dev.quorate.raft.message.MessageBody.SnapshotChunk;
 import dev.quorate.raft.message.MessageBody.SnapshotResponse;
 import dev.quorate.raft.message.MessageBody.TimeoutNow;
-import dev.quorate.raft.message.MessageBody.VoteKind;
 import dev.quorate.raft.message.MessageBody.VoteRequest;
 import dev.quorate.raft.message.MessageBody.VoteResponse;
 import dev.quorate.raft.storage.LogEntry;
