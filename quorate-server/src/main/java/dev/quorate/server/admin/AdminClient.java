@@ -1,0 +1,157 @@
+package dev.quorate.server.admin;
+
+import dev.quorate.protocol.wire.NodeAddress;
+import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.TlsConfig;
+import dev.quorate.server.security.TlsCredentials;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's view of a cluster. It is thread-safe and holds no connection between calls, so it
+ * needs no closing.
+ */
+public final class AdminClient {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(2);
+
+  private final List<Address> seeds;
+  private final @Nullable TlsCredentials tls;
+  private final Duration timeout;
+
+  /** The nodes of the latest status, so that the cluster is still found when the seeds are down. */
+  private volatile List<Address> knownAddresses = List.of();
+
+  private AdminClient(List<Address> seeds, @Nullable TlsCredentials tls, Duration timeout) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("seeds must contain at least one address");
+    }
+    this.seeds = List.copyOf(seeds);
+    this.tls = tls;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Creates a client without connecting.
+   *
+   * @param seeds addresses of nodes, of which one must be reachable
+   * @param tls an operator's credentials, or null for a cluster without TLS
+   * @param timeout how long to wait for each step of a request to one node
+   */
+  public static AdminClient create(List<Address> seeds, @Nullable TlsConfig tls, Duration timeout)
+      throws IOException {
+    return new AdminClient(seeds, tls == null ? null : TlsCredentials.load(tls), timeout);
+  }
+
+  /**
+   * Asks every node in parallel. A node that does not answer is reported as unreachable.
+   *
+   * @throws IOException if no node answers, or if the seeds belong to different clusters
+   */
+  public ClusterStatus getClusterStatus() throws IOException {
+    Map<Address, Answer> answers = new LinkedHashMap<>();
+    queryNodes(Stream.concat(seeds.stream(), knownAddresses.stream()).toList(), answers);
+    List<Welcome> welcomes = listWelcomes(answers);
+    Map<Integer, Address> addresses = new TreeMap<>();
+    for (Welcome welcome : welcomes) {
+      for (NodeAddress node : welcome.getTopology().getNodesList()) {
+        addresses.put(node.getNodeId(), new Address(node.getHost(), node.getPort()));
+      }
+    }
+    queryNodes(List.copyOf(addresses.values()), answers);
+    knownAddresses = List.copyOf(addresses.values());
+
+    String clusterId = welcomes.getFirst().getClusterId();
+    List<NodeStatus> nodes = new ArrayList<>();
+    addresses.forEach((id, address) -> nodes.add(findStatus(clusterId, id, address, answers)));
+    int groupCount = welcomes.getFirst().getTopology().getGroupsCount();
+    return ClusterStatus.summarize(clusterId, groupCount, List.copyOf(nodes));
+  }
+
+  /** Sends {@code request} to the node at {@code address}, once. */
+  <R> R sendRequest(Address address, AdminRequest request, Class<R> resultType) throws IOException {
+    try (AdminConnection connection = AdminConnection.open(address, tls, timeout)) {
+      return connection.sendRequest(request, resultType);
+    }
+  }
+
+  private void queryNodes(List<Address> addresses, Map<Address, Answer> answers) {
+    Map<Address, CompletableFuture<Answer>> queries = new LinkedHashMap<>();
+    for (Address address : addresses) {
+      if (!answers.containsKey(address) && !queries.containsKey(address)) {
+        queries.put(
+            address,
+            CompletableFuture.supplyAsync(() -> queryNode(address), Thread::startVirtualThread));
+      }
+    }
+    queries.forEach((address, query) -> answers.put(address, query.join()));
+  }
+
+  private Answer queryNode(Address address) {
+    try (AdminConnection connection = AdminConnection.open(address, tls, timeout)) {
+      NodeStatus status = connection.sendRequest(new AdminRequest.GetStatus(), NodeStatus.class);
+      return new Answer.Success(connection.getWelcome(), status);
+    } catch (IOException e) {
+      return new Answer.Failure(e);
+    }
+  }
+
+  private static List<Welcome> listWelcomes(Map<Address, Answer> answers) throws IOException {
+    List<Welcome> welcomes = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
+    boolean isRefused = false;
+    for (Map.Entry<Address, Answer> answer : answers.entrySet()) {
+      switch (answer.getValue()) {
+        case Answer.Success success -> welcomes.add(success.welcome());
+        case Answer.Failure failure -> {
+          failures.add(answer.getKey() + ": " + failure.describeCause());
+          isRefused |= failure.cause() instanceof AdminException;
+        }
+      }
+    }
+    if (welcomes.isEmpty()) {
+      String message = "No node answered (" + String.join("; ", failures) + ")";
+      throw isRefused ? new AdminException(message) : new IOException(message);
+    }
+    List<String> clusterIds = welcomes.stream().map(Welcome::getClusterId).distinct().toList();
+    if (clusterIds.size() > 1) {
+      throw new AdminException("The addresses belong to different clusters: " + clusterIds);
+    }
+    return welcomes;
+  }
+
+  private static NodeStatus findStatus(
+      String clusterId, int nodeId, Address address, Map<Address, Answer> answers) {
+    for (Answer answer : answers.values()) {
+      if (answer instanceof Answer.Success success
+          && success.status().nodeId() == nodeId
+          && success.welcome().getClusterId().equals(clusterId)) {
+        return success.status();
+      }
+    }
+    String reason =
+        answers.get(address) instanceof Answer.Failure failure
+            ? failure.describeCause()
+            : "Another node answers at this address";
+    return new NodeStatus(nodeId, address, reason, List.of());
+  }
+
+  private sealed interface Answer {
+    record Success(Welcome welcome, NodeStatus status) implements Answer {}
+
+    record Failure(IOException cause) implements Answer {
+      String describeCause() {
+        String message = cause.getMessage();
+        return message == null ? cause.toString() : message;
+      }
+    }
+  }
+}

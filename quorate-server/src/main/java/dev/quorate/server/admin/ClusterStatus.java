@@ -1,0 +1,38 @@
+package dev.quorate.server.admin;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The answers of all nodes. They were given at slightly different times.
+ *
+ * @param groups indexed by group id
+ */
+public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<GroupStatus> groups) {
+  static ClusterStatus summarize(String clusterId, int groupCount, List<NodeStatus> nodes) {
+    Map<Integer, List<ReplicaStatus>> replicasByGroup =
+        nodes.stream()
+            .flatMap(node -> node.replicas().stream())
+            .collect(groupingBy(ReplicaStatus::groupId));
+    List<GroupStatus> groups =
+        IntStream.range(0, groupCount)
+            .mapToObj(id -> GroupStatus.summarize(id, replicasByGroup.getOrDefault(id, List.of())))
+            .toList();
+    return new ClusterStatus(clusterId, nodes, groups);
+  }
+
+  /** Returns whether every group has a leader. */
+  public boolean isAvailable() {
+    return groups.stream().allMatch(GroupStatus::hasLeader);
+  }
+
+  /** Returns whether the cluster is available, every node answered and no replica is recovering. */
+  public boolean isHealthy() {
+    return isAvailable()
+        && nodes.stream().allMatch(NodeStatus::isReachable)
+        && groups.stream().allMatch(group -> group.recoveringNodeIds().isEmpty());
+  }
+}

@@ -1,0 +1,21 @@
+package dev.quorate.server.admin;
+
+import dev.quorate.server.config.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's answer to a status request.
+ *
+ * @param failure why the node did not answer, or null if it did
+ */
+public record NodeStatus(
+    int nodeId, Address address, @Nullable String failure, List<ReplicaStatus> replicas) {
+  public boolean isReachable() {
+    return failure == null;
+  }
+
+  public long countLeaders() {
+    return replicas.stream().filter(replica -> replica.role() == ReplicaRole.LEADER).count();
+  }
+}

@@ -1,0 +1,35 @@
+package dev.quorate.server.config;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The TOML form of a {@link NodeConfig}. */
+public final class NodeConfigFile {
+  /** The tables whose fields are all optional. */
+  private static final ObjectNode DEFAULT_TABLES =
+      StrictToml.convertToTable(Map.of("runtime", RuntimeConfig.DEFAULTS));
+
+  private NodeConfigFile() {}
+
+  /** Reads {@code file}. Relative paths in it are relative to the directory that contains it. */
+  public static NodeConfig read(Path file) throws ConfigException {
+    return StrictToml.read(file, DEFAULT_TABLES, NodeConfig.class)
+        .resolveAgainst(file.toAbsolutePath().resolveSibling(""));
+  }
+
+  /** Writes {@code config} without the settings that are at their defaults. */
+  public static void write(NodeConfig config, Path file) throws IOException {
+    ObjectNode table = StrictToml.convertToTable(config);
+    for (Map.Entry<String, JsonNode> defaults : DEFAULT_TABLES.properties()) {
+      ObjectNode settings = table.withObjectProperty(defaults.getKey());
+      settings
+          .properties()
+          .removeIf(setting -> setting.getValue().equals(defaults.getValue().get(setting.getKey())));
+    }
+    Files.writeString(file, StrictToml.format(table));
+  }
+}

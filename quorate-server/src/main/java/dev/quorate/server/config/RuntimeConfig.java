@@ -1,0 +1,44 @@
+package dev.quorate.server.config;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one node uses its machine. Nodes of a cluster may differ in all of these.
+ *
+ * @param listenAddress where the node listens, if not at its address in the cluster's node list
+ * @param eventLoopCount 0 derives it from the processor count
+ * @param maxConnectionCount the limit for client connections; peers and operators do not count
+ * @param maxBufferMib the limit for the partly received frames and unsent replies of all clients
+ * @param balanceLeaders whether the node hands over leadership to even out the leader counts
+ */
+public record RuntimeConfig(
+    @Nullable Address listenAddress,
+    int eventLoopCount,
+    int maxConnectionCount,
+    int maxBufferMib,
+    boolean balanceLeaders) {
+  public static final RuntimeConfig DEFAULTS = new RuntimeConfig(null, 0, 20_000, 256, true);
+
+  private static final int GROUPS_PER_EVENT_LOOP = 3;
+
+  public RuntimeConfig {
+    Settings.requireInRange("event_loop_count", eventLoopCount, 0, 256);
+    Settings.requireInRange("max_connection_count", maxConnectionCount, 1, 1_000_000);
+    Settings.requireInRange("max_buffer_mib", maxBufferMib, 32, 65_536);
+  }
+
+  public RuntimeConfig withEventLoopCount(int count) {
+    return new RuntimeConfig(listenAddress, count, maxConnectionCount, maxBufferMib, balanceLeaders);
+  }
+
+  /**
+   * Computes the number of event loops. The default leaves half of the processors to the kernel,
+   * the log writer and the garbage collector, and gives each loop one leader when groups have three
+   * replicas.
+   */
+  public int computeEventLoopCount(int groupCount, int processorCount) {
+    return eventLoopCount > 0
+        ? Math.min(eventLoopCount, groupCount)
+        : Math.clamp(processorCount / 2, 1, Math.ceilDiv(groupCount, GROUPS_PER_EVENT_LOOP));
+  }
+}

@@ -1,0 +1,161 @@
+package dev.quorate.server.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps TOML to records with snake_case field names. An unknown field is an error, and so is a
+ * missing one unless it has a default or its component is {@link Nullable}.
+ */
+final class StrictToml {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final PropertyNamingStrategies.SnakeCaseStrategy SNAKE_CASE =
+      new PropertyNamingStrategies.SnakeCaseStrategy();
+  private static final TomlMapper MAPPER =
+      TomlMapper.builder()
+          .propertyNamingStrategy(SNAKE_CASE)
+          .disable(MapperFeature.AUTO_DETECT_GETTERS, MapperFeature.AUTO_DETECT_IS_GETTERS)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+          .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
+          .build();
+
+  private StrictToml() {}
+
+  static ObjectNode convertToTable(Object value) {
+    return MAPPER.valueToTree(value);
+  }
+
+  /** Reads {@code file} as a {@code type}, taking absent fields from {@code defaults}. */
+  static <T extends Record> T read(Path file, ObjectNode defaults, Class<T> type)
+      throws ConfigException {
+    try {
+      String text = Files.readString(file);
+      ObjectNode table =
+          (ObjectNode) MAPPER.readTree(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+      addDefaults(table, defaults);
+      checkFields(table, type, "");
+      return MAPPER.treeToValue(table, type);
+    } catch (IOException | IllegalArgumentException failure) {
+      throw new ConfigException(file + ": " + describeFailure(failure), failure);
+    }
+  }
+
+  /** Formats {@code table} with a header for each nested table, as a person would write it. */
+  static String format(ObjectNode table) {
+    StringBuilder text = new StringBuilder();
+    appendTable(text, table, "");
+    return text.toString();
+  }
+
+  private static void appendTable(StringBuilder text, JsonNode table, String prefix) {
+    for (Map.Entry<String, JsonNode> field : table.properties()) {
+      if (field.getValue().isValueNode()) {
+        // The JSON form of a string, number or boolean is also valid TOML.
+        text.append(field.getKey()).append(" = ").append(field.getValue()).append('\n');
+      }
+    }
+    for (Map.Entry<String, JsonNode> field : table.properties()) {
+      String name = prefix + field.getKey();
+      if (field.getValue().isArray()) {
+        for (JsonNode element : field.getValue()) {
+          appendTable(text.append("\n[[").append(name).append("]]\n"), element, name + ".");
+        }
+      } else if (!field.getValue().isEmpty()) {
+        appendTable(text.append("\n[").append(name).append("]\n"), field.getValue(), name + ".");
+      }
+    }
+  }
+
+  private static void addDefaults(ObjectNode table, JsonNode defaults) {
+    for (Map.Entry<String, JsonNode> field : defaults.properties()) {
+      if (table.get(field.getKey()) instanceof ObjectNode nestedTable) {
+        addDefaults(nestedTable, field.getValue());
+      } else {
+        table.putIfAbsent(field.getKey(), field.getValue().deepCopy());
+      }
+    }
+  }
+
+  private static void checkFields(JsonNode value, Type type, String prefix) {
+    if (value.isArray() && type instanceof ParameterizedType list) {
+      value.forEach(element -> checkFields(element, list.getActualTypeArguments()[0], prefix));
+    } else if (value.isObject() && type instanceof Class<?> tableType && tableType.isRecord()) {
+      Map<String, RecordComponent> components = new LinkedHashMap<>();
+      for (RecordComponent component : tableType.getRecordComponents()) {
+        components.put(SNAKE_CASE.translate(component.getName()), component);
+      }
+      for (Map.Entry<String, JsonNode> field : value.properties()) {
+        Settings.require(
+            components.containsKey(field.getKey()),
+            "unknown field %s%s; expected one of %s"
+                .formatted(prefix, field.getKey(), String.join(", ", components.keySet())));
+      }
+      components.forEach(
+          (name, component) -> {
+            Settings.require(
+                value.has(name) || component.getAnnotatedType().isAnnotationPresent(Nullable.class),
+                "missing field " + prefix + name);
+            checkFields(value.path(name), component.getGenericType(), prefix + name + ".");
+          });
+    }
+  }
+
+  private static String describeFailure(Exception failure) {
+    return switch (failure) {
+      case NoSuchFileException _ -> "the file does not exist";
+      case CharacterCodingException _ -> "the file is not UTF-8 text";
+      case MismatchedInputException mismatch ->
+          describePath(mismatch) + "expected " + describeType(mismatch.getTargetType());
+      case JsonMappingException invalid when invalid.getCause() != null ->
+          describePath(invalid) + invalid.getCause().getMessage();
+      case JsonProcessingException syntax when syntax.getLocation() != null ->
+          "line " + syntax.getLocation().getLineNr() + ": " + syntax.getOriginalMessage();
+      case IllegalArgumentException invalid -> String.valueOf(invalid.getMessage());
+      default -> failure.toString();
+    };
+  }
+
+  private static String describePath(JsonMappingException failure) {
+    StringJoiner path = new StringJoiner(".", "", ": ").setEmptyValue("");
+    for (JsonMappingException.Reference step : failure.getPath()) {
+      if (step.getFieldName() != null) {
+        path.add(step.getFieldName());
+      }
+    }
+    return path.toString();
+  }
+
+  private static String describeType(@Nullable Class<?> type) {
+    return switch (type == null ? "" : type.getSimpleName()) {
+      case "int", "long", "Integer", "Long" -> "an integer";
+      case "boolean", "Boolean" -> "true or false";
+      case "String", "Path", "Address" -> "a string";
+      case "List", "ArrayList" -> "an array of tables";
+      default -> "a table";
+    };
+  }
+}

@@ -1,0 +1,122 @@
+package dev.quorate.server.security;
+
+import dev.quorate.server.config.TlsConfig;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.TrustManagerFactory;
+
+/** One consistent reading of the files of a {@link TlsConfig}. */
+public final class TlsCredentials {
+  private static final String PROTOCOL = "TLSv1.3";
+  private static final char[] NO_PASSWORD = {};
+
+  private final List<X509Certificate> authorities;
+  private final List<X509Certificate> chain;
+  private final Identity identity;
+  private final SSLContext context;
+
+  private TlsCredentials(TlsConfig config) throws IOException, GeneralSecurityException {
+    authorities = PemFiles.readCertificates(config.caFile());
+    chain = PemFiles.readCertificates(config.certificateFile());
+    PrivateKey key = PemFiles.readPrivateKey(config.keyFile());
+    if (!isKeyOf(chain.getFirst(), key)) {
+      throw new IOException(config.keyFile() + " is not the key of " + config.certificateFile());
+    }
+    chain.getFirst().checkValidity();
+    identity = Identity.read(chain.getFirst());
+    context = createContext(authorities, chain, key);
+  }
+
+  /** Reads the files, and checks that the key fits a certificate that is valid now. */
+  public static TlsCredentials load(TlsConfig config) throws IOException {
+    try {
+      return new TlsCredentials(config);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(config.certificateFile() + " is not usable: " + e, e);
+    }
+  }
+
+  public Identity getIdentity() {
+    return identity;
+  }
+
+  public SSLContext getContext() {
+    return context;
+  }
+
+  /** Creates an engine that demands the other party's certificate. The caller sets its mode. */
+  public SSLEngine createEngine() {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setSSLParameters(createParameters());
+    return engine;
+  }
+
+  /** Returns parameters that allow only TLS 1.3 with certificates on both sides. */
+  public SSLParameters createParameters() {
+    SSLParameters parameters = context.getDefaultSSLParameters();
+    parameters.setProtocols(new String[] {PROTOCOL});
+    parameters.setNeedClientAuth(true);
+    return parameters;
+  }
+
+  /** Returns whether {@code other} was read from files with the same certificates. */
+  public boolean hasSameCertificates(TlsCredentials other) {
+    return authorities.equals(other.authorities) && chain.equals(other.chain);
+  }
+
+  private static SSLContext createContext(
+      List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key)
+      throws IOException, GeneralSecurityException {
+    KeyStore keyStore = createEmptyStore();
+    keyStore.setKeyEntry("own", key, NO_PASSWORD, chain.toArray(Certificate[]::new));
+    KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
+    keyManagers.init(keyStore, NO_PASSWORD);
+
+    KeyStore trustStore = createEmptyStore();
+    for (int index = 0; index < authorities.size(); index++) {
+      trustStore.setCertificateEntry("authority-" + index, authorities.get(index));
+    }
+    TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(trustStore);
+
+    SSLContext context = SSLContext.getInstance(PROTOCOL);
+    context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+    return context;
+  }
+
+  private static KeyStore createEmptyStore() throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+
+  private static boolean isKeyOf(X509Certificate certificate, PrivateKey key)
+      throws GeneralSecurityException {
+    if (!certificate.getPublicKey().getAlgorithm().equals(key.getAlgorithm())) {
+      return false;
+    }
+    Signature signature = Signature.getInstance(selectSignatureAlgorithm(key));
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(signed);
+  }
+
+  static String selectSignatureAlgorithm(PrivateKey key) {
+    return switch (key.getAlgorithm()) {
+      case "EC" -> "SHA256withECDSA";
+      case "RSA" -> "SHA256withRSA";
+      default -> key.getAlgorithm();
+    };
+  }
+}
