@@ -21,7 +21,8 @@ public record ClusterConfig(
 
   public ClusterConfig {
     Settings.require(
-        VALID_ID.matcher(id).matches(), "id must be 1 to 64 ASCII letters, digits, '.', '_' or '-'");
+        VALID_ID.matcher(id).matches(),
+        "id must be 1 to 64 ASCII letters, digits, '.', '_' or '-'");
     Settings.requireInRange("group_count", groupCount, 1, Limits.MAX_GROUP_COUNT);
     Settings.require(
         List.of(1, 3, 5).contains(replicasPerGroup),
@@ -36,7 +37,8 @@ public record ClusterConfig(
   }
 
   /** Describes a new cluster with a random id, whose node {@code i + 1} has address {@code i}. */
-  public static ClusterConfig create(List<Address> addresses, int groupCount, int replicasPerGroup) {
+  public static ClusterConfig create(
+      List<Address> addresses, int groupCount, int replicasPerGroup) {
     Settings.require(
         addresses.size() >= replicasPerGroup,
         "replicas_per_group is %d, but the cluster has only %d nodes"

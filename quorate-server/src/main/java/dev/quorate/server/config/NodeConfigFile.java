@@ -28,7 +28,8 @@ public final class NodeConfigFile {
       ObjectNode settings = table.withObjectProperty(defaults.getKey());
       settings
           .properties()
-          .removeIf(setting -> setting.getValue().equals(defaults.getValue().get(setting.getKey())));
+          .removeIf(
+              setting -> setting.getValue().equals(defaults.getValue().get(setting.getKey())));
     }
     Files.writeString(file, StrictToml.format(table));
   }

@@ -28,7 +28,8 @@ public record RuntimeConfig(
   }
 
   public RuntimeConfig withEventLoopCount(int count) {
-    return new RuntimeConfig(listenAddress, count, maxConnectionCount, maxBufferMib, balanceLeaders);
+    return new RuntimeConfig(
+        listenAddress, count, maxConnectionCount, maxBufferMib, balanceLeaders);
   }
 
   /**

@@ -5,13 +5,15 @@ import java.nio.file.Path;
 /**
  * The PEM files of one party to mutual TLS.
  *
- * @param caFile the certificates of the authorities that it trusts
+ * @param caCertificateFile the certificates of the authorities that it trusts
  * @param certificateFile its certificate, followed by any intermediate certificates
- * @param keyFile its unencrypted private key
+ * @param privateKeyFile its unencrypted private key
  */
-public record TlsConfig(Path caFile, Path certificateFile, Path keyFile) {
+public record TlsConfig(Path caCertificateFile, Path certificateFile, Path privateKeyFile) {
   TlsConfig resolveAgainst(Path directory) {
     return new TlsConfig(
-        directory.resolve(caFile), directory.resolve(certificateFile), directory.resolve(keyFile));
+        directory.resolve(caCertificateFile),
+        directory.resolve(certificateFile),
+        directory.resolve(privateKeyFile));
   }
 }

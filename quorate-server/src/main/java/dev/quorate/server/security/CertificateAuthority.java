@@ -65,7 +65,7 @@ public final class CertificateAuthority {
   /** Creates an authority in {@code directory}. It never overwrites an existing one. */
   public static CertificateAuthority create(Path directory) throws IOException {
     TlsConfig files = locateFiles(directory, AUTHORITY_NAME);
-    if (Files.exists(files.keyFile()) || Files.exists(files.certificateFile())) {
+    if (Files.exists(files.privateKeyFile()) || Files.exists(files.certificateFile())) {
       throw new FileAlreadyExistsException(
           directory.toString(), null, "it already contains a certificate authority");
     }
@@ -76,7 +76,7 @@ public final class CertificateAuthority {
           startCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      PemFiles.writePrivateKey(keys.getPrivate(), files.keyFile());
+      PemFiles.writePrivateKey(keys.getPrivate(), files.privateKeyFile());
       PemFiles.writeCertificate(sign(builder, keys.getPrivate()), files.certificateFile());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot create a certificate authority in " + directory, e);
@@ -90,7 +90,7 @@ public final class CertificateAuthority {
     return new CertificateAuthority(
         directory,
         PemFiles.readCertificates(files.certificateFile()).getFirst(),
-        PemFiles.readPrivateKey(files.keyFile()));
+        PemFiles.readPrivateKey(files.privateKeyFile()));
   }
 
   /** Issues {@code node-ID}, valid for the {@code hosts} by which others reach the node. */
@@ -139,7 +139,7 @@ public final class CertificateAuthority {
                       .createAuthorityKeyIdentifier(certificate.getPublicKey()));
       X509Certificate issued = sign(builder, key);
       issued.verify(certificate.getPublicKey());
-      PemFiles.writePrivateKey(keys.getPrivate(), files.keyFile());
+      PemFiles.writePrivateKey(keys.getPrivate(), files.privateKeyFile());
       PemFiles.writeCertificate(issued, files.certificateFile());
       return files;
     } catch (GeneralSecurityException | OperatorCreationException e) {

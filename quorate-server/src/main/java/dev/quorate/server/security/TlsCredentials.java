@@ -26,11 +26,12 @@ public final class TlsCredentials {
   private final SSLContext context;
 
   private TlsCredentials(TlsConfig config) throws IOException, GeneralSecurityException {
-    authorities = PemFiles.readCertificates(config.caFile());
+    authorities = PemFiles.readCertificates(config.caCertificateFile());
     chain = PemFiles.readCertificates(config.certificateFile());
-    PrivateKey key = PemFiles.readPrivateKey(config.keyFile());
+    PrivateKey key = PemFiles.readPrivateKey(config.privateKeyFile());
     if (!isKeyOf(chain.getFirst(), key)) {
-      throw new IOException(config.keyFile() + " is not the key of " + config.certificateFile());
+      throw new IOException(
+          config.privateKeyFile() + " is not the key of " + config.certificateFile());
     }
     chain.getFirst().checkValidity();
     identity = Identity.read(chain.getFirst());
