@@ -4,6 +4,7 @@ import dev.quorate.server.config.NodeConfig;
 import java.io.IOException;
 
 /** A running coordinator node. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class QuorateServer implements AutoCloseable {
   private QuorateServer() {}
 
