@@ -1,11 +1,12 @@
 package dev.quorate.client;
 
+import dev.quorate.client.netty.NettyRuntime;
+
 /** Event loop threads that several clients of one process share. Each client lives on one loop. */
 public interface ClientRuntime extends AutoCloseable {
   /** Creates a runtime with {@code threadCount} daemon threads. */
-  @SuppressWarnings("DoNotCallSuggester")
   static ClientRuntime create(int threadCount) {
-    throw new UnsupportedOperationException("The network runtime is not part of this commit");
+    return new NettyRuntime(threadCount);
   }
 
   /** Like {@link QuorateClient#connect}. Clients are assigned to the loops in rotation. */

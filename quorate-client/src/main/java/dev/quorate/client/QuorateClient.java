@@ -1,5 +1,6 @@
 package dev.quorate.client;
 
+import dev.quorate.client.netty.NettyRuntime;
 import dev.quorate.protocol.ResourceName;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,8 @@ public interface QuorateClient extends AutoCloseable {
    *
    * @throws QuorateException if no seed accepts the client within the connect timeout
    */
-  @SuppressWarnings("DoNotCallSuggester")
   static QuorateClient connect(ClientConfig config) {
-    throw new UnsupportedOperationException("The network runtime is not part of this commit");
+    return NettyRuntime.connectStandalone(config);
   }
 
   /** Returns the id that {@code quorate init} gave the cluster. */

@@ -1,0 +1,66 @@
+package dev.quorate.client.core;
+
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request and the handling of its reply. A {@link GroupSession} sends it on every new leader
+ * connection until it is answered or its deadline passes.
+ */
+abstract class Call implements Task {
+  static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+  /** An upper bound for a request without keys or text. */
+  static final int BASE_SIZE_BYTES = 64;
+
+  private final int groupId;
+  private final long timeoutNanos;
+  private long startNanos;
+
+  Call(int groupId, long timeoutNanos) {
+    this.groupId = groupId;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  @Override
+  public final void start(Dispatcher dispatcher, long nowNanos) {
+    startNanos = nowNanos;
+    route(dispatcher, nowNanos);
+  }
+
+  void route(Dispatcher dispatcher, long nowNanos) {
+    dispatcher.getSession(groupId).submit(this, nowNanos);
+  }
+
+  abstract void addTo(RequestBatch.Builder batch, long requestId, long nowNanos);
+
+  abstract void handleReply(Reply reply);
+
+  /** Returns the resource that the connection must attach before it sends this call. */
+  @Nullable ResourceRoute getResource() {
+    return null;
+  }
+
+  int estimateSizeBytes() {
+    return BASE_SIZE_BYTES;
+  }
+
+  /** Returns whether the leader may leave the call unanswered indefinitely. */
+  boolean isLongPoll() {
+    return false;
+  }
+
+  /** Returns whether a closing client waits for the reply. */
+  boolean isAwaitedOnClose() {
+    return false;
+  }
+
+  final long getStartNanos() {
+    return startNanos;
+  }
+
+  final long getDeadlineNanos() {
+    return timeoutNanos == NO_TIMEOUT ? NO_TIMEOUT : startNanos + timeoutNanos;
+  }
+}

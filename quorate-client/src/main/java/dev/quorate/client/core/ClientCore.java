@@ -1,0 +1,133 @@
+package dev.quorate.client.core;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
+import dev.quorate.client.PhaseTwoHandler;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionIds;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The implementation of {@link QuorateClient} on a {@link ClientEnvironment}. */
+public final class ClientCore implements QuorateClient {
+  private final String clusterId;
+  private final Dispatcher dispatcher;
+
+  /** The resources with an open handle. Used only on the event loop. */
+  private final Map<ResourceName, PhaseTwoPoller> pollers = new HashMap<>();
+
+  private ClientCore(
+      ClientConfig config, ClientEnvironment environment, ClusterView view, int clientIndex) {
+    clusterId = view.getClusterId();
+    dispatcher = new Dispatcher(config, environment, view, clientIndex);
+  }
+
+  /**
+   * Discovers the cluster and creates a client. Clients with consecutive values of {@code
+   * clientIndex} and no resource begin their transactions in consecutive groups.
+   */
+  public static CompletableFuture<ClientCore> connectAsync(
+      ClientConfig config, ClientEnvironment environment, int clientIndex) {
+    return Discovery.start(config, environment)
+        .thenApply(view -> new ClientCore(config, environment, view, clientIndex));
+  }
+
+  /** The blocking form of {@link #connectAsync}. */
+  public static ClientCore connect(
+      ClientConfig config, ClientEnvironment environment, int clientIndex) {
+    return Dispatcher.awaitResult(
+        environment, () -> connectAsync(config, environment, clientIndex));
+  }
+
+  @Override
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  @Override
+  public GlobalTransaction begin(Duration timeout) {
+    BeginCall call = createBeginCall(timeout);
+    TransactionHandle transaction =
+        (TransactionHandle) dispatcher.await(() -> call.submitTo(dispatcher));
+    transaction.bindToThread();
+    return transaction;
+  }
+
+  @Override
+  public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
+    return createBeginCall(timeout).submitTo(dispatcher);
+  }
+
+  @Override
+  public Outcome queryOutcome(long transactionId) {
+    return dispatcher.await(() -> queryOutcomeAsync(transactionId));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> queryOutcomeAsync(long transactionId) {
+    return TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()
+        ? new OutcomeCall(transactionId, dispatcher.getRequestTimeoutNanos()).submitTo(dispatcher)
+        : CompletableFuture.completedFuture(Outcome.EXPIRED);
+  }
+
+  @Override
+  public Resource openResource(ResourceName name, PhaseTwoHandler handler) {
+    ResourceRoute route = ResourceRoute.compute(name, dispatcher.getGroupCount());
+    dispatcher.submit(
+        (ignored, nowNanos) -> {
+          dispatcher.getHomeGroupSelector().preferResourceGroup(route.groupId());
+          pollers
+              .computeIfAbsent(name, absent -> new PhaseTwoPoller(dispatcher, route))
+              .addHandler(handler);
+        });
+    return new ResourceHandle(
+        dispatcher,
+        route,
+        (ignored, nowNanos) ->
+            pollers.computeIfPresent(
+                name, (present, poller) -> poller.removeHandler(handler) ? poller : null));
+  }
+
+  @Override
+  public Executor getEventLoop() {
+    return dispatcher.getEnvironment();
+  }
+
+  /** Returns a future that completes once the client has closed its connections. */
+  public CompletableFuture<Void> getTermination() {
+    return dispatcher.getTermination();
+  }
+
+  /** Starts {@link #close} without waiting for it. */
+  public void startClose() {
+    dispatcher.startClose();
+  }
+
+  @Override
+  public void close() {
+    startClose();
+    awaitTermination();
+  }
+
+  @Override
+  public void abort() {
+    dispatcher.startAbort();
+    awaitTermination();
+  }
+
+  private BeginCall createBeginCall(Duration timeout) {
+    return new BeginCall(dispatcher, ClientConfig.convertTimeoutToMs("timeout", timeout));
+  }
+
+  private void awaitTermination() {
+    if (!dispatcher.getEnvironment().isEventLoopThread()) {
+      getTermination().join();
+    }
+  }
+}

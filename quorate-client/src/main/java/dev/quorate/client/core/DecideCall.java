@@ -1,0 +1,91 @@
+package dev.quorate.client.core;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.OutcomeUnknownException;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.DecideRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request for commit or rollback. Only a logged outcome completes it with a definite result, and
+ * anything else is an {@link OutcomeUnknownException} (R9).
+ */
+final class DecideCall extends FutureCall<Void> {
+  /** Outlasts any failover, because nobody is there to repeat a background rollback. */
+  private static final long BACKGROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final long transactionId;
+  private final @Nullable RollbackCause rollbackCause;
+  private final Status expectedOutcome;
+
+  /** A null {@code rollbackCause} asks for commit. */
+  DecideCall(
+      long transactionId,
+      @Nullable RollbackCause rollbackCause,
+      Status expectedOutcome,
+      long timeoutNanos) {
+    super(TransactionIds.getGroupId(transactionId), timeoutNanos);
+    this.transactionId = transactionId;
+    this.rollbackCause = rollbackCause;
+    this.expectedOutcome = expectedOutcome;
+  }
+
+  static CompletableFuture<Void> rollBackInBackground(
+      Dispatcher dispatcher, long transactionId, RollbackCause cause) {
+    return new DecideCall(transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS)
+        .submitTo(dispatcher);
+  }
+
+  @Override
+  void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
+    DecideRequest.Builder request =
+        DecideRequest.newBuilder().setRequestId(requestId).setTransactionId(transactionId);
+    if (rollbackCause != null) {
+      request.setRollbackCause(rollbackCause);
+    }
+    batch.addDecides(request);
+  }
+
+  @Override
+  boolean isAwaitedOnClose() {
+    return true;
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
+  Void convertReply(Reply reply) {
+    if (reply.getStatus() == expectedOutcome) {
+      return null;
+    }
+    throw switch (reply.getStatus()) {
+      case ROLLED_BACK ->
+          new TransactionRolledBackException(
+              transactionId, WireConversions.convertRollbackCause(reply.getRollbackCause()));
+      case COMMITTED ->
+          new QuorateException(
+              ErrorCode.ALREADY_COMMITTED,
+              "Transaction " + TransactionIds.format(transactionId) + " has committed");
+      default ->
+          new OutcomeUnknownException(
+              transactionId, WireConversions.convertRefusal("The decision", reply));
+    };
+  }
+
+  @Override
+  void handleRefusal(QuorateException refusal) {
+    super.handleFailure(refusal);
+  }
+
+  @Override
+  public void handleFailure(QuorateException failure) {
+    super.handleFailure(new OutcomeUnknownException(transactionId, failure));
+  }
+}

@@ -1,0 +1,246 @@
+package dev.quorate.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.wire.AttachRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The unanswered calls to one group. It batches them into frames, repeats them after a change of
+ * connection and expires them.
+ *
+ * <p>While a frame awaits its first reply, later calls are held for at most {@link
+ * ClientConfig#maxBatchDelay}. An idle connection therefore sends at once, and a busy one sends
+ * about one frame per reply whatever its request rate.
+ */
+final class GroupSession implements LeaderTracker.Listener {
+  private static final int TARGET_FRAME_BYTES = 256 << 10;
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long POLL_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  private final int groupId;
+  private final ClientEnvironment environment;
+  private final LeaderTracker tracker;
+  private final Consumer<GroupSession> flushScheduler;
+  private final int maxPendingCount;
+  private final long maxBatchDelayNanos;
+  private final ArrayDeque<Call> unsentCalls = new ArrayDeque<>();
+  private final Long2ObjectLinkedOpenHashMap<Call> sentCalls = new Long2ObjectLinkedOpenHashMap<>();
+  private final LongSet attachedResourceIds = new LongOpenHashSet();
+
+  private long lastRequestId;
+  private long connectionEpoch;
+  private long earliestDeadlineNanos = Call.NO_TIMEOUT;
+  private long holdUntilNanos;
+  private long lastUseNanos;
+  private boolean isFlushScheduled;
+  private boolean isHoldTimerScheduled;
+
+  /** {@code flushScheduler} must call {@link #flush} at the end of the event loop's turn. */
+  GroupSession(
+      int groupId,
+      ClientConfig config,
+      ClientEnvironment environment,
+      ClusterView view,
+      Consumer<GroupSession> flushScheduler) {
+    this.groupId = groupId;
+    this.environment = environment;
+    this.flushScheduler = flushScheduler;
+    maxPendingCount = config.maxPendingRequests();
+    maxBatchDelayNanos = config.maxBatchDelay().toNanos();
+    lastUseNanos = environment.getTimeNanos();
+    tracker = new LeaderTracker(groupId, config, environment, view, this);
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  LeaderTracker getTracker() {
+    return tracker;
+  }
+
+  /** Returns a number that changes whenever the leader connection ends. */
+  long getConnectionEpoch() {
+    return connectionEpoch;
+  }
+
+  int getPendingCount() {
+    return unsentCalls.size() + sentCalls.size();
+  }
+
+  /**
+   * Queues {@code call}, or fails it if the session is full. Votes and polls have no deadline and
+   * are always accepted: each vote follows an acquire that was, which bounds their number.
+   */
+  void submit(Call call, long nowNanos) {
+    long deadlineNanos = call.getDeadlineNanos();
+    if (deadlineNanos != Call.NO_TIMEOUT && getPendingCount() >= maxPendingCount) {
+      call.handleFailure(
+          new QuorateException(
+              ErrorCode.OVERLOADED,
+              "Group " + groupId + " has maxPendingRequests = " + maxPendingCount + " unanswered"));
+      return;
+    }
+    unsentCalls.add(call);
+    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
+    lastUseNanos = nowNanos;
+    scheduleFlush();
+  }
+
+  boolean hasCall(Predicate<Call> predicate) {
+    return sentCalls.values().stream().anyMatch(predicate)
+        || unsentCalls.stream().anyMatch(predicate);
+  }
+
+  /** Removes and returns the matching calls, oldest first. Later replies to them are ignored. */
+  List<Call> removeCalls(Predicate<Call> predicate) {
+    List<Call> removedCalls = new ArrayList<>();
+    Predicate<Call> collector = call -> predicate.test(call) && removedCalls.add(call);
+    sentCalls.values().removeIf(collector);
+    unsentCalls.removeIf(collector);
+    return removedCalls;
+  }
+
+  void flush(long nowNanos) {
+    isFlushScheduled = false;
+    if (unsentCalls.isEmpty()) {
+      return;
+    }
+    if (!tracker.isAvailable()) {
+      // Writing to a suspected leader would grow the socket's queue without a bound.
+      tracker.search(nowNanos);
+    } else if (nowNanos < holdUntilNanos) {
+      scheduleHoldTimer(holdUntilNanos - nowNanos);
+    } else {
+      while (!unsentCalls.isEmpty()) {
+        tracker.send(createFrame(nowNanos));
+      }
+    }
+  }
+
+  void tick(long nowNanos) {
+    tracker.tick(nowNanos);
+    if (nowNanos >= earliestDeadlineNanos) {
+      expireCalls(nowNanos);
+    }
+    if (getPendingCount() > 0) {
+      lastUseNanos = nowNanos;
+      tracker.pingIfSilent(
+          nowNanos,
+          hasCall(call -> !call.isLongPoll()) ? PING_INTERVAL_NANOS : POLL_PING_INTERVAL_NANOS);
+      tracker.search(nowNanos);
+    } else if (nowNanos - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
+      lastUseNanos = nowNanos;
+      tracker.disconnect();
+      sentCalls.trim();
+    }
+  }
+
+  QuorateException createTimeoutFailure(Call call, long nowNanos) {
+    long elapsedMs = (nowNanos - call.getStartNanos()) / MILLISECONDS.toNanos(1);
+    return new QuorateException(
+        ErrorCode.UNAVAILABLE,
+        "Group " + groupId + " did not answer in " + elapsedMs + " ms: " + tracker.describeState());
+  }
+
+  @Override
+  public void handleDisconnected() {
+    connectionEpoch++;
+    attachedResourceIds.clear();
+    while (!sentCalls.isEmpty()) {
+      unsentCalls.addFirst(sentCalls.removeLast());
+    }
+    scheduleFlush();
+  }
+
+  @Override
+  public void handleReplies(ReplyBatch replies) {
+    holdUntilNanos = 0;
+    for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
+      completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
+    }
+    for (int index = 0; index < replies.getRepliesCount(); index++) {
+      Reply reply = replies.getReplies(index);
+      completeCall(reply.getRequestId(), reply);
+    }
+    scheduleFlush();
+  }
+
+  private void completeCall(long requestId, Reply reply) {
+    Call call = sentCalls.remove(requestId);
+    if (call != null) {
+      call.handleReply(reply);
+    }
+  }
+
+  private RequestBatch createFrame(long nowNanos) {
+    RequestBatch.Builder frame = RequestBatch.newBuilder();
+    for (int sizeBytes = 0; sizeBytes < TARGET_FRAME_BYTES && !unsentCalls.isEmpty(); ) {
+      Call call = unsentCalls.remove();
+      ResourceRoute resource = call.getResource();
+      if (resource != null && attachedResourceIds.add(resource.id())) {
+        // Its reply is ignored: if it is refused, so is every call that names the resource.
+        frame.addAttaches(
+            AttachRequest.newBuilder()
+                .setRequestId(++lastRequestId)
+                .setResourceName(resource.name().value()));
+      }
+      sentCalls.put(++lastRequestId, call);
+      call.addTo(frame, lastRequestId, nowNanos);
+      sizeBytes += call.estimateSizeBytes();
+      if (!call.isLongPoll()) {
+        holdUntilNanos = nowNanos + maxBatchDelayNanos;
+      }
+    }
+    return frame.build();
+  }
+
+  private void expireCalls(long nowNanos) {
+    earliestDeadlineNanos = Call.NO_TIMEOUT;
+    List<Call> expiredCalls =
+        removeCalls(
+            call -> {
+              if (call.getDeadlineNanos() <= nowNanos) {
+                return true;
+              }
+              earliestDeadlineNanos = Math.min(earliestDeadlineNanos, call.getDeadlineNanos());
+              return false;
+            });
+    expiredCalls.forEach(call -> call.handleFailure(createTimeoutFailure(call, nowNanos)));
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && !unsentCalls.isEmpty()) {
+      isFlushScheduled = true;
+      flushScheduler.accept(this);
+    }
+  }
+
+  private void scheduleHoldTimer(long delayNanos) {
+    if (!isHoldTimerScheduled) {
+      isHoldTimerScheduled = true;
+      environment.schedule(
+          delayNanos,
+          () -> {
+            isHoldTimerScheduled = false;
+            scheduleFlush();
+          });
+    }
+  }
+}

@@ -1,0 +1,312 @@
+package dev.quorate.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.Redirect;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Welcome;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a connection to the leader of one group.
+ *
+ * <p>A probe is a connection that sends a ping; the one that is answered without a redirect becomes
+ * the leader connection. A leader that leaves a ping unanswered is suspected. It keeps its
+ * connection while the other replicas are probed, so a leader that is merely slow loses nothing.
+ */
+final class LeaderTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
+
+  /** Counted in ticks and not in time, so that a stall of the client itself suspects nobody. */
+  private static final int PING_TIMEOUT_TICKS = 8;
+
+  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
+  private static final long ELECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(160);
+  private static final long OUTAGE_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final int ELECTION_ROUND_COUNT = 20;
+  private static final int REDISCOVERY_ROUND = 3;
+  private static final long SLOW_SEARCH_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A connection can be half-open while its node is healthy, so a second one is tried. */
+  private static final long PARALLEL_CONNECTION_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** Receives the events of the leader connection. */
+  interface Listener {
+    /** Reports that the connection ended; requests sent on it get no reply. */
+    void handleDisconnected();
+
+    /** Reports a frame from the leader. The first one of a connection makes it available. */
+    void handleReplies(ReplyBatch replies);
+  }
+
+  private final int groupId;
+  private final ClientConfig config;
+  private final ClientEnvironment environment;
+  private final ClusterView view;
+  private final Listener listener;
+  private final List<Link> probes = new ArrayList<>();
+  private final Set<ServerAddress> addressesOfRound = new HashSet<>();
+
+  private @Nullable Link leader;
+  private long leaderTerm;
+  private int presumedLeaderNodeId = ClusterView.NO_NODE;
+  private boolean isPingOutstanding;
+  private int unansweredTickCount;
+  private int roundCount;
+  private long searchStartNanos;
+  private long nextRoundNanos;
+  private boolean hasProbeFailed;
+  private String lastFailure = "no reply";
+  private long witnessedTerm;
+  private long witnessedIndex;
+
+  LeaderTracker(
+      int groupId,
+      ClientConfig config,
+      ClientEnvironment environment,
+      ClusterView view,
+      Listener listener) {
+    this.groupId = groupId;
+    this.config = config;
+    this.environment = environment;
+    this.view = view;
+    this.listener = listener;
+  }
+
+  /** Returns whether a leader is connected and not suspected. */
+  boolean isAvailable() {
+    return leader != null && unansweredTickCount < PING_TIMEOUT_TICKS;
+  }
+
+  /** Returns whether the group seems to have no leader, as opposed to not being connected yet. */
+  boolean isFailing(long nowNanos) {
+    return leader != null
+        ? !isAvailable()
+        : hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SLOW_SEARCH_NANOS);
+  }
+
+  /** Returns the last node that led or was named as leader, or {@link ClusterView#NO_NODE}. */
+  int getPresumedLeaderNodeId() {
+    return presumedLeaderNodeId == ClusterView.NO_NODE
+        ? view.getLeaderNodeId(groupId)
+        : presumedLeaderNodeId;
+  }
+
+  String describeState() {
+    return leader == null ? "no leader (" + lastFailure + ")" : "leader " + leader.address;
+  }
+
+  /** Sends a frame. The caller has checked {@link #isAvailable}. */
+  void send(RequestBatch requests) {
+    if (leader == null) {
+      throw new IllegalStateException("Group " + groupId + " has no leader connection");
+    }
+    leader.connection.send(requests);
+  }
+
+  /** Records a term from a database. A leader of a lower term is told through a new Hello. */
+  void witnessTerm(long term) {
+    if (term > witnessedTerm) {
+      witnessedTerm = term;
+      disconnect();
+    }
+  }
+
+  /** Pings a leader that has been silent for {@code intervalNanos}. */
+  void pingIfSilent(long nowNanos, long intervalNanos) {
+    if (leader != null && !isPingOutstanding && nowNanos - leader.activeNanos >= intervalNanos) {
+      isPingOutstanding = true;
+      send(RequestBatch.getDefaultInstance());
+    }
+  }
+
+  void tick(long nowNanos) {
+    if (isPingOutstanding && unansweredTickCount < PING_TIMEOUT_TICKS) {
+      unansweredTickCount++;
+    }
+    // Probes are in order of age.
+    while (!probes.isEmpty() && nowNanos - probes.get(0).activeNanos >= PROBE_TIMEOUT_NANOS) {
+      probes.get(0).handleClosed("no reply");
+    }
+  }
+
+  /** Starts a round of probes if no leader is available and the backoff has elapsed. */
+  void search(long nowNanos) {
+    if (isAvailable() || nowNanos < nextRoundNanos) {
+      return;
+    }
+    if (++roundCount == 1) {
+      searchStartNanos = nowNanos;
+    }
+    nextRoundNanos = nowNanos + computeBackoffNanos();
+    addressesOfRound.clear();
+    ServerAddress presumedLeader = view.findAddress(getPresumedLeaderNodeId());
+    if (roundCount == 1 && leader == null && presumedLeader != null) {
+      startProbe(presumedLeader, nowNanos);
+      return;
+    }
+    view.listReplicaAddresses(groupId).forEach(address -> startProbe(address, nowNanos));
+    if (roundCount >= REDISCOVERY_ROUND) {
+      startProbe(view.getAnyAddress(environment.nextRandomLong()), nowNanos);
+    }
+  }
+
+  /** Closes all connections. The next {@link #search} starts without a backoff. */
+  void disconnect() {
+    endSearch();
+    closeLeader();
+  }
+
+  private long computeBackoffNanos() {
+    long limitNanos =
+        roundCount > ELECTION_ROUND_COUNT
+            ? OUTAGE_BACKOFF_NANOS
+            : Math.min(FIRST_BACKOFF_NANOS * roundCount, ELECTION_BACKOFF_NANOS);
+    return limitNanos - Math.floorMod(environment.nextRandomLong(), limitNanos / 2);
+  }
+
+  private void startProbe(ServerAddress address, long nowNanos) {
+    boolean isRedundant =
+        (leader != null && leader.isRecentLinkTo(address, nowNanos))
+            || probes.stream().anyMatch(probe -> probe.isRecentLinkTo(address, nowNanos));
+    if (addressesOfRound.add(address) && !isRedundant) {
+      probes.add(new Link(address, nowNanos));
+    }
+  }
+
+  private void endSearch() {
+    probes.forEach(probe -> probe.connection.close());
+    probes.clear();
+    addressesOfRound.clear();
+    roundCount = 0;
+    nextRoundNanos = 0;
+    hasProbeFailed = false;
+  }
+
+  private void closeLeader() {
+    if (leader != null) {
+      leader.connection.close();
+      leader = null;
+      isPingOutstanding = false;
+      unansweredTickCount = 0;
+      listener.handleDisconnected();
+    }
+  }
+
+  /** A probe or the leader connection. */
+  private final class Link implements Connection.Listener {
+    private final ServerAddress address;
+    private final Connection connection;
+    private int nodeId;
+
+    /** When the probe started, or when the leader last sent a frame. */
+    private long activeNanos;
+
+    Link(ServerAddress address, long nowNanos) {
+      this.address = address;
+      activeNanos = nowNanos;
+      Hello hello =
+          Discovery.createHello(config, Hello.Purpose.CLIENT)
+              .setClusterId(view.getClusterId())
+              .setGroupId(groupId)
+              .setWitnessedPosition(
+                  LogPosition.newBuilder().setTerm(witnessedTerm).setIndex(witnessedIndex))
+              .build();
+      connection = environment.connect(address, hello, this);
+    }
+
+    boolean isRecentLinkTo(ServerAddress target, long nowNanos) {
+      return address.equals(target) && nowNanos - activeNanos < PARALLEL_CONNECTION_DELAY_NANOS;
+    }
+
+    @Override
+    public void handleWelcome(Welcome welcome) {
+      if (welcome.getRefusal().isEmpty()) {
+        nodeId = welcome.getNodeId();
+        view.update(welcome.getTopology());
+        connection.send(RequestBatch.getDefaultInstance());
+      } else {
+        handleClosed("refused: " + welcome.getRefusal());
+      }
+    }
+
+    @Override
+    public void handleReplies(ReplyBatch replies) {
+      if (replies.hasRedirect()) {
+        if (equals(leader)) {
+          listener.handleReplies(replies);
+        }
+        followRedirect(replies.getRedirect());
+        return;
+      }
+      LogPosition position = replies.getPosition();
+      if (!equals(leader)) {
+        if (leader != null && position.getTerm() < leaderTerm) {
+          handleClosed("leader of the earlier term " + position.getTerm());
+          return;
+        }
+        probes.remove(this);
+        closeLeader();
+        leader = this;
+        leaderTerm = position.getTerm();
+        presumedLeaderNodeId = nodeId;
+        LOGGER.debug("Group {} is led by {} in term {}", groupId, address, leaderTerm);
+      }
+      if (roundCount > 0 || !probes.isEmpty()) {
+        endSearch();
+      }
+      activeNanos = environment.getTimeNanos();
+      isPingOutstanding = false;
+      unansweredTickCount = 0;
+      witnessedTerm = Math.max(witnessedTerm, position.getTerm());
+      witnessedIndex = Math.max(witnessedIndex, position.getIndex());
+      listener.handleReplies(replies);
+    }
+
+    @Override
+    public void handleClosed(String reason) {
+      lastFailure = address + ": " + reason;
+      LOGGER.debug("Connection for group {} ended: {}", groupId, lastFailure);
+      hasProbeFailed |= !equals(leader);
+      release();
+    }
+
+    private void followRedirect(Redirect redirect) {
+      view.update(redirect.getTopology());
+      ServerAddress target = view.findAddress(redirect.getLeaderNodeId());
+      if (target == null) {
+        handleClosed("the replica knows no leader");
+        hasProbeFailed = true;
+        return;
+      }
+      release();
+      if (leader == null) {
+        presumedLeaderNodeId = redirect.getLeaderNodeId();
+      }
+      startProbe(target, environment.getTimeNanos());
+    }
+
+    private void release() {
+      if (equals(leader)) {
+        closeLeader();
+      } else {
+        probes.remove(this);
+        connection.close();
+      }
+    }
+  }
+}

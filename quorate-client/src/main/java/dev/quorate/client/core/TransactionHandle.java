@@ -1,0 +1,96 @@
+package dev.quorate.client.core;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutcomeUnknownException;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link GlobalTransaction}. */
+final class TransactionHandle implements GlobalTransaction {
+  private final Dispatcher dispatcher;
+  private final TransactionContext context;
+  private volatile TransactionContext.@Nullable Scope scope;
+  private volatile boolean isDecisionRequested;
+
+  TransactionHandle(Dispatcher dispatcher, long transactionId) {
+    this.dispatcher = dispatcher;
+    context = TransactionContext.forTransaction(transactionId);
+  }
+
+  void bindToThread() {
+    scope = context.bind();
+  }
+
+  @Override
+  public long getId() {
+    return context.getTransactionId();
+  }
+
+  @Override
+  public TransactionContext getContext() {
+    return context;
+  }
+
+  @Override
+  public void commit() {
+    awaitDecision(this::commitAsync);
+  }
+
+  @Override
+  public CompletableFuture<Void> commitAsync() {
+    return decide(context.isRollbackOnly() ? RollbackCause.BRANCH_FAILED : null, Status.COMMITTED);
+  }
+
+  @Override
+  public void rollback() {
+    awaitDecision(this::rollbackAsync);
+  }
+
+  @Override
+  public CompletableFuture<Void> rollbackAsync() {
+    context.markRollbackOnly();
+    return decide(RollbackCause.REQUESTED, Status.ROLLED_BACK);
+  }
+
+  @Override
+  public void close() {
+    if (!isDecisionRequested) {
+      context.markRollbackOnly();
+      endPhaseOne();
+      var unused = DecideCall.rollBackInBackground(dispatcher, getId(), RollbackCause.REQUESTED);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return context.toString();
+  }
+
+  private CompletableFuture<Void> decide(@Nullable RollbackCause cause, Status expectedOutcome) {
+    endPhaseOne();
+    return new DecideCall(getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos())
+        .submitTo(dispatcher);
+  }
+
+  private void endPhaseOne() {
+    isDecisionRequested = true;
+    TransactionContext.Scope boundScope = scope;
+    if (boundScope != null) {
+      boundScope.close();
+    }
+  }
+
+  private void awaitDecision(Supplier<CompletableFuture<Void>> decision) {
+    try {
+      dispatcher.<Void>await(decision);
+    } catch (QuorateException e) {
+      throw e.getCode() == ErrorCode.INTERRUPTED ? new OutcomeUnknownException(getId(), e) : e;
+    }
+  }
+}

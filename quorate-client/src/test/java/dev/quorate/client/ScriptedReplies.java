@@ -1,0 +1,61 @@
+package dev.quorate.client;
+
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The replies of a mock leader. A null status leaves that kind of request unanswered. */
+public final class ScriptedReplies {
+  public volatile Status beginStatus = Status.OK;
+  public volatile Status acquireStatus = Status.OK;
+  public volatile Status voteStatus = Status.OK;
+  public volatile Status commitStatus = Status.COMMITTED;
+  public volatile Status rollbackStatus = Status.ROLLED_BACK;
+  public volatile Status outcomeStatus = Status.UNDECIDED;
+  public volatile Status lockCheckStatus = Status.OK;
+
+  private final AtomicLong lastSequence = new AtomicLong();
+
+  /** Returns the reply frame for {@code requests}, or null if there is none. */
+  public ReplyBatch createReplies(int groupId, long term, RequestBatch requests) {
+    ReplyBatch.Builder batch =
+        ReplyBatch.newBuilder().setPosition(LogPosition.newBuilder().setTerm(term).setIndex(7));
+    if (beginStatus != null) {
+      requests
+          .getBeginsList()
+          .forEach(
+              begin ->
+                  batch.addReplies(
+                      Reply.newBuilder()
+                          .setRequestId(begin.getRequestId())
+                          .setStatus(beginStatus)
+                          .setTransactionId(
+                              TransactionIds.create(groupId, lastSequence.incrementAndGet()))));
+    }
+    requests.getAcquiresList().forEach(call -> add(batch, call.getRequestId(), acquireStatus));
+    requests.getVotesList().forEach(call -> add(batch, call.getRequestId(), voteStatus));
+    requests.getLockChecksList().forEach(call -> add(batch, call.getRequestId(), lockCheckStatus));
+    requests
+        .getOutcomeQueriesList()
+        .forEach(call -> add(batch, call.getRequestId(), outcomeStatus));
+    for (var decide : requests.getDecidesList()) {
+      add(batch, decide.getRequestId(), decide.hasRollbackCause() ? rollbackStatus : commitStatus);
+    }
+    boolean isPing = requests.getSerializedSize() == 0;
+    return isPing || batch.getRepliesCount() + batch.getSucceededRequestIdsCount() > 0
+        ? batch.build()
+        : null;
+  }
+
+  private static void add(ReplyBatch.Builder batch, long requestId, Status status) {
+    if (status == Status.OK) {
+      batch.addSucceededRequestIds(requestId);
+    } else if (status != null) {
+      batch.addReplies(Reply.newBuilder().setRequestId(requestId).setStatus(status));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.quorate.client.core;
+
+import static dev.quorate.client.core.ClientFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+/** The client's share of the failover time, for any jitter and any moment of the failure. */
+class FailoverPropertiesTest {
+  private MockCluster cluster;
+  private ClientCore client;
+
+  @Property(tries = 200, seed = "1")
+  void beginMovesToAnotherNodeBeforeAnyElection(@ForAll long seed, @ForAll boolean isCrash) {
+    beginAndFailLeader(seed, isCrash);
+    CompletableFuture<GlobalTransaction> begin = client.beginAsync(TIMEOUT);
+
+    assertThat(cluster.measureMs(() -> begin)).isLessThan(isCrash ? 50 : 320);
+    assertThat(begin).isCompleted();
+  }
+
+  @Property(tries = 200, seed = "2")
+  void commitFollowsTheElection(
+      @ForAll long seed, @ForAll boolean isCrash, @ForAll @IntRange(max = 1_500) int electionMs) {
+    CompletableFuture<Void> commit = beginAndFailLeader(seed, isCrash).commitAsync();
+    cluster.schedule(TimeUnit.MILLISECONDS.toNanos(electionMs), () -> cluster.setLeader(0, 3));
+
+    assertThat(cluster.measureMs(() -> commit)).isLessThan(Math.max(electionMs, 300) + 200);
+    assertThat(commit).isCompleted();
+  }
+
+  @Property(tries = 200, seed = "3")
+  void minorityIsRefusedWithinOneSecond(
+      @ForAll long seed, @ForAll boolean isCrash, @ForAll boolean isLeaderKnown) {
+    beginAndFailLeader(seed, isCrash);
+    cluster.pauseNode(3);
+    for (int groupId = 0; groupId < MockCluster.GROUP_COUNT; groupId++) {
+      cluster.setLeader(groupId, isLeaderKnown ? 3 : 0);
+    }
+    for (int attempt = 0; attempt < 10; attempt++) {
+      CompletableFuture<GlobalTransaction> begin = client.beginAsync(TIMEOUT);
+      assertThat(cluster.measureMs(() -> begin)).isLessThan(1_000);
+      assertThat(begin).isCompletedExceptionally();
+    }
+    assertThat(cluster.connections).hasSizeLessThan(500);
+  }
+
+  private GlobalTransaction beginAndFailLeader(long seed, boolean isCrash) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    GlobalTransaction transaction = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join();
+    cluster.runFor(Math.floorMod(seed, 200));
+    if (isCrash) {
+      cluster.crashNode(1);
+    } else {
+      cluster.pauseNode(1);
+    }
+    return transaction;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.quorate.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest extends ClientFixture {
+  @Test
+  void consecutiveClientsBeginInConsecutiveGroups() {
+    for (int clientIndex = 0; clientIndex < 2 * MockCluster.GROUP_COUNT; clientIndex++) {
+      client = cluster.connectClient(MockCluster.createConfig(), clientIndex);
+      assertThat(beginAndGetGroupId()).isEqualTo(clientIndex % MockCluster.GROUP_COUNT);
+    }
+  }
+
+  @Test
+  void participantBeginsInGroupOfItsResource() {
+    client = cluster.connectClient(MockCluster.createConfig(), 4);
+    openResource();
+
+    assertThat(beginAndGetGroupId()).isZero();
+    assertThat(cluster.listOpenConnections()).hasSize(1);
+  }
+
+  @Test
+  void beginLeavesOverloadedGroupAndReturnsLater() {
+    cluster.scripts[0].beginStatus = Status.OVERLOADED;
+    assertThat(beginAndGetGroupId()).isNotZero();
+
+    cluster.scripts[0].beginStatus = Status.OK;
+    cluster.runFor(1_000);
+    assertThat(beginAndGetGroupId()).isZero();
+  }
+
+  @Test
+  void beginIsRefusedWhenEveryGroupIsOverloaded() {
+    Stream.of(cluster.scripts).forEach(script -> script.beginStatus = Status.OVERLOADED);
+    assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void slowLeaderKeepsItsConnectionAndGetsNoDuplicate() {
+    GlobalTransaction transaction = beginTransaction();
+    var leaderConnection = cluster.listOpenConnections().get(0);
+    cluster.pauseNode(1);
+    CompletableFuture<Void> commit = transaction.commitAsync();
+    cluster.runFor(3_000);
+    cluster.resumeNodes();
+    getResult(commit);
+
+    assertThat(cluster.listOpenConnections()).containsExactly(leaderConnection);
+    assertThat(cluster.listRequests(RequestBatch::getDecidesList)).hasSize(1);
+  }
+
+  @Test
+  void halfOpenConnectionIsReplaced() {
+    GlobalTransaction transaction = beginTransaction();
+    cluster.listOpenConnections().get(0).isHalfOpen = true;
+    CompletableFuture<Void> commit = transaction.commitAsync();
+
+    assertThat(cluster.measureMs(() -> commit)).isLessThan(1_300);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void idleSessionIsClosedAndReopened() {
+    beginTransaction();
+    cluster.runFor(31_000);
+
+    assertThat(cluster.listOpenConnections()).isEmpty();
+    assertThat(beginAndGetGroupId()).isZero();
+  }
+
+  @Test
+  void callsOfOneTurnShareOneFrame() {
+    beginTransaction();
+    cluster.leaderFrames.clear();
+    getResult(CompletableFuture.allOf(startBegins(100).toArray(CompletableFuture[]::new)));
+
+    assertThat(cluster.leaderFrames).extracting(RequestBatch::getBeginsCount).containsExactly(100);
+  }
+
+  @Test
+  void callsAreHeldForAtMostMaxBatchDelayWhileFrameIsUnanswered() {
+    client =
+        cluster.connectClient(
+            MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(10)), 0);
+    beginTransaction();
+    cluster.leaderFrames.clear();
+    cluster.scripts[0].beginStatus = null;
+    for (int elapsedMs = 0; elapsedMs < 5; elapsedMs++) {
+      startBegins(1);
+      cluster.runFor(1);
+    }
+    cluster.runFor(6);
+
+    assertThat(cluster.leaderFrames).extracting(RequestBatch::getBeginsCount).containsExactly(1, 4);
+  }
+
+  @Test
+  void lostRepliesExpireAndFreeTheirCapacity() {
+    cluster.scripts[0].beginStatus = null;
+    List<CompletableFuture<GlobalTransaction>> lostBegins = startBegins(100_000);
+
+    assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    cluster.runFor(5_100);
+    assertThat(lostBegins).allMatch(CompletableFuture::isCompletedExceptionally);
+    cluster.scripts[0].beginStatus = Status.OK;
+    assertThat(beginAndGetGroupId()).isZero();
+  }
+
+  @Test
+  void connectNamesUnreachableSeed() {
+    cluster.crashNode(2);
+    assertThat(getConnectFailure()).hasMessageContaining("node:2=connection reset");
+  }
+
+  @Test
+  void connectReportsPermanentRefusal() {
+    cluster.welcome.setRefusal("unsupported protocol version");
+    assertThat(getConnectFailure()).hasMessageContaining("unsupported protocol version");
+  }
+
+  private QuorateException getConnectFailure() {
+    return getResult(
+        ClientCore.connectAsync(MockCluster.createConfig().build(), cluster, 0)
+            .handle((connected, failure) -> (QuorateException) failure.getCause()));
+  }
+
+  private List<CompletableFuture<GlobalTransaction>> startBegins(int count) {
+    return IntStream.range(0, count).mapToObj(index -> client.beginAsync(TIMEOUT)).toList();
+  }
+
+  private int beginAndGetGroupId() {
+    return TransactionIds.getGroupId(beginTransaction().getId());
+  }
+}
