@@ -1,0 +1,34 @@
+package dev.quorate.testkit.history;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * The clock of all records: microseconds since the epoch, read from the wall clock once and then
+ * advanced by the monotonic clock. Processes on one machine agree within a few microseconds.
+ */
+public final class HistoryClock {
+  /** The time of an event that did not happen. It compares as later than every other time. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final int CALIBRATION_SAMPLE_COUNT = 200;
+  private static final long ORIGIN_NS = measureOriginNs();
+
+  private HistoryClock() {}
+
+  public static long getTimeUs() {
+    return (ORIGIN_NS + System.nanoTime()) / 1_000;
+  }
+
+  /** A delay between the two clock readings only lowers a sample, so the highest is the best. */
+  private static long measureOriginNs() {
+    long originNs = Long.MIN_VALUE;
+    for (int sample = 0; sample < CALIBRATION_SAMPLE_COUNT; sample++) {
+      Instant wallTime = Instant.now();
+      long monotonicNs = System.nanoTime();
+      originNs =
+          Math.max(originNs, ChronoUnit.NANOS.between(Instant.EPOCH, wallTime) - monotonicNs);
+    }
+    return originNs;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.quorate.testkit.load;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.history.HistoryClock;
+import dev.quorate.testkit.participant.BranchCaller;
+import dev.quorate.testkit.participant.ClientFactory;
+import dev.quorate.testkit.workload.Phase;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Initiates an equal share of a workload's transactions and records them.
+ *
+ * <p>A run is one or more calls of {@link #startLoad}, then {@link #awaitIdle}, a wait until the
+ * coordinators have no backlog, and {@link #probeCluster}.
+ */
+public final class LoadWorker implements AutoCloseable {
+  private static final long IDLE_POLL_INTERVAL_NS = 10_000_000;
+  private static final long OUTCOME_TIMEOUT_US = 30_000_000;
+
+  private final Catalog catalog;
+  private final List<QuorateClient> clients;
+  private final List<TransactionPlanner> planners;
+  private final TransactionRun.Environment environment;
+  private final ClusterProber prober;
+  private volatile boolean isStopped;
+
+  /** Connects one client for each of this worker's share of the first service's instances. */
+  public LoadWorker(
+      Catalog catalog,
+      LoadWorkerSpec spec,
+      ClientFactory clientFactory,
+      BranchCaller branchCaller,
+      Path historyDirectory) {
+    this.catalog = catalog;
+    String workerName = "load-" + spec.workerIndex();
+    int totalClientCount =
+        Math.max(catalog.getWorkload().services().getFirst().instanceCount(), spec.workerCount());
+    clients =
+        IntStream.iterate(
+                spec.workerIndex(),
+                index -> index < totalClientCount,
+                index -> index + spec.workerCount())
+            .mapToObj(index -> clientFactory.connectClient("initiator." + index))
+            .toList();
+    SourcePool sourcePool = new SourcePool(catalog.getWorkload());
+    int firstGeneratorIndex = spec.workerIndex() * spec.generatorCount();
+    int totalGeneratorCount = spec.workerCount() * spec.generatorCount();
+    planners =
+        IntStream.range(firstGeneratorIndex, firstGeneratorIndex + spec.generatorCount())
+            .mapToObj(
+                index -> new TransactionPlanner(catalog, sourcePool, index, totalGeneratorCount))
+            .toList();
+    environment =
+        new TransactionRun.Environment(
+            new BranchRouter(catalog, branchCaller),
+            Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("think-time").daemon().factory()),
+            new TransactionRecorder(sourcePool, historyDirectory, workerName));
+    prober = new ClusterProber(clients, environment.router(), historyDirectory, workerName);
+  }
+
+  /**
+   * Offers {@code phases}, whose offsets count from the {@link HistoryClock} time {@code
+   * startTimeUs}. The result completes after the last arrival; only then may another load start,
+   * which continues with new keys.
+   */
+  public CompletableFuture<Void> startLoad(List<Phase> phases, long startTimeUs) {
+    isStopped = false;
+    Executor threads = task -> Thread.ofPlatform().name("arrivals").daemon().start(task);
+    return CompletableFuture.allOf(
+        planners.stream()
+            .map(
+                planner ->
+                    CompletableFuture.runAsync(
+                        () -> generateArrivals(planner, phases, startTimeUs), threads))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Ends the current load early, as when a step is already known to be too fast. */
+  public void stopLoad() {
+    isStopped = true;
+  }
+
+  public LoadCounters getCounters() {
+    return environment.recorder().getCounters();
+  }
+
+  /**
+   * Waits until every initiator has finished, and then flushes the history. Abandoned transactions
+   * may still be undecided; see {@link LoadCounters#lastAbandonedDeadlineUs}.
+   *
+   * @return false if {@code timeout} expired first, in which case the history is incomplete
+   */
+  public boolean awaitIdle(Duration timeout) {
+    long deadlineUs = HistoryClock.getTimeUs() + TimeUnit.MICROSECONDS.convert(timeout);
+    while (getCounters().openCount() > 0 && HistoryClock.getTimeUs() < deadlineUs) {
+      LockSupport.parkNanos(IDLE_POLL_INTERVAL_NS);
+    }
+    boolean isIdle = getCounters().openCount() == 0;
+    environment.recorder().flush();
+    return isIdle;
+  }
+
+  /** Records final outcomes and lock probes for the safety checks. Call it after the drain. */
+  public void probeCluster() {
+    long deadlineUs =
+        Math.max(HistoryClock.getTimeUs(), getCounters().lastAbandonedDeadlineUs())
+            + OUTCOME_TIMEOUT_US;
+    prober.recordOutcomes(environment.recorder().listQueryTransactionIds(), deadlineUs);
+    prober.recordProbes(environment.recorder().listProbeWrites());
+  }
+
+  @Override
+  public void close() {
+    stopLoad();
+    environment.timer().shutdownNow();
+    clients.forEach(QuorateClient::abort);
+    environment.recorder().close();
+  }
+
+  /** A generator that falls behind catches up, and latency still counts from the schedule. */
+  private void generateArrivals(TransactionPlanner planner, List<Phase> phases, long startTimeUs) {
+    int clientIndex = planners.indexOf(planner) * clients.size() / planners.size();
+    for (int phaseIndex = 0; phaseIndex < phases.size(); phaseIndex++) {
+      Phase phase = phases.get(phaseIndex);
+      TrafficMix mix = new TrafficMix(catalog.getWorkload(), phase, phaseIndex);
+      double ratePerS = phase.getRatePerS();
+      double offsetUs = phase.startMs() * 1e3 + planner.drawGapUs(ratePerS);
+      for (;
+          offsetUs < phase.getEndMs() * 1e3 && !isStopped;
+          offsetUs += planner.drawGapUs(ratePerS)) {
+        long arrivalTimeUs = startTimeUs + (long) offsetUs;
+        sleepUntil(arrivalTimeUs);
+        TransactionPlan plan = planner.planTransaction(mix, (long) offsetUs / 1_000);
+        clientIndex = (clientIndex + 1) % clients.size();
+        new TransactionRun(environment, plan, arrivalTimeUs).start(clients.get(clientIndex));
+      }
+    }
+  }
+
+  private static void sleepUntil(long timeUs) {
+    for (long nowUs = HistoryClock.getTimeUs(); nowUs < timeUs; nowUs = HistoryClock.getTimeUs()) {
+      LockSupport.parkNanos((timeUs - nowUs) * 1_000);
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.quorate.testkit.participant.memory;
+
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.testkit.history.BranchResult;
+import dev.quorate.testkit.history.BranchWrite;
+import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.history.DeliveryRecord;
+import dev.quorate.testkit.history.StripedRecordWriter;
+import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchFailures;
+import dev.quorate.testkit.participant.ClientFactory;
+import dev.quorate.testkit.participant.InstanceFaults;
+import dev.quorate.testkit.participant.ParticipantSettings;
+import dev.quorate.testkit.participant.RecordingPhaseTwoHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of an instance, with its own client. A branch is a chain of callbacks: acquire,
+ * the optional delay, the local commit, the vote.
+ */
+final class MemoryInstance {
+  private enum State {
+    RUNNING,
+    PAUSED,
+    KILLED
+  }
+
+  /** What all instances of a process share. */
+  record Environment(
+      Catalog catalog,
+      ParticipantSettings settings,
+      ClientFactory clientFactory,
+      ScheduledExecutorService timer,
+      StripedRecordWriter<DeliveryRecord> deliveryWriter) {}
+
+  private final Environment environment;
+  private final MemoryDatabase database;
+  private final InstanceFaults faults;
+  private final QuorateClient client;
+  private final Resource resource;
+  private final List<Runnable> pausedSteps = new ArrayList<>();
+  private volatile State state = State.RUNNING;
+
+  MemoryInstance(
+      Environment environment,
+      Catalog.Instance instance,
+      MemoryDatabase database,
+      InstanceFaults faults) {
+    this.environment = environment;
+    this.database = database;
+    this.faults = faults;
+    client = environment.clientFactory().connectClient(instance.formatName());
+    resource =
+        client.openResource(
+            instance.database().name(),
+            new RecordingPhaseTwoHandler(
+                this::applyBatch,
+                instance.database().index(),
+                faults,
+                environment.deliveryWriter()::writeRecord));
+    resource.witnessTerm(database.getTerm());
+  }
+
+  boolean isRunning() {
+    return state == State.RUNNING;
+  }
+
+  void callBranch(BranchCall call, Consumer<BranchResult> callback) {
+    switch (state) {
+      case RUNNING -> acquireLocks(call, callback);
+      case PAUSED -> runStep(() -> callBranch(call, callback));
+      case KILLED -> callback.accept(BranchResult.UNREACHABLE);
+    }
+  }
+
+  synchronized void pause() {
+    if (state == State.RUNNING) {
+      state = State.PAUSED;
+    }
+  }
+
+  void resume() {
+    changeState(State.RUNNING);
+  }
+
+  /** Ends the incarnation: no branch commits locally afterwards, and no pending vote is sent. */
+  void kill() {
+    client.abort();
+    changeState(State.KILLED);
+  }
+
+  private void changeState(State newState) {
+    List<Runnable> steps;
+    synchronized (this) {
+      if (state != State.KILLED) {
+        state = newState;
+      }
+      steps = List.copyOf(pausedSteps);
+      pausedSteps.clear();
+    }
+    steps.forEach(Runnable::run);
+  }
+
+  /** Runs {@code step} now, or at the end of the current pause. */
+  private void runStep(Runnable step) {
+    if (state == State.PAUSED) {
+      synchronized (this) {
+        if (state == State.PAUSED) {
+          pausedSteps.add(step);
+          return;
+        }
+      }
+    }
+    step.run();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback receives every failure.
+  private void acquireLocks(BranchCall call, Consumer<BranchResult> callback) {
+    if (faults.isDatabaseUnreachable()) {
+      callback.accept(BranchResult.FAILED);
+      return;
+    }
+    Branch branch = resource.openBranch(TransactionContext.forTransaction(call.transactionId()));
+    List<LockKey> keys = createKeys(call.write());
+    CompletableFuture<Void> grant =
+        environment.settings().takesReservations(call.write())
+            ? branch.acquireAsync(List.of(), keys)
+            : branch.acquireAsync(keys, List.of());
+    grant.whenComplete(
+        (_, failure) -> {
+          Runnable step = () -> finishBranch(call, branch, failure, callback);
+          if (failure != null || call.localCommitDelayUs() == 0) {
+            runStep(step);
+          } else {
+            environment
+                .timer()
+                .schedule(() -> runStep(step), call.localCommitDelayUs(), TimeUnit.MICROSECONDS);
+          }
+        });
+  }
+
+  private List<LockKey> createKeys(BranchWrite write) {
+    String tableName = environment.catalog().getTable(write.tableIndex()).name();
+    List<LockKey> keys = new ArrayList<>(write.rows().size());
+    for (int position = 0; position < write.rows().size(); position++) {
+      keys.add(LockKey.inNamespace(tableName).addInteger(write.rows().getLong(position)).build());
+    }
+    return keys;
+  }
+
+  private void finishBranch(
+      BranchCall call,
+      Branch branch,
+      @Nullable Throwable acquireFailure,
+      Consumer<BranchResult> callback) {
+    if (state == State.KILLED) {
+      callback.accept(BranchResult.NO_RESPONSE);
+      return;
+    }
+    BranchResult result;
+    if (acquireFailure != null) {
+      result = BranchFailures.classifyFailure(acquireFailure);
+    } else if (faults.isDatabaseUnreachable()) {
+      result = BranchResult.FAILED;
+    } else {
+      result =
+          call.isProbe()
+              ? BranchResult.SUCCEEDED
+              : database.commitBranch(call, branch.getBranchId());
+    }
+    branch.vote(selectVote(call, result));
+    callback.accept(result);
+  }
+
+  private BranchVote selectVote(BranchCall call, BranchResult result) {
+    if (result != BranchResult.SUCCEEDED) {
+      return BranchVote.FAILED;
+    }
+    if (call.isProbe()) {
+      return BranchVote.READ_ONLY;
+    }
+    return environment.settings().defersWrite(call.write())
+        ? BranchVote.PREPARED_DEFERRED
+        : BranchVote.PREPARED;
+  }
+
+  private CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
+    CompletableFuture<PhaseTwoReport> report = new CompletableFuture<>();
+    runStep(
+        () ->
+            report.complete(
+                state == State.KILLED || faults.isDatabaseUnreachable()
+                    ? new PhaseTwoReport.Failed("The database is unreachable")
+                    : database.applyBatch(batch)));
+    return report;
+  }
+}

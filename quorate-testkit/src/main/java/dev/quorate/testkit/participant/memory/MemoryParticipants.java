@@ -1,0 +1,120 @@
+package dev.quorate.testkit.participant.memory;
+
+import dev.quorate.testkit.history.BranchResult;
+import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.history.DeliveryRecord;
+import dev.quorate.testkit.history.StripedRecordWriter;
+import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCaller;
+import dev.quorate.testkit.participant.ClientFactory;
+import dev.quorate.testkit.participant.InstanceFaults;
+import dev.quorate.testkit.participant.ParticipantHost;
+import dev.quorate.testkit.participant.ParticipantSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * All databases and instances of a workload, inside the process of its only load worker.
+ *
+ * <p>Signals would take the databases and the load down with an instance, so instance faults are
+ * applied here. A kill aborts the instance's client and drops its branches at whatever step they
+ * have reached. A pause suspends its branches and batches, so that they meet barriers and higher
+ * terms when they resume.
+ */
+public final class MemoryParticipants implements ParticipantHost, BranchCaller {
+  private final Catalog catalog;
+  private final MemoryInstance.Environment environment;
+  private final List<MemoryDatabase> databases;
+  private final List<InstanceFaults> faults;
+  private final AtomicReferenceArray<MemoryInstance> instances;
+
+  /** Creates the databases and connects one client per instance. */
+  public MemoryParticipants(
+      Catalog catalog,
+      ParticipantSettings settings,
+      ClientFactory clientFactory,
+      Path historyDirectory) {
+    this.catalog = catalog;
+    environment =
+        new MemoryInstance.Environment(
+            catalog,
+            settings,
+            clientFactory,
+            Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("memory-commit-delay").daemon().factory()),
+            new StripedRecordWriter<>(DeliveryRecord.FORMAT, historyDirectory, "memory"));
+    databases =
+        catalog.listDatabases().stream()
+            .map(database -> new MemoryDatabase(catalog, database, settings, historyDirectory))
+            .toList();
+    faults = Stream.generate(InstanceFaults::new).limit(catalog.listInstances().size()).toList();
+    instances = new AtomicReferenceArray<>(faults.size());
+    IntStream.range(0, faults.size()).forEach(this::restartInstance);
+  }
+
+  @Override
+  public boolean isResponsive(int instanceIndex) {
+    return instances.get(instanceIndex).isRunning();
+  }
+
+  /** The client's own timeouts and the end of a pause bound a call, so it needs no deadline. */
+  @Override
+  public void callBranch(
+      int instanceIndex, BranchCall call, long deadlineUs, Consumer<BranchResult> callback) {
+    instances.get(instanceIndex).callBranch(call, callback);
+  }
+
+  @Override
+  public InstanceFaults getFaults(int instanceIndex) {
+    return faults.get(instanceIndex);
+  }
+
+  public void killInstance(int instanceIndex) {
+    instances.get(instanceIndex).kill();
+  }
+
+  /** Replaces a killed instance with one that has a new client. Blocks until it is connected. */
+  public void restartInstance(int instanceIndex) {
+    Catalog.Instance instance = catalog.getInstance(instanceIndex);
+    MemoryDatabase database = databases.get(instance.database().index());
+    instances.set(
+        instanceIndex,
+        new MemoryInstance(environment, instance, database, faults.get(instanceIndex)));
+  }
+
+  public void pauseInstance(int instanceIndex) {
+    instances.get(instanceIndex).pause();
+  }
+
+  public void resumeInstance(int instanceIndex) {
+    instances.get(instanceIndex).resume();
+  }
+
+  /** Sums, over the databases, the transactions that have undo records there. */
+  public long countUnsettledTransactions() {
+    return databases.stream().mapToLong(MemoryDatabase::countUnsettledTransactions).sum();
+  }
+
+  /** Writes the content of every database to the history. Call it once, after the drain. */
+  public void exportDatabases() {
+    databases.parallelStream().forEach(MemoryDatabase::exportContent);
+  }
+
+  @Override
+  public void flushHistory() {
+    environment.deliveryWriter().flush();
+  }
+
+  @Override
+  public void close() {
+    IntStream.range(0, instances.length()).forEach(this::killInstance);
+    environment.timer().shutdownNow();
+    environment.deliveryWriter().close();
+    databases.forEach(MemoryDatabase::close);
+  }
+}

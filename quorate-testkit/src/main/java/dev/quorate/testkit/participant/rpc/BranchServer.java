@@ -1,0 +1,86 @@
+package dev.quorate.testkit.participant.rpc;
+
+import dev.quorate.testkit.history.BranchResult;
+import dev.quorate.testkit.history.RecordInput;
+import dev.quorate.testkit.participant.BranchCall;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Accepts branch calls for the instances of one process. It has no authentication. */
+public final class BranchServer implements AutoCloseable {
+  /** Runs branches. */
+  @FunctionalInterface
+  public interface Handler {
+    /** Starts {@code call} without blocking, and runs {@code callback} once, on any thread. */
+    void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback);
+  }
+
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("branch-server", true), NioIoHandler.newFactory());
+  private final InetSocketAddress address;
+
+  /** Listens on {@code bindAddress}, whose port may be 0 for a free one. */
+  public BranchServer(InetSocketAddress bindAddress, Handler handler) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    FrameBatcher responses = new FrameBatcher(channel);
+                    FrameBatcher.receiveFrames(
+                        channel, frame -> handleFrame(frame, handler, responses));
+                  }
+                })
+            .bind(bindAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      stopEventLoops(eventLoops);
+      throw new IllegalStateException(
+          "Cannot listen for branch calls on " + bindAddress, binding.cause());
+    }
+    address = (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  @Override
+  public void close() {
+    stopEventLoops(eventLoops);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void stopEventLoops(EventLoopGroup eventLoops) {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static void handleFrame(RecordInput frame, Handler handler, FrameBatcher responses) {
+    if (!frame.hasRemaining()) {
+      responses.sendPing();
+    }
+    while (frame.hasRemaining()) {
+      long callId = frame.readLong();
+      handler.startBranch(
+          frame.readInt(),
+          BranchCall.decode(frame),
+          result -> responses.sendMessage(output -> output.writeLong(callId).writeEnum(result)));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.quorate.testkit.participant.rpc;
+
+import dev.quorate.testkit.history.RecordInput;
+import dev.quorate.testkit.history.RecordOutput;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** Collects the messages of any threads, and writes them as one frame on the channel's loop. */
+final class FrameBatcher {
+  private static final int MAX_FRAME_BYTES = 256 << 20;
+
+  private final Channel channel;
+  private final RecordOutput output = new RecordOutput();
+  private boolean isFlushScheduled;
+
+  FrameBatcher(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** Makes {@code channel} pass each frame to {@code frameHandler}, and close on any error. */
+  static void receiveFrames(Channel channel, Consumer<RecordInput> frameHandler) {
+    channel
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            new SimpleChannelInboundHandler<ByteBuf>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+                byte[] bytes = new byte[frame.readableBytes()];
+                frame.readBytes(bytes);
+                frameHandler.accept(new RecordInput(bytes));
+              }
+
+              @Override
+              @SuppressWarnings("FutureReturnValueIgnored")
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                if (!(cause instanceof IOException)) {
+                  LoggerFactory.getLogger(FrameBatcher.class).warn("Closing {}", channel, cause);
+                }
+                context.close();
+              }
+            });
+  }
+
+  /** Appends what {@code message} writes to the next frame. */
+  void sendMessage(Consumer<RecordOutput> message) {
+    synchronized (this) {
+      message.accept(output);
+      if (isFlushScheduled) {
+        return;
+      }
+      isFlushScheduled = true;
+    }
+    channel.eventLoop().execute(this::flushFrame);
+  }
+
+  /** Sends the next frame even if it is empty. */
+  void sendPing() {
+    sendMessage(_ -> {});
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  private void flushFrame() {
+    ByteBuf frame;
+    synchronized (this) {
+      isFlushScheduled = false;
+      frame = channel.alloc().ioBuffer(Integer.BYTES + output.getSize()).writeInt(output.getSize());
+      frame.writeBytes(output.takeContent());
+    }
+    channel.writeAndFlush(frame, channel.voidPromise());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.quorate.testkit.participant.rpc;
+
+import dev.quorate.testkit.history.BranchResult;
+import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.BranchCaller;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Calls the instances of {@link BranchServer}s. An instance without an address is unreachable. */
+public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
+  private final EventLoopGroup eventLoops;
+  private final Map<InetSocketAddress, HostConnection> connectionsByAddress =
+      new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<@Nullable HostConnection> connectionsByInstance;
+
+  /** One thread carries about 100,000 calls per second. */
+  public SocketBranchCaller(Catalog catalog, int threadCount) {
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("branch-caller", true),
+            NioIoHandler.newFactory());
+    connectionsByInstance = new AtomicReferenceArray<>(catalog.listInstances().size());
+  }
+
+  /**
+   * Directs later calls of an instance to {@code address}, at the start or after a restart. Blocks
+   * for the first attempt to connect to a new address.
+   */
+  public void setAddress(int instanceIndex, InetSocketAddress address) {
+    HostConnection connection =
+        connectionsByAddress.computeIfAbsent(
+            address, _ -> new HostConnection(eventLoops.next(), address));
+    connection.awaitFirstAttempt();
+    connectionsByInstance.set(instanceIndex, connection);
+  }
+
+  @Override
+  public boolean isResponsive(int instanceIndex) {
+    HostConnection connection = connectionsByInstance.get(instanceIndex);
+    return connection != null && connection.isResponsive();
+  }
+
+  @Override
+  public void callBranch(
+      int instanceIndex, BranchCall call, long deadlineUs, Consumer<BranchResult> callback) {
+    HostConnection connection = connectionsByInstance.get(instanceIndex);
+    if (connection == null) {
+      callback.accept(BranchResult.UNREACHABLE);
+    } else {
+      connection.callBranch(instanceIndex, call, deadlineUs, callback);
+    }
+  }
+
+  @Override
+  public void close() {
+    BranchServer.stopEventLoops(eventLoops);
+  }
+}

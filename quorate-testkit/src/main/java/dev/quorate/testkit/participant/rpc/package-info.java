@@ -1,0 +1,9 @@
+/**
+ * Branch calls over TCP. A load worker has one connection to each service host, which carries the
+ * calls of all the host's instances. Everything that accumulates during one turn of an event loop
+ * shares a frame, and an empty frame is a ping.
+ */
+@NullMarked
+package dev.quorate.testkit.participant.rpc;
+
+import org.jspecify.annotations.NullMarked;
