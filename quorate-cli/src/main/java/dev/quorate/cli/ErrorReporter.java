@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import dev.quorate.server.config.ConfigException;
 import dev.quorate.testkit.workload.WorkloadException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
@@ -30,7 +31,9 @@ final class ErrorReporter implements IExecutionExceptionHandler {
   }
 
   private static boolean isUsageError(Throwable cause) {
-    return cause instanceof WorkloadException || cause instanceof IllegalArgumentException;
+    return cause instanceof WorkloadException
+        || cause instanceof ConfigException
+        || cause instanceof IllegalArgumentException;
   }
 
   private static Throwable unwrapCause(Throwable failure) {

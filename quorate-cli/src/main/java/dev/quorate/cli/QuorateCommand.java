@@ -13,6 +13,10 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     versionProvider = QuorateCommand.ManifestVersion.class,
     subcommands = {
+      DevCommand.class,
+      InitCommand.class,
+      ServerCommand.class,
+      StatusCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {

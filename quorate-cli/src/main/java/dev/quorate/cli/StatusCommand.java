@@ -1,0 +1,115 @@
+package dev.quorate.cli;
+
+import dev.quorate.server.admin.AdminCodec;
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.GroupStatus;
+import dev.quorate.server.admin.NodeStatus;
+import dev.quorate.server.admin.ResourceStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {
+      "Show the nodes, groups, leaders and backlogs of a cluster.",
+      "Exits with 1 unless every group has a leader."
+    })
+final class StatusCommand extends Subcommand {
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  private boolean printsJson;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterStatus status = cluster.createAdminClient().getClusterStatus();
+    PrintWriter output = getOutput();
+    if (printsJson) {
+      output.println(AdminCodec.formatJson(status));
+    } else {
+      String health =
+          status.isHealthy() ? "healthy" : status.isAvailable() ? "degraded" : "unavailable";
+      output.println("Cluster " + status.clusterId() + " is " + health + ".");
+      printNodes(status, output);
+      printGroups(status, output);
+      printBacklogs(status, output);
+    }
+    return status.isAvailable() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static void printNodes(ClusterStatus status, PrintWriter output) {
+    TextTable table = new TextTable("NODE", "ADDRESS", "REPLICAS", "LEADERS", "STATE");
+    for (NodeStatus node : status.nodes()) {
+      table.addRow(
+          node.nodeId(),
+          node.address(),
+          node.replicas().size(),
+          node.countLeaders(),
+          node.isReachable() ? "up" : "unreachable: " + node.failure());
+    }
+    output.println();
+    table.printRows(output);
+  }
+
+  private static void printGroups(ClusterStatus status, PrintWriter output) {
+    TextTable table =
+        new TextTable(
+            "GROUP",
+            "LEADER",
+            "TERM",
+            "VOTERS",
+            "LEARNERS",
+            "RECOVERING",
+            "OPEN",
+            "UNSETTLED",
+            "BACKLOG");
+    for (GroupStatus group : status.groups()) {
+      table.addRow(
+          group.groupId(),
+          group.hasLeader() ? group.leaderNodeId() : "none",
+          group.term(),
+          formatIds(group.voterNodeIds()),
+          formatIds(group.learnerNodeIds()),
+          formatIds(group.recoveringNodeIds()),
+          group.openTransactionCount(),
+          group.unsettledTransactionCount(),
+          group.sumBacklog());
+    }
+    output.println();
+    table.printRows(output);
+  }
+
+  private static void printBacklogs(ClusterStatus status, PrintWriter output) {
+    List<ResourceStatus> resources =
+        status.groups().stream()
+            .flatMap(group -> group.resources().stream())
+            .filter(resource -> resource.backlogCount() > 0 || resource.conflictCount() > 0)
+            .sorted(Comparator.comparingLong(ResourceStatus::backlogCount).reversed())
+            .toList();
+    if (!resources.isEmpty()) {
+      TextTable table = new TextTable("RESOURCE", "BACKLOG", "LOCKS", "CONFLICTS");
+      resources.forEach(
+          resource ->
+              table.addRow(
+                  resource.name(),
+                  resource.backlogCount(),
+                  resource.lockCount(),
+                  resource.conflictCount()));
+      output.println();
+      table.printRows(output);
+    }
+  }
+
+  private static String formatIds(List<Integer> nodeIds) {
+    return nodeIds.isEmpty()
+        ? "-"
+        : nodeIds.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+}

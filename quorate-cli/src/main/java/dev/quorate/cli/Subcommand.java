@@ -1,0 +1,19 @@
+package dev.quorate.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command whose result is its exit code. */
+abstract class Subcommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+
+  /** Returns standard output, which tests replace. */
+  final PrintWriter getOutput() {
+    return requireNonNull(spec).commandLine().getOut();
+  }
+}
