@@ -1,0 +1,238 @@
+package dev.quorate.jdbc.dialect.mysql;
+
+import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.SqlSyntax;
+import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL fragments and session settings of MariaDB and MySQL. */
+final class MysqlDialect implements Dialect {
+  private static final int MAX_PARAMETER_COUNT = Short.MAX_VALUE;
+
+  /** Space in a packet for the text of the undo insert. */
+  private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
+
+  /**
+   * MySQL has no timeout for idle transactions, only one for idle connections. A shorter one would
+   * close healthy pooled connections; HikariCP pings those every two minutes.
+   */
+  private static final Duration MIN_IDLE_CONNECTION_TIMEOUT = Duration.ofMinutes(3);
+
+  private final ServerSettings settings;
+  private final SqlSyntax syntax;
+  private final MysqlCatalog catalog;
+
+  MysqlDialect(ServerSettings settings) {
+    this.settings = settings;
+    syntax = settings.getSyntax();
+    catalog = new MysqlCatalog(settings);
+  }
+
+  static String quoteName(String catalogName) {
+    return '`' + catalogName.replace("`", "``") + '`';
+  }
+
+  @Override
+  public SqlSyntax getSyntax() {
+    return syntax;
+  }
+
+  @Override
+  public String quoteIdentifier(String catalogName) {
+    return quoteName(catalogName);
+  }
+
+  @Override
+  public String foldIdentifier(Identifier identifier) {
+    return identifier.text().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public String readNamespace(Connection connection) throws SQLException {
+    return Queries.queryString(connection, "SELECT COALESCE(DATABASE(), '')");
+  }
+
+  @Override
+  public void restoreNamespace(Connection connection, String namespace) throws SQLException {
+    // The drivers track the current database, so USE alone would leave them inconsistent.
+    connection.setCatalog(namespace);
+    Queries.executeSql(connection, "USE " + quoteName(namespace));
+  }
+
+  @Override
+  public Optional<TableName> resolveTable(
+      Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException {
+    String schemaName = schema == null ? readNamespace(connection) : schema.text();
+    return catalog.resolveTable(connection, new TableName(schemaName, name.text()));
+  }
+
+  @Override
+  public Optional<TableMetadata> loadTable(Connection connection, TableName table)
+      throws SQLException {
+    return catalog.loadTable(connection, table);
+  }
+
+  /** Locks every joined table: any other would be read from the snapshot, unlike in the write. */
+  @Override
+  public String getLockingClause(@Nullable String tableReference) {
+    return " FOR UPDATE";
+  }
+
+  @Override
+  public String getSharedLockingClause() {
+    return " LOCK IN SHARE MODE";
+  }
+
+  /** An upsert counts an updated row twice, so its RETURNING rows do not give the update count. */
+  @Override
+  public boolean supportsReturning(WriteKind kind) {
+    return settings.isMariadb() && (kind == WriteKind.INSERT || kind == WriteKind.DELETE);
+  }
+
+  @Override
+  public String getGeneratedKeyLabel(Column column) {
+    return settings.usesMariadbDriver() ? "insert_id" : "GENERATED_KEY";
+  }
+
+  /** The optimizers do not always use an index for a list of tuples, and a scan locks every row. */
+  @Override
+  public String formatTuplePredicate(
+      List<String> columns, List<String> placeholders, int tupleCount) {
+    if (columns.size() == 1) {
+      return Dialect.super.formatTuplePredicate(columns, placeholders, tupleCount);
+    }
+    String conjunction =
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> columns.get(index) + " = " + placeholders.get(index))
+            .collect(Collectors.joining(" AND ", "(", ")"));
+    return "(" + String.join(" OR ", Collections.nCopies(tupleCount, conjunction)) + ")";
+  }
+
+  @Override
+  public int getMaxParameterCount() {
+    return MAX_PARAMETER_COUNT;
+  }
+
+  /** A driver that prepares on the client escapes a byte as up to two. */
+  @Override
+  public long getMaxUndoPayloadBytes() {
+    return (settings.maxPacketBytes() - STATEMENT_OVERHEAD_BYTES) / 2;
+  }
+
+  @Override
+  public String getHomeSchema() {
+    return settings.homeSchema();
+  }
+
+  @Override
+  public String getInsertUndoSql() {
+    if (!settings.isMariadb()) {
+      return "CALL " + quoteHomeObject("quorate_insert_undo") + "(?, ?, ?)";
+    }
+    return "INSERT INTO "
+        + quoteHomeObject("quorate_undo")
+        + " (transaction_id, branch_id, payload, sequence_number) VALUES (?, ?, ?, NEXTVAL("
+        + quoteHomeObject("quorate_undo_sequence")
+        + "))";
+  }
+
+  @Override
+  public String getInsertBarrierSql() {
+    return "INSERT INTO "
+        + quoteHomeObject("quorate_undo")
+        + " (transaction_id, branch_id, sequence_number) VALUES (?, ?, -1)"
+        + " ON DUPLICATE KEY UPDATE branch_id = branch_id";
+  }
+
+  @Override
+  public FailureKind classifyFailure(SQLException failure) {
+    return MysqlErrors.classifyFailure(failure);
+  }
+
+  @Override
+  public Optional<String> findDurabilityRisk(Connection connection) throws SQLException {
+    String flushMode = readVariable(connection, "innodb_flush_log_at_trx_commit");
+    if (flushMode.equals("0") || flushMode.equals("2")) {
+      return Optional.of("innodb_flush_log_at_trx_commit is " + flushMode);
+    }
+    // Crash recovery rolls back a transaction that the binary log lacks.
+    String binaryLogSync =
+        Queries.queryString(connection, "SELECT IF(@@log_bin, @@sync_binlog, 1)");
+    return binaryLogSync.equals("1")
+        ? Optional.empty()
+        : Optional.of("log_bin is on and sync_binlog is " + binaryLogSync);
+  }
+
+  @Override
+  public void initializeSession(Connection connection, Duration idleTransactionTimeout)
+      throws SQLException {
+    long timeoutS = roundUpToSeconds(idleTransactionTimeout);
+    Queries.executeSql(
+        connection,
+        settings.isMariadb()
+            ? "SET idle_transaction_timeout = " + timeoutS
+            : "SET wait_timeout = CAST(LEAST(@@wait_timeout, %d) AS UNSIGNED)"
+                .formatted(Math.max(timeoutS, MIN_IDLE_CONNECTION_TIMEOUT.toSeconds())));
+  }
+
+  /**
+   * UTC has no repeated hour, so a TIMESTAMP is restored exactly. The SQL mode accepts every value
+   * that a column can already hold, such as a zero key or date, and never truncates one.
+   */
+  @Override
+  public SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
+      throws SQLException {
+    int previousIsolation = connection.getTransactionIsolation();
+    String resetSql =
+        formatSessionSql(
+            readVariable(connection, "time_zone"),
+            readVariable(connection, "sql_mode"),
+            readVariable(connection, "innodb_lock_wait_timeout"),
+            readVariable(connection, "lock_wait_timeout"));
+    String sqlMode =
+        "STRICT_ALL_TABLES,ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO"
+            + (syntax.hasFeature(Feature.BACKSLASH_ESCAPES) ? "" : ",NO_BACKSLASH_ESCAPES");
+    String timeoutS = Long.toString(roundUpToSeconds(lockTimeout));
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    Queries.executeSql(connection, formatSessionSql("+00:00", sqlMode, timeoutS, timeoutS));
+    return () -> {
+      Queries.executeSql(connection, resetSql);
+      connection.setTransactionIsolation(previousIsolation);
+    };
+  }
+
+  private static String formatSessionSql(
+      String timeZone, String sqlMode, String rowLockTimeoutS, String metadataLockTimeoutS) {
+    return ("SET time_zone = '%s', sql_mode = '%s', innodb_lock_wait_timeout = %s,"
+            + " lock_wait_timeout = %s")
+        .formatted(timeZone, sqlMode, rowLockTimeoutS, metadataLockTimeoutS);
+  }
+
+  private static String readVariable(Connection connection, String name) throws SQLException {
+    return Queries.queryString(connection, "SELECT @@" + name);
+  }
+
+  private static long roundUpToSeconds(Duration duration) {
+    return duration.plusSeconds(1).minusNanos(1).toSeconds();
+  }
+
+  private String quoteHomeObject(String name) {
+    return quoteTable(new TableName(settings.homeSchema(), name));
+  }
+}

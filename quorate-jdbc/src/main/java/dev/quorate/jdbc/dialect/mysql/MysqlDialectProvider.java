@@ -1,0 +1,41 @@
+package dev.quorate.jdbc.dialect.mysql;
+
+import java.util.List;
+
+/** Provides the MySQL dialect. */
+public final class MysqlDialectProvider extends MysqlFamilyProvider {
+  public MysqlDialectProvider() {
+    super(ServerProduct.MYSQL);
+  }
+
+  /**
+   * MySQL has no sequences, and an auto-increment value replaces the {@code LAST_INSERT_ID()} that
+   * the application may read next. The procedure restores it within the same round trip.
+   */
+  @Override
+  public List<String> getSchemaStatements() {
+    return List.of(
+        """
+        CREATE PROCEDURE IF NOT EXISTS quorate_insert_undo(
+          new_transaction_id BIGINT, new_branch_id BIGINT, new_payload LONGBLOB)
+        MODIFIES SQL DATA SQL SECURITY INVOKER
+        BEGIN
+          DECLARE previous_id BIGINT UNSIGNED DEFAULT LAST_INSERT_ID();
+          INSERT INTO quorate_undo (transaction_id, branch_id, payload)
+            VALUES (new_transaction_id, new_branch_id, new_payload);
+          DO LAST_INSERT_ID(previous_id);
+        END\
+        """,
+        """
+        CREATE TABLE IF NOT EXISTS quorate_undo (
+          transaction_id BIGINT NOT NULL,
+          branch_id BIGINT NOT NULL,
+          sequence_number BIGINT NOT NULL AUTO_INCREMENT,
+          payload LONGBLOB,
+          PRIMARY KEY (transaction_id, branch_id),
+          KEY (sequence_number)
+        ) ENGINE = InnoDB\
+        """,
+        RESOURCE_TABLE_SQL);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.quorate.jdbc.dialect.mysql;
+
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.support.SqlStates;
+import java.sql.SQLException;
+
+/** Classifies errors by the server's error number, or else by the class of their SQLSTATE. */
+final class MysqlErrors {
+  private static final int BAD_FIELD = 1054;
+  private static final int DUPLICATE_ENTRY = 1062;
+  private static final int NO_SUCH_TABLE = 1146;
+  private static final int ERROR_DURING_COMMIT = 1180;
+  private static final int LOCK_WAIT_TIMEOUT = 1205;
+  private static final int LOCK_TABLE_FULL = 1206;
+  private static final int RECORD_CHANGED = 1020;
+  private static final int DATA_TRUNCATED = 1265;
+  private static final int NO_DEFAULT_FOR_FIELD = 1364;
+  private static final int INCORRECT_VALUE = 1366;
+  private static final int TABLE_DEFINITION_CHANGED = 1412;
+  private static final int DUPLICATE_ENTRY_WITH_KEY_NAME = 1586;
+  private static final int CONNECTION_KILLED = 1927;
+  private static final int CHECK_CONSTRAINT_VIOLATED = 3819;
+  private static final int CLIENT_INTERACTION_TIMEOUT = 4031;
+
+  private MysqlErrors() {}
+
+  static FailureKind classifyFailure(SQLException failure) {
+    return switch (failure.getErrorCode()) {
+      case CONNECTION_KILLED, CLIENT_INTERACTION_TIMEOUT, ERROR_DURING_COMMIT ->
+          FailureKind.CONNECTION;
+      case RECORD_CHANGED, LOCK_TABLE_FULL -> FailureKind.TRANSACTION_ROLLBACK;
+      case LOCK_WAIT_TIMEOUT -> FailureKind.LOCK_TIMEOUT;
+      case DUPLICATE_ENTRY, DUPLICATE_ENTRY_WITH_KEY_NAME -> FailureKind.DUPLICATE_KEY;
+      case DATA_TRUNCATED, NO_DEFAULT_FOR_FIELD, INCORRECT_VALUE, CHECK_CONSTRAINT_VIOLATED ->
+          FailureKind.CONSTRAINT;
+      case BAD_FIELD, NO_SUCH_TABLE, TABLE_DEFINITION_CHANGED -> FailureKind.SCHEMA;
+      default -> SqlStates.classifyFailure(failure);
+    };
+  }
+}

@@ -1,0 +1,41 @@
+package dev.quorate.jdbc.dialect.mysql;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The type of a column, as {@code information_schema.columns} describes it.
+ *
+ * @param name the lower-case type name, such as {@code varchar}
+ * @param definition the type with its arguments and attributes, such as {@code int(10) unsigned}
+ * @param maxLength in characters for CHAR and VARCHAR, and otherwise in bytes
+ * @param characterSet null unless the column holds text
+ */
+record MysqlType(
+    String name,
+    String definition,
+    long maxLength,
+    int precision,
+    int scale,
+    @Nullable String characterSet,
+    @Nullable String collation) {
+
+  boolean isUnsigned() {
+    return definition.contains("unsigned");
+  }
+
+  /** Returns the width of an integer type, or 0 for any other type. */
+  int getIntegerBitCount() {
+    return switch (name) {
+      case "tinyint" -> 8;
+      case "smallint" -> 16;
+      case "mediumint" -> 24;
+      case "int" -> 32;
+      case "bigint" -> 64;
+      default -> 0;
+    };
+  }
+
+  boolean isExactNumeric() {
+    return getIntegerBitCount() > 0 || name.equals("decimal");
+  }
+}

@@ -1,0 +1,70 @@
+package dev.quorate.jdbc.dialect.mysql;
+
+import dev.quorate.jdbc.dialect.SqlSyntax;
+import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+
+/** The settings that the dialect reads once and assumes for every connection of a data source. */
+record ServerSettings(
+    ServerProduct product,
+    String homeSchema,
+    Set<String> sqlModes,
+    boolean hasCaseSensitiveTableNames,
+    long maxPacketBytes,
+    boolean usesMariadbDriver) {
+
+  static ServerSettings readSettings(ServerProduct product, Connection connection)
+      throws SQLException {
+    boolean usesMariadbDriver = connection.getMetaData().getDriverName().contains("MariaDB");
+    ServerSettings settings =
+        Queries.queryRows(
+                connection,
+                "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
+                    + " @@max_allowed_packet",
+                row ->
+                    new ServerSettings(
+                        product,
+                        row.getString(1),
+                        Set.of(row.getString(2).split(",", -1)),
+                        row.getInt(3) == 0,
+                        row.getLong(4),
+                        usesMariadbDriver))
+            .get(0);
+    if (settings.homeSchema.isEmpty()) {
+      throw new SQLException(
+          "The connection has no default database; name one in its URL", "3D000");
+    }
+    if (settings.sqlModes.contains("ORACLE")
+        || settings.sqlModes.contains("EMPTY_STRING_IS_NULL")) {
+      throw new SQLFeatureNotSupportedException(
+          "Quorate does not support sql_mode ORACLE or EMPTY_STRING_IS_NULL", "0A000");
+    }
+    return settings;
+  }
+
+  boolean isMariadb() {
+    return product == ServerProduct.MARIADB;
+  }
+
+  SqlSyntax getSyntax() {
+    Set<Feature> features = EnumSet.of(Feature.BACKTICK_IDENTIFIERS, Feature.MYSQL_COMMENTS);
+    Map.of(
+            "NO_BACKSLASH_ESCAPES", Feature.BACKSLASH_ESCAPES,
+            "ANSI_QUOTES", Feature.DOUBLE_QUOTED_STRINGS,
+            "PIPES_AS_CONCAT", Feature.PIPES_AS_OR,
+            "NO_AUTO_VALUE_ON_ZERO", Feature.ZERO_GENERATES_KEY)
+        .forEach(
+            (disablingMode, feature) -> {
+              if (!sqlModes.contains(disablingMode)) {
+                features.add(feature);
+              }
+            });
+    return new SqlSyntax(features);
+  }
+}

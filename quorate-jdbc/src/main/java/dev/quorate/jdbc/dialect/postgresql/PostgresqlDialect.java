@@ -1,0 +1,245 @@
+package dev.quorate.jdbc.dialect.postgresql;
+
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.SqlSyntax;
+import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.dialect.support.SqlStates;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL fragments and session settings of PostgreSQL. */
+final class PostgresqlDialect implements Dialect {
+  private static final int MAX_PARAMETER_COUNT = Short.MAX_VALUE;
+
+  /** The server sends a value as hexadecimal text, in a message of at most 1 GiB. */
+  private static final long MAX_UNDO_PAYLOAD_BYTES = 256L << 20;
+
+  private final String homeSchema;
+  private final String undoTable;
+  private final SqlSyntax syntax;
+  private final PostgresqlCatalog catalog;
+
+  PostgresqlDialect(String homeSchema, boolean hasBackslashEscapes) {
+    this.homeSchema = homeSchema;
+    undoTable = quoteTable(new TableName(homeSchema, "quorate_undo"));
+    Set<Feature> features =
+        EnumSet.of(
+            Feature.ESCAPE_STRINGS,
+            Feature.DOLLAR_QUOTES,
+            Feature.NESTED_COMMENTS,
+            Feature.ESCAPED_QUESTION_MARKS);
+    if (hasBackslashEscapes) {
+      features.add(Feature.BACKSLASH_ESCAPES);
+    }
+    syntax = new SqlSyntax(features);
+    catalog =
+        new PostgresqlCatalog(
+            new PostgresqlCodecs(quoteTable(new TableName(homeSchema, "quorate_format_value"))));
+  }
+
+  @Override
+  public SqlSyntax getSyntax() {
+    return syntax;
+  }
+
+  @Override
+  public String quoteIdentifier(String catalogName) {
+    return '"' + catalogName.replace("\"", "\"\"") + '"';
+  }
+
+  /** The server folds only ASCII letters in a multibyte encoding. */
+  @Override
+  public String foldIdentifier(Identifier identifier) {
+    if (identifier.isQuoted()) {
+      return identifier.text();
+    }
+    char[] characters = identifier.text().toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
+
+  @Override
+  public String readNamespace(Connection connection) throws SQLException {
+    return readSetting(connection, "search_path");
+  }
+
+  @Override
+  public void restoreNamespace(Connection connection, String namespace) throws SQLException {
+    writeSetting(connection, "search_path", namespace);
+  }
+
+  @Override
+  public Optional<TableName> resolveTable(
+      Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException {
+    String qualifier = schema == null ? "" : quoteIdentifier(foldIdentifier(schema)) + ".";
+    return PostgresqlCatalog.resolveTable(
+        connection, qualifier + quoteIdentifier(foldIdentifier(name)));
+  }
+
+  @Override
+  public Optional<TableMetadata> loadTable(Connection connection, TableName table)
+      throws SQLException {
+    return catalog.loadTable(connection, table);
+  }
+
+  @Override
+  public String getLockingClause(@Nullable String tableReference) {
+    return tableReference == null ? " FOR UPDATE" : " FOR UPDATE OF " + tableReference;
+  }
+
+  @Override
+  public String getSharedLockingClause() {
+    return " FOR SHARE";
+  }
+
+  @Override
+  public boolean supportsReturning(WriteKind kind) {
+    return true;
+  }
+
+  @Override
+  public boolean returnsAllColumnsAsGeneratedKeys() {
+    return true;
+  }
+
+  @Override
+  public String getIdentityOverrideClause() {
+    return " OVERRIDING SYSTEM VALUE";
+  }
+
+  /** A plain list of tuples becomes nested ORs, which overflow the server's stack. */
+  @Override
+  public String formatTuplePredicate(
+      List<String> columns, List<String> placeholders, int tupleCount) {
+    if (columns.size() == 1 || tupleCount == 1) {
+      return Dialect.super.formatTuplePredicate(columns, placeholders, tupleCount);
+    }
+    String tuple = "(" + String.join(", ", placeholders) + ")";
+    return "(%s) IN (VALUES %s)"
+        .formatted(
+            String.join(", ", columns), String.join(", ", Collections.nCopies(tupleCount, tuple)));
+  }
+
+  @Override
+  public int getMaxParameterCount() {
+    return MAX_PARAMETER_COUNT;
+  }
+
+  @Override
+  public long getMaxUndoPayloadBytes() {
+    return MAX_UNDO_PAYLOAD_BYTES;
+  }
+
+  @Override
+  public String getHomeSchema() {
+    return homeSchema;
+  }
+
+  /** The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. */
+  @Override
+  public String getInsertUndoSql() {
+    return "INSERT INTO "
+        + undoTable
+        + " (transaction_id, branch_id, payload, sequence_number)"
+        + " VALUES (?, ?, ?, pg_current_wal_insert_lsn() - '0/0')";
+  }
+
+  @Override
+  public String getInsertBarrierSql() {
+    return "INSERT INTO "
+        + undoTable
+        + " (transaction_id, branch_id, sequence_number) VALUES (?, ?, 0) ON CONFLICT DO NOTHING";
+  }
+
+  @Override
+  public FailureKind classifyFailure(SQLException failure) {
+    String state = Objects.requireNonNullElse(failure.getSQLState(), "");
+    return switch (state) {
+      // The server ended the session: a timeout, a shutdown or a crash.
+      case "25P03", "25P04", "57P01", "57P02", "57P03", "57P04", "57P05" -> FailureKind.CONNECTION;
+      case "25P02" -> FailureKind.TRANSACTION_ROLLBACK; // An earlier statement failed.
+      case "55P03" -> FailureKind.LOCK_TIMEOUT;
+      case "23505" -> FailureKind.DUPLICATE_KEY;
+      case "42P01", "42703", "42704", "42804", "42883", "428C9" -> FailureKind.SCHEMA;
+      // A prepared statement's result type changed; other unsupported features share the state.
+      case "0A000" ->
+          String.valueOf(failure.getMessage()).contains("cached plan")
+              ? FailureKind.SCHEMA
+              : FailureKind.STATEMENT;
+      default -> SqlStates.classifyFailure(failure);
+    };
+  }
+
+  @Override
+  public Optional<String> findDurabilityRisk(Connection connection) throws SQLException {
+    for (String name : List.of("fsync", "synchronous_commit")) {
+      if (readSetting(connection, name).equals("off")) {
+        return Optional.of(name + " is off");
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void initializeSession(Connection connection, Duration idleTransactionTimeout)
+      throws SQLException {
+    Queries.executeSql(
+        connection,
+        "SET idle_in_transaction_session_timeout = " + idleTransactionTimeout.toMillis());
+  }
+
+  /** The last three settings determine how the text of an image value is parsed. */
+  @Override
+  public SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
+      throws SQLException {
+    Map<String, String> settings =
+        Map.of(
+            "default_transaction_isolation", "read committed",
+            "lock_timeout", Long.toString(lockTimeout.toMillis()),
+            "lc_monetary", "C",
+            "array_nulls", "on",
+            "xmloption", "content");
+    Map<String, String> previousSettings = new HashMap<>();
+    for (String name : settings.keySet()) {
+      previousSettings.put(name, readSetting(connection, name));
+    }
+    writeSettings(connection, settings);
+    return () -> writeSettings(connection, previousSettings);
+  }
+
+  private static String readSetting(Connection connection, String name) throws SQLException {
+    return Queries.queryString(connection, "SELECT current_setting(?)", name);
+  }
+
+  private static void writeSetting(Connection connection, String name, String value)
+      throws SQLException {
+    Queries.queryString(connection, "SELECT set_config(?, ?, false)", name, value);
+  }
+
+  private static void writeSettings(Connection connection, Map<String, String> settings)
+      throws SQLException {
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      writeSetting(connection, setting.getKey(), setting.getValue());
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.quorate.jdbc.dialect.support;
+
+import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.ValueCodec;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Assembles definitions from the rows of catalog queries. */
+public final class CatalogRows {
+  private CatalogRows() {}
+
+  /** Creates a column with the traits that {@code hasTrait} maps to true. */
+  public static Column createColumn(String name, ValueCodec codec, Map<Trait, Boolean> hasTrait) {
+    Set<Trait> traits = EnumSet.noneOf(Trait.class);
+    hasTrait.forEach(
+        (trait, isPresent) -> {
+          if (isPresent) {
+            traits.add(trait);
+          }
+        });
+    return new Column(name, codec, traits);
+  }
+
+  /** Groups the parts of indexes or constraints, and keeps the order of groups and of parts. */
+  public static <T> Collection<List<T>> groupRows(List<T> rows, Function<T, String> getGroupName) {
+    return rows.stream()
+        .collect(Collectors.groupingBy(getGroupName, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+}
