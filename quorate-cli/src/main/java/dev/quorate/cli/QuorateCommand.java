@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       ServerCommand.class,
       StatusCommand.class,
+      SchemaCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {

@@ -1,0 +1,43 @@
+package dev.quorate.cli;
+
+import dev.quorate.jdbc.QuorateSchema;
+import java.io.PrintWriter;
+import java.util.Iterator;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Prints DDL for databases in which the service's account may not create tables. */
+@Command(
+    name = "schema",
+    description = "Prints the SQL that creates Quorate's tables in a service's database.")
+final class SchemaCommand implements Runnable {
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "DIALECT",
+      description = "One of: ${COMPLETION-CANDIDATES}.",
+      completionCandidates = DialectNames.class)
+  private String dialectName = "";
+
+  @Override
+  public void run() {
+    PrintWriter output = spec.commandLine().getOut();
+    for (String statement : QuorateSchema.getStatements(dialectName)) {
+      // The mysql client splits its input at every semicolon, also inside a procedure.
+      boolean needsDelimiter = dialectName.equals("mysql") && statement.contains(";");
+      output.printf(needsDelimiter ? "DELIMITER //%n%s//%nDELIMITER ;%n%n" : "%s;%n%n", statement);
+    }
+    output.flush();
+  }
+
+  static final class DialectNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return QuorateSchema.getDialectNames().iterator();
+    }
+  }
+}
