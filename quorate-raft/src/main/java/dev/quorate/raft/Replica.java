@@ -2,6 +2,8 @@ package dev.quorate.raft;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.message.Message;
+import dev.quorate.raft.storage.LogChannel;
+import java.util.random.RandomGenerator;
 
 /**
  * One node's replica of one Raft group. It is confined to one event loop, whose turn is:
@@ -10,8 +12,7 @@ import dev.quorate.raft.message.Message;
  *   <li>input: {@link #step} for each message, storage callbacks, and {@link #tick};
  *   <li>{@link #applyCommittedEntries};
  *   <li>the application's {@link #append} and {@link #runAfterReadBarrier} calls;
- *   <li>{@link #flush}, then {@link dev.quorate.raft.storage.LogChannel#flush} once for all groups,
- *       then the socket writes.
+ *   <li>{@link #flush}, then {@link LogChannel#flush} once for all groups, then the socket writes.
  * </ol>
  *
  * <p>Every step is cheap when it has nothing to do. An exception from any method means that an
@@ -20,6 +21,22 @@ import dev.quorate.raft.message.Message;
 public interface Replica {
   /** The largest payload that {@link #append} accepts. */
   int MAX_PAYLOAD_BYTES = 32 << 20;
+
+  /**
+   * Opens the group's storage on {@code channel} and resumes from it. A snapshot is loaded in the
+   * background, so the replica can vote at once.
+   *
+   * @param stateMachine in its initial state
+   * @param random draws timeouts and incarnations, so it must not repeat after a restart
+   */
+  static Replica open(
+      ReplicaOptions options,
+      LogChannel channel,
+      StateMachine stateMachine,
+      ReplicaHost host,
+      RandomGenerator random) {
+    return new RaftReplica(ReplicaContext.open(options, channel, host, random), stateMachine);
+  }
 
   /** Handles a message from a peer. */
   void step(Message message);
@@ -68,9 +85,10 @@ public interface Replica {
    * Checks the highest position that a client or database has seen from a leader of this group, and
    * halts the group if that proves that committed entries were lost. Requires {@link #isLeading}.
    *
-   * @param index a committed index, or 0 if only the term is known
+   * @param term the term of a replica that was leading when it reported it
+   * @param index that leader's applied index, or 0 if only the term is known
    * @return false if this replica must not serve the witness: it is a replaced leader, or the group
-   *     is about to halt
+   *     halts, possibly during this call
    */
   boolean checkWitnessedPosition(long term, long index);
 

@@ -7,13 +7,11 @@ import java.util.List;
 
 /** The content of a {@link Message}. */
 public sealed interface MessageBody {
-  /** The phase and cause of an election. */
+  /** The phase of an election. */
   enum VoteKind {
     /** Asks whether the recipient would vote in the sender's next term, and changes no state. */
     PRE_VOTE,
-    ELECTION,
-    /** An election that the leader requested, so voters ignore that they have just heard it. */
-    TRANSFER
+    ELECTION
   }
 
   /**
@@ -48,7 +46,7 @@ public sealed interface MessageBody {
    * @param round increases with each turn of the leader; responses echo it
    * @param timeMs the leader's group time
    * @param replicatedIndex every member has the entries up to here, so they can leave memory
-   * @param acknowledgements those of all members about once a second, and otherwise empty
+   * @param acknowledgements those of all members about twice a second, and otherwise empty
    */
   record AppendRequest(
       long round,

@@ -1,0 +1,119 @@
+package dev.quorate.raft;
+
+import dev.quorate.raft.storage.GroupStorage;
+import dev.quorate.raft.storage.LogEntry;
+import dev.quorate.raft.storage.OutgoingSnapshot;
+import dev.quorate.raft.storage.SnapshotDescriptor;
+
+/** Feeds committed entries to the state machine, and saves and loads its snapshots. */
+final class Applier {
+  static final byte[] EMPTY_PAYLOAD = new byte[0];
+
+  private final RaftSettings settings;
+  private final GroupStorage storage;
+  private final RaftLog log;
+  private final StateMachine stateMachine;
+  private long appliedIndex;
+  private long bytesSinceSnapshot;
+  private long snapshotSizeBytes;
+  private int pendingLoadCount;
+
+  Applier(ReplicaContext context, StateMachine stateMachine) {
+    this.settings = context.getSettings();
+    this.storage = context.storage();
+    this.log = context.log();
+    this.stateMachine = stateMachine;
+    storage.setSnapshotRequestHandler(this::saveSnapshot);
+    if (storage.getSnapshot().index() > 0) {
+      loadSnapshot(storage.getSnapshot());
+    }
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  long getSnapshotSizeBytes() {
+    return snapshotSizeBytes;
+  }
+
+  boolean isLoadingSnapshot() {
+    return pendingLoadCount > 0;
+  }
+
+  boolean hasApplicableEntries() {
+    return appliedIndex < log.getCommitIndex() && !isLoadingSnapshot();
+  }
+
+  /** Applies one slice, so that a large backlog does not delay heartbeats. */
+  void applyEntries() {
+    long appliedBytes = 0;
+    while (hasApplicableEntries() && appliedBytes < settings.maxBatchBytes()) {
+      LogEntry entry = log.getEntry(++appliedIndex);
+      byte[] payload = entry.type() == RaftLog.COMMAND_TYPE ? entry.payload() : EMPTY_PAYLOAD;
+      stateMachine.apply(entry.index(), entry.term(), entry.timeMs(), payload);
+      appliedBytes += EntryBuffer.getSizeBytes(entry);
+    }
+    bytesSinceSnapshot += appliedBytes;
+    // A large state is saved less often, so snapshots never write more than the log does.
+    if (bytesSinceSnapshot >= Math.max(settings.snapshotThresholdBytes(), snapshotSizeBytes)) {
+      saveSnapshot();
+    }
+  }
+
+  /**
+   * Removes applied entries from memory: those up to {@code replicatedIndex}, and those beyond the
+   * retention limit up to {@code pinnedIndex}.
+   */
+  void releaseEntries(long replicatedIndex, long pinnedIndex) {
+    long limitIndex = Math.min(appliedIndex, pinnedIndex);
+    long index = Math.max(log.getBaseIndex(), Math.min(replicatedIndex, limitIndex));
+    while (index < limitIndex
+        && log.countBytes(index, appliedIndex) > settings.maxRetainedBytes()) {
+      index++;
+    }
+    log.releaseEntries(index);
+  }
+
+  /** Starts to save the applied state, unless a snapshot is being saved or loaded. */
+  void saveSnapshot() {
+    if (storage.isSavingSnapshot() || isLoadingSnapshot()) {
+      return;
+    }
+    bytesSinceSnapshot = 0;
+    SnapshotDescriptor snapshot =
+        new SnapshotDescriptor(
+            appliedIndex,
+            log.getTerm(appliedIndex),
+            log.getTimeMs(appliedIndex),
+            log.getMembershipAt(appliedIndex).encode());
+    storage.saveSnapshot(
+        snapshot,
+        stateMachine.captureSnapshot(),
+        log.getEntries(appliedIndex + 1, Long.MAX_VALUE),
+        this::measureSnapshot);
+  }
+
+  /** Replaces the state with storage's current {@code snapshot}. Nothing is applied meanwhile. */
+  void loadSnapshot(SnapshotDescriptor snapshot) {
+    pendingLoadCount++;
+    storage.loadSnapshot(
+        stateMachine::readSnapshot,
+        installer -> {
+          if (--pendingLoadCount == 0) {
+            installer.run();
+            appliedIndex = snapshot.index();
+            bytesSinceSnapshot = 0;
+            measureSnapshot();
+          }
+        });
+  }
+
+  private void measureSnapshot() {
+    if (storage.getSnapshot().index() > 0) {
+      try (OutgoingSnapshot snapshot = storage.openOutgoingSnapshot()) {
+        snapshotSizeBytes = snapshot.getSizeBytes();
+      }
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package dev.quorate.raft;
+
+import dev.quorate.raft.message.LogPosition;
+import dev.quorate.raft.message.Message;
+import dev.quorate.raft.message.MessageBody.MembershipQuery;
+import dev.quorate.raft.message.MessageBody.VoteKind;
+import dev.quorate.raft.message.MessageBody.VoteRequest;
+import dev.quorate.raft.message.MessageBody.VoteResponse;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/**
+ * The election timer, and both sides of pre-votes and votes, of a replica that does not lead.
+ *
+ * <p>An election stays open during later pre-votes, so votes from a slow disk still count.
+ */
+final class Election {
+  private final ReplicaContext context;
+  private final RaftSettings settings;
+  private final RaftLog log;
+  private final HardState hardState;
+  private final TimeoutClock clock;
+  private final Applier applier;
+
+  // The nodes that have granted each kind of vote, including this one; empty outside that phase.
+  private final IntSet preVoterIds = new IntArraySet();
+  private final IntSet voterIds = new IntArraySet();
+
+  private long deadlineMs;
+  private long lastRequestMs;
+  private long leaderContactMs = TimeoutClock.NEVER;
+  private int timeoutCount;
+
+  Election(ReplicaContext context, Applier applier) {
+    this.context = context;
+    this.settings = context.getSettings();
+    this.log = context.log();
+    this.hardState = context.hardState();
+    this.clock = context.clock();
+    this.applier = applier;
+    resetDeadline();
+    int firstLeaderNodeId = log.getLastIndex() == 1 ? context.options().firstLeaderNodeId() : 0;
+    if (firstLeaderNodeId == context.getNodeId() || log.getMembership().getQuorumSize() == 1) {
+      deadlineMs = clock.getNowMs();
+    } else if (firstLeaderNodeId != 0) {
+      deadlineMs += settings.getProgressTimeoutMs();
+    }
+  }
+
+  /** Returns whether the election timeout has expired since a leader was last heard. */
+  boolean hasTimedOut() {
+    return timeoutCount > 0 || !voterIds.isEmpty();
+  }
+
+  boolean hasWonPreVote() {
+    return preVoterIds.size() >= log.getMembership().getQuorumSize();
+  }
+
+  /** Returns whether a quorum has voted, counting the own vote only once it is durable. */
+  boolean hasWonElection() {
+    return voterIds.size() >= log.getMembership().getQuorumSize() && hardState.isDurable();
+  }
+
+  /** Abandons both phases, because the term or the incarnation has changed. */
+  void cancelCampaign() {
+    preVoterIds.clear();
+    voterIds.clear();
+  }
+
+  /** Restarts the timer, after hearing a leader or voting for a candidate. */
+  void recordLeaderContact() {
+    cancelCampaign();
+    timeoutCount = 0;
+    leaderContactMs = clock.getNowMs();
+    resetDeadline();
+  }
+
+  /** Restarts the timer and grants pre-votes from now on, after this replica stopped leading. */
+  void recordStepDown() {
+    recordLeaderContact();
+    leaderContactMs = TimeoutClock.NEVER;
+  }
+
+  /** Times out early. If the leader is alive, the peers that hear it refuse the pre-vote. */
+  void suspectLeader() {
+    leaderContactMs = TimeoutClock.NEVER;
+    long delayMs = context.random().nextInt(settings.heartbeatIntervalMs() / 2 + 1);
+    deadlineMs = Math.min(deadlineMs, clock.getNowMs() + delayMs);
+  }
+
+  void checkTimeouts() {
+    if (!hardState.isDurable() && hardState.getVotedNodeId() != 0) {
+      // The candidate, whether this replica or another, is waiting for this disk.
+      leaderContactMs = clock.getNowMs();
+      resetDeadline();
+    }
+    if (clock.getNowMs() >= deadlineMs) {
+      timeoutCount++;
+      resetDeadline();
+      startPreVote();
+    } else if (clock.getElapsedMs(lastRequestMs) >= settings.heartbeatIntervalMs()) {
+      requestVotes(VoteKind.ELECTION);
+      requestVotes(VoteKind.PRE_VOTE);
+    }
+  }
+
+  /** Votes for this replica in the term that has just begun, and asks the others meanwhile. */
+  void startElection() {
+    hardState.recordVote(context.getNodeId());
+    voterIds.add(context.getNodeId());
+    resetDeadline();
+    requestVotes(VoteKind.ELECTION);
+  }
+
+  /** Answers a pre-vote. It changes no durable state, so an isolated replica disturbs nobody. */
+  void handlePreVoteRequest(Message message, VoteRequest request, boolean isLeader) {
+    int leaseMs = settings.electionTimeoutMs() - settings.heartbeatIntervalMs();
+    boolean isGranted =
+        !isLeader && clock.getElapsedMs(leaderContactMs) >= leaseMs && isEligible(message, request);
+    boolean isSenderPreferred =
+        request.lastPosition().compareTo(log.getLastPosition()) > 0
+            || message.senderNodeId() < context.getNodeId();
+    if (isGranted && isSenderPreferred && timeoutCount == 1) {
+      // Avoids a split vote. Only once, because the sender may be unable to win.
+      preVoterIds.clear();
+    }
+    sendResponse(message, request, isGranted);
+  }
+
+  /** Answers a request whose term is not above this replica's. */
+  void handleVoteRequest(Message message, VoteRequest request) {
+    int votedNodeId = hardState.getVotedNodeId();
+    if ((votedNodeId != 0 && votedNodeId != message.senderNodeId())
+        || !isEligible(message, request)) {
+      sendResponse(message, request, false);
+      return;
+    }
+    if (votedNodeId == 0) {
+      hardState.recordVote(message.senderNodeId());
+      recordLeaderContact();
+    }
+    long incarnation = hardState.getIncarnation();
+    context
+        .storage()
+        .runWhenDurable(
+            () -> {
+              if (hardState.getTerm() == message.term()
+                  && hardState.getIncarnation() == incarnation) {
+                sendResponse(message, request, true);
+              }
+            });
+  }
+
+  void handleVoteResponse(Message message, VoteResponse response) {
+    IntSet granterIds = getGranterIds(response.kind());
+    if (response.isGranted()
+        && !granterIds.isEmpty()
+        && response.requestTerm() == hardState.getTerm()
+        && response.requestPosition().equals(log.getLastPosition())
+        && log.getMembership().isVoter(message.senderNodeId(), message.senderIncarnation())) {
+      granterIds.add(message.senderNodeId());
+      context.groupClock().observeTime(response.clockTerm(), response.timeMs());
+    }
+  }
+
+  private boolean isEligible(Message message, VoteRequest request) {
+    // The candidate's membership decides who votes: this replica may not have its promotion yet.
+    return request.voterIncarnation() == hardState.getIncarnation()
+        && message.term() >= hardState.getTerm()
+        && request.lastPosition().compareTo(log.getLastPosition()) >= 0;
+  }
+
+  private void startPreVote() {
+    preVoterIds.clear();
+    if (context.isVoter()) {
+      preVoterIds.add(context.getNodeId());
+      requestVotes(VoteKind.PRE_VOTE);
+    } else {
+      context.broadcastMessage(new MembershipQuery());
+    }
+  }
+
+  private void requestVotes(VoteKind kind) {
+    IntSet granterIds = getGranterIds(kind);
+    if (granterIds.isEmpty()) {
+      return;
+    }
+    lastRequestMs = clock.getNowMs();
+    LogPosition lastPosition = log.getLastPosition();
+    for (Member voter : log.getMembership().getVoters()) {
+      if (!granterIds.contains(voter.nodeId())) {
+        context.sendMessage(
+            voter.nodeId(), new VoteRequest(kind, lastPosition, voter.voterIncarnation()));
+      }
+    }
+  }
+
+  private void sendResponse(Message message, VoteRequest request, boolean isGranted) {
+    GroupClock groupClock = context.groupClock();
+    context.sendMessage(
+        message.senderNodeId(),
+        new VoteResponse(
+            request.kind(),
+            isGranted,
+            message.term(),
+            request.lastPosition(),
+            groupClock.getSourceTerm(),
+            groupClock.getTimeMs()));
+  }
+
+  private IntSet getGranterIds(VoteKind kind) {
+    return kind == VoteKind.PRE_VOTE ? preVoterIds : voterIds;
+  }
+
+  private void resetDeadline() {
+    int timeoutMs = settings.electionTimeoutMs();
+    // A replica that is loading a snapshot could not serve yet, so it lets the others go first.
+    long extraDelayMs = applier.isLoadingSnapshot() ? timeoutMs : 0;
+    deadlineMs =
+        clock.getNowMs()
+            + timeoutMs
+            + extraDelayMs
+            + context.random().nextInt(timeoutMs * 2 / 5 + 1);
+  }
+}

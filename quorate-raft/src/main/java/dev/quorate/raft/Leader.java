@@ -1,0 +1,206 @@
+package dev.quorate.raft;
+
+import dev.quorate.raft.message.Acknowledgement;
+import dev.quorate.raft.message.Message;
+import dev.quorate.raft.message.MessageBody.AppendRejection;
+import dev.quorate.raft.message.MessageBody.AppendResponse;
+import dev.quorate.raft.message.MessageBody.SnapshotResponse;
+import dev.quorate.raft.storage.LogEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Leads one term: appends entries, decides what is committed and confirms reads. */
+final class Leader {
+  private record ReadBarrier(long round, long commitIndex, Runnable action) {}
+
+  private final ReplicaContext context;
+  private final RaftLog log;
+  private final TimeoutClock clock;
+  private final Applier applier;
+  private final StateMachine stateMachine;
+  private final ReplicatorSet replicators;
+  private final LeadershipTransfer transfer;
+  private final MembershipChanger membershipChanger;
+  private final ArrayDeque<ReadBarrier> readBarriers = new ArrayDeque<>();
+  private final long firstIndex;
+
+  /** The round of the next flush. No request of this round has been sent yet. */
+  private long round = 1;
+
+  private long quorumContactMs;
+  private long nextPublicationMs;
+  private boolean isServing;
+
+  Leader(ReplicaContext context, Applier applier, StateMachine stateMachine) {
+    this.context = context;
+    this.log = context.log();
+    this.clock = context.clock();
+    this.applier = applier;
+    this.stateMachine = stateMachine;
+    replicators = new ReplicatorSet(context, applier);
+    transfer = new LeadershipTransfer(context, replicators);
+    membershipChanger = new MembershipChanger(context, replicators, transfer);
+    quorumContactMs = clock.getNowMs();
+    nextPublicationMs = clock.getNowMs() + context.getSettings().heartbeatIntervalMs();
+    context.groupClock().startTerm(context.getTerm(), log);
+    firstIndex = appendCommand(Applier.EMPTY_PAYLOAD);
+    replicators.updateMembers();
+  }
+
+  /**
+   * Returns whether the term's first entry is applied, and with it all entries of earlier terms.
+   */
+  boolean isServing() {
+    return isServing;
+  }
+
+  ReplicatorSet getReplicators() {
+    return replicators;
+  }
+
+  LeadershipTransfer getTransfer() {
+    return transfer;
+  }
+
+  MembershipChanger getMembershipChanger() {
+    return membershipChanger;
+  }
+
+  long appendCommand(byte[] payload) {
+    long index = log.getLastIndex() + 1;
+    long timeMs = context.groupClock().getTimeMs();
+    log.appendEntry(new LogEntry(index, context.getTerm(), timeMs, RaftLog.COMMAND_TYPE, payload));
+    return index;
+  }
+
+  void addReadBarrier(Runnable action) {
+    readBarriers.add(new ReadBarrier(round, log.getCommitIndex(), action));
+  }
+
+  /** Returns whether this log lacks an entry that the leader of {@code term} had committed. */
+  boolean lacksCommittedEntry(long term, long index) {
+    if (term == context.getTerm()) {
+      return index > log.getCommitIndex();
+    }
+    return index >= firstIndex || (index >= log.getBaseIndex() && log.getTerm(index) > term);
+  }
+
+  void handleAppendResponse(Message message, AppendResponse response) {
+    Replicator replicator = replicators.findReplicator(message.senderNodeId());
+    if (replicator != null
+        && replicator.recordResponse(message.senderIncarnation(), response.round())) {
+      replicator.recordMatch(response.matchIndex());
+      rememberAcknowledgement(replicator);
+    }
+  }
+
+  void handleAppendRejection(Message message, AppendRejection rejection) {
+    Replicator replicator = replicators.findReplicator(message.senderNodeId());
+    if (replicator != null
+        && replicator.recordResponse(message.senderIncarnation(), rejection.round())) {
+      replicator.handleRejection(rejection);
+    }
+  }
+
+  void handleSnapshotResponse(Message message, SnapshotResponse response) {
+    Replicator replicator = replicators.findReplicator(message.senderNodeId());
+    if (replicator != null) {
+      replicator.handleSnapshotResponse(message.senderIncarnation(), response);
+    }
+  }
+
+  /** Returns false if no quorum has responded within the timeout, so the leader must step down. */
+  boolean checkQuorum() {
+    long contactMs = replicators.getQuorumValue(clock.getNowMs(), Replicator::getLastResponseMs);
+    quorumContactMs = Math.max(quorumContactMs, contactMs);
+    return clock.getElapsedMs(quorumContactMs) <= context.getSettings().getQuorumTimeoutMs();
+  }
+
+  /** Commits what a quorum has made durable. This leader's own disk need not be part of it. */
+  void advanceCommitIndex() {
+    long index = replicators.getQuorumValue(log.getDurableIndex(), Replicator::getMatchIndex);
+    // An entry of an earlier term can be overwritten even on a quorum (Raft paper, figure 8).
+    if (index >= firstIndex) {
+      log.advanceCommitIndex(index);
+    }
+  }
+
+  void startServingIfReady() {
+    if (!isServing && applier.getAppliedIndex() >= firstIndex) {
+      isServing = true;
+      stateMachine.startLeading(context.getTerm());
+    }
+  }
+
+  void runPassedReadBarriers() {
+    while (hasPassedReadBarrier()) {
+      readBarriers.remove().action().run();
+    }
+  }
+
+  boolean hasPassedReadBarrier() {
+    ReadBarrier barrier = readBarriers.peek();
+    return barrier != null
+        && barrier.commitIndex() <= applier.getAppliedIndex()
+        && barrier.round() <= replicators.getQuorumValue(round - 1, Replicator::getRespondedRound);
+  }
+
+  /** Ends the round. Returns false if leadership was transferred, so the leader must step down. */
+  boolean sendRequests() {
+    membershipChanger.continueChanges();
+    if (clock.getNowMs() >= nextPublicationMs) {
+      publishAcknowledgements();
+    }
+    if (log.getCommitIndex() > log.getDurableIndex()
+        && log.getWriteDelayMs(clock.getNowMs()) > context.getSettings().getProgressTimeoutMs()) {
+      // The followers' disks work and this one does not, so it would soon refuse appends.
+      transfer.startTransfer(0);
+    }
+    long replicatedIndex =
+        replicators.getMinimumValue(log.getDurableIndex(), Replicator::getMatchIndex);
+    long barrierRound = readBarriers.isEmpty() ? 0 : readBarriers.getLast().round();
+    for (Replicator replicator : replicators.getReplicators()) {
+      replicator.sendRequests(round, barrierRound, replicatedIndex);
+    }
+    round++;
+    applier.releaseEntries(
+        replicatedIndex, replicators.getMinimumValue(Long.MAX_VALUE, Replicator::getPinnedIndex));
+    return !transfer.tryComplete();
+  }
+
+  void close() {
+    readBarriers.clear();
+    replicators.getReplicators().forEach(Replicator::close);
+    if (isServing) {
+      isServing = false;
+      stateMachine.stopLeading();
+    }
+  }
+
+  private void publishAcknowledgements() {
+    nextPublicationMs = clock.getNowMs() + 2L * context.getSettings().electionTimeoutMs();
+    HardState hardState = context.hardState();
+    rememberAcknowledgement(context.getNodeId(), hardState.getIncarnation(), log.getDurableIndex());
+    replicators.getReplicators().forEach(this::rememberAcknowledgement);
+    hardState.saveEvidence();
+    List<Acknowledgement> acknowledgements = hardState.getAcknowledgements().getAcknowledgements();
+    replicators.getReplicators().forEach(each -> each.publishAcknowledgements(acknowledgements));
+  }
+
+  private void rememberAcknowledgement(Replicator replicator) {
+    rememberAcknowledgement(
+        replicator.getNodeId(), replicator.getIncarnation(), replicator.getMatchIndex());
+  }
+
+  private void rememberAcknowledgement(int nodeId, long incarnation, long index) {
+    // A response without an index may have been sent before the term was durable.
+    if (index > 0) {
+      long committedIndex = Math.min(index, log.getCommitIndex());
+      context
+          .hardState()
+          .getAcknowledgements()
+          .mergeAcknowledgement(
+              new Acknowledgement(nodeId, incarnation, context.getTerm(), index, committedIndex));
+    }
+  }
+}

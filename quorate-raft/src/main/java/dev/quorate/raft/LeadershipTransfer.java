@@ -1,0 +1,57 @@
+package dev.quorate.raft;
+
+import dev.quorate.raft.message.MessageBody.TimeoutNow;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transfers leadership. The leader keeps serving until the target is close behind, then sends it
+ * the rest of the log and a {@link TimeoutNow} in one turn and steps down, so the group is
+ * unavailable for one election round trip only.
+ */
+final class LeadershipTransfer {
+  private final ReplicaContext context;
+  private final ReplicatorSet replicators;
+  private @Nullable Replicator target;
+  private long requiredIndex;
+  private long startMs;
+
+  LeadershipTransfer(ReplicaContext context, ReplicatorSet replicators) {
+    this.context = context;
+    this.replicators = replicators;
+  }
+
+  boolean isInProgress() {
+    return target != null;
+  }
+
+  /** See {@link Replica#transferLeadership}. */
+  boolean startTransfer(int nodeId) {
+    if (target != null && (nodeId == 0 || nodeId == target.getNodeId())) {
+      return true;
+    }
+    target =
+        replicators.getReachableVoters().stream()
+            .filter(voter -> nodeId == 0 || voter.getNodeId() == nodeId)
+            .max(Comparator.comparingLong(Replicator::getMatchIndex))
+            .orElse(null);
+    requiredIndex = context.log().getLastIndex();
+    startMs = context.clock().getNowMs();
+    return target != null;
+  }
+
+  /** Returns whether the target was told to campaign, in which case the leader must step down. */
+  boolean tryComplete() {
+    if (target == null) {
+      return false;
+    }
+    if (target.isVoter() && target.getMatchIndex() >= requiredIndex && target.hasSentAllEntries()) {
+      context.sendMessage(target.getNodeId(), new TimeoutNow(context.log().getLastPosition()));
+      return true;
+    }
+    if (context.clock().getElapsedMs(startMs) > context.getSettings().getProgressTimeoutMs()) {
+      target = null;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,241 @@
+package dev.quorate.raft;
+
+import dev.quorate.raft.message.Acknowledgement;
+import dev.quorate.raft.message.MessageBody.AppendRejection;
+import dev.quorate.raft.message.MessageBody.AppendRequest;
+import dev.quorate.raft.message.MessageBody.SnapshotResponse;
+import dev.quorate.raft.storage.LogEntry;
+import java.util.List;
+
+/**
+ * Sends the leader's log to one member, and tracks what that member has confirmed.
+ *
+ * <p>Entries are pipelined within a window of bytes. There is no retransmission timer: a heartbeat
+ * follows the last entry sent, so the member rejects it if an entry was lost.
+ */
+final class Replicator {
+  /** How many progress timeouts an unreachable member keeps the log pinned. */
+  private static final int PIN_TIMEOUT_FACTOR = 10;
+
+  private enum Mode {
+    PIPELINE,
+    /** The log in memory starts too late for the member; it is pinned until the snapshot is in. */
+    SNAPSHOT,
+    /** The member receives the entries after the snapshot, which are still pinned. */
+    CATCH_UP
+  }
+
+  private final ReplicaContext context;
+  private final RaftSettings settings;
+  private final RaftLog log;
+  private final TimeoutClock clock;
+  private final Applier applier;
+  private final int nodeId;
+  private final SnapshotSender snapshotSender;
+
+  private Mode mode = Mode.PIPELINE;
+  private long incarnation = Member.NO_INCARNATION;
+  private long matchIndex;
+  private long nextIndex;
+
+  /** Entries after this index and before {@link #nextIndex} are in flight. */
+  private long windowBaseIndex;
+
+  /** The leader's last index when it first heard from this incarnation. */
+  private long admissionIndex;
+
+  private long sentRound;
+  private long respondedRound;
+
+  /** Rejections of requests up to this round are outdated. */
+  private long rewindRound;
+
+  private long lastSendMs = TimeoutClock.NEVER;
+  private long lastResponseMs = TimeoutClock.NEVER;
+  private List<Acknowledgement> unsentAcknowledgements = List.of();
+
+  Replicator(ReplicaContext context, Applier applier, int nodeId) {
+    this.context = context;
+    this.settings = context.getSettings();
+    this.log = context.log();
+    this.clock = context.clock();
+    this.applier = applier;
+    this.nodeId = nodeId;
+    this.snapshotSender = new SnapshotSender(context, applier, nodeId);
+    restartFrom(log.getLastIndex());
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  /** Returns {@link Member#NO_INCARNATION} until the member responds. */
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getRespondedRound() {
+    return respondedRound;
+  }
+
+  long getLastResponseMs() {
+    return lastResponseMs;
+  }
+
+  /** Returns whether the incarnation that responds is the one that the membership lists. */
+  boolean isVoter() {
+    return log.getMembership().isVoter(nodeId, incarnation);
+  }
+
+  boolean isReachable() {
+    return clock.getElapsedMs(lastResponseMs) <= settings.electionTimeoutMs();
+  }
+
+  boolean isSendingSnapshot() {
+    return mode == Mode.SNAPSHOT;
+  }
+
+  boolean hasSentAllEntries() {
+    return nextIndex > log.getLastIndex();
+  }
+
+  /** Returns whether the member has all that its predecessor can have had, and keeps up. */
+  boolean isCaughtUp() {
+    return isReachable()
+        && matchIndex >= Math.max(admissionIndex, log.getBaseIndex())
+        && log.countBytes(matchIndex, log.getCommitIndex()) <= settings.maxInFlightBytes();
+  }
+
+  /** Returns the index after which entries must stay in memory, whatever the retention limit. */
+  long getPinnedIndex() {
+    return mode == Mode.PIPELINE ? Long.MAX_VALUE : matchIndex;
+  }
+
+  /** Includes {@code acknowledgements} in the next request. */
+  void publishAcknowledgements(List<Acknowledgement> acknowledgements) {
+    unsentAcknowledgements = acknowledgements;
+  }
+
+  /**
+   * Records any response to a request, and returns false if its incarnation is a superseded one.
+   */
+  boolean recordResponse(long senderIncarnation, long round) {
+    if (senderIncarnation != incarnation) {
+      if (round <= respondedRound) {
+        return false;
+      }
+      incarnation = senderIncarnation;
+      admissionIndex = log.getLastIndex();
+      matchIndex = 0;
+      endSnapshotTransfer(Mode.PIPELINE);
+    }
+    respondedRound = Math.max(respondedRound, round);
+    lastResponseMs = clock.getNowMs();
+    return true;
+  }
+
+  void recordMatch(long index) {
+    if (index > log.getLastIndex()) {
+      throw new IllegalStateException(
+          "node %d acknowledged index %d after last index %d"
+              .formatted(nodeId, index, log.getLastIndex()));
+    }
+    matchIndex = Math.max(matchIndex, index);
+    windowBaseIndex = Math.max(windowBaseIndex, matchIndex);
+    nextIndex = Math.max(nextIndex, matchIndex + 1);
+    if (mode == Mode.SNAPSHOT && matchIndex >= log.getBaseIndex()) {
+      endSnapshotTransfer(Mode.CATCH_UP);
+    }
+  }
+
+  void handleRejection(AppendRejection rejection) {
+    if (rejection.round() <= rewindRound || mode == Mode.SNAPSHOT) {
+      return;
+    }
+    // The retry index may be too low, so a heartbeat at the base index is tried before a snapshot.
+    boolean wasBehindBase = nextIndex <= log.getBaseIndex();
+    restartFrom(Math.max(matchIndex + 1, Math.min(rejection.retryIndex(), nextIndex)));
+    if (wasBehindBase) {
+      mode = Mode.SNAPSHOT;
+    }
+  }
+
+  void handleSnapshotResponse(long senderIncarnation, SnapshotResponse response) {
+    if (senderIncarnation == incarnation) {
+      lastResponseMs = clock.getNowMs();
+      snapshotSender.handleResponse(response);
+    }
+  }
+
+  /** Sends what the window allows, or a heartbeat if one is due or a read barrier needs it. */
+  void sendRequests(long round, long barrierRound, long replicatedIndex) {
+    if (mode != Mode.PIPELINE) {
+      unpinLogIfDue();
+    }
+    if (mode == Mode.SNAPSHOT && isReachable()) {
+      snapshotSender.sendChunks(round);
+    }
+    while (nextIndex > log.getBaseIndex()
+        && !hasSentAllEntries()
+        && log.countBytes(windowBaseIndex, nextIndex - 1) < settings.maxInFlightBytes()) {
+      List<LogEntry> entries = log.getEntries(nextIndex, settings.maxBatchBytes());
+      sendRequest(round, entries, replicatedIndex);
+      nextIndex += entries.size();
+    }
+    if (clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs()
+        || (sentRound < barrierRound && isReachable() && isVoter())) {
+      sendRequest(round, List.of(), replicatedIndex);
+    }
+  }
+
+  void close() {
+    snapshotSender.close();
+  }
+
+  private void sendRequest(long round, List<LogEntry> entries, long replicatedIndex) {
+    context.sendMessage(
+        nodeId,
+        new AppendRequest(
+            round,
+            context.groupClock().getTimeMs(),
+            log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex())),
+            entries,
+            log.getCommitIndex(),
+            replicatedIndex,
+            unsentAcknowledgements));
+    unsentAcknowledgements = List.of();
+    sentRound = round;
+    lastSendMs = clock.getNowMs();
+  }
+
+  /**
+   * The limit grows with the snapshot, so every member that takes in bytes at least half as fast as
+   * the log grows completes the transfer.
+   */
+  private void unpinLogIfDue() {
+    long pinnedBytes = log.countBytes(matchIndex, applier.getAppliedIndex());
+    boolean hasCaughtUp = mode == Mode.CATCH_UP && pinnedBytes <= settings.maxRetainedBytes() / 2;
+    if (hasCaughtUp
+        || pinnedBytes > settings.maxCatchUpBytes() + 2 * applier.getSnapshotSizeBytes()
+        || clock.getElapsedMs(lastResponseMs)
+            > PIN_TIMEOUT_FACTOR * settings.getProgressTimeoutMs()) {
+      endSnapshotTransfer(Mode.PIPELINE);
+    }
+  }
+
+  private void endSnapshotTransfer(Mode nextMode) {
+    snapshotSender.close();
+    mode = nextMode;
+  }
+
+  private void restartFrom(long index) {
+    nextIndex = index;
+    windowBaseIndex = index - 1;
+    rewindRound = sentRound;
+    lastSendMs = TimeoutClock.NEVER;
+  }
+}
