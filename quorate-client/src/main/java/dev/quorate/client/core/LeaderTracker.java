@@ -71,8 +71,9 @@ final class LeaderTracker {
   private long nextRoundNanos;
   private boolean hasProbeFailed;
   private String lastFailure = "no reply";
-  private long witnessedTerm;
-  private long witnessedIndex;
+
+  /** Ordered by term, then index: a forced recovery raises the term and can lower the index. */
+  private LogPosition witnessedPosition = LogPosition.getDefaultInstance();
 
   LeaderTracker(
       int groupId,
@@ -120,8 +121,7 @@ final class LeaderTracker {
 
   /** Records a term from a database. A leader of a lower term is told through a new Hello. */
   void witnessTerm(long term) {
-    if (term > witnessedTerm) {
-      witnessedTerm = term;
+    if (witnessPosition(LogPosition.newBuilder().setTerm(term).build())) {
       disconnect();
     }
   }
@@ -169,6 +169,18 @@ final class LeaderTracker {
   void disconnect() {
     endSearch();
     closeLeader();
+  }
+
+  /** Returns whether {@code position} is the highest so far. */
+  private boolean witnessPosition(LogPosition position) {
+    boolean isHighest =
+        position.getTerm() == witnessedPosition.getTerm()
+            ? position.getIndex() > witnessedPosition.getIndex()
+            : position.getTerm() > witnessedPosition.getTerm();
+    if (isHighest) {
+      witnessedPosition = position;
+    }
+    return isHighest;
   }
 
   private long computeBackoffNanos() {
@@ -223,8 +235,7 @@ final class LeaderTracker {
           Discovery.createHello(config, Hello.Purpose.CLIENT)
               .setClusterId(view.getClusterId())
               .setGroupId(groupId)
-              .setWitnessedPosition(
-                  LogPosition.newBuilder().setTerm(witnessedTerm).setIndex(witnessedIndex))
+              .setWitnessedPosition(witnessedPosition)
               .build();
       connection = environment.connect(address, hello, this);
     }
@@ -272,8 +283,7 @@ final class LeaderTracker {
       activeNanos = environment.getTimeNanos();
       isPingOutstanding = false;
       unansweredTickCount = 0;
-      witnessedTerm = Math.max(witnessedTerm, position.getTerm());
-      witnessedIndex = Math.max(witnessedIndex, position.getIndex());
+      witnessPosition(position);
       listener.handleReplies(replies);
     }
 

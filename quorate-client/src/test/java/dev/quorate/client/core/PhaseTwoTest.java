@@ -109,7 +109,7 @@ class PhaseTwoTest extends ClientFixture {
     cluster.runFor(10);
 
     var position = cluster.listOpenConnections().get(0).hello.getWitnessedPosition();
-    assertThat(List.of(position.getTerm(), position.getIndex())).containsExactly(8L, 7L);
+    assertThat(List.of(position.getTerm(), position.getIndex())).containsExactly(8L, 0L);
   }
 
   private void deliverOrdersTo(PhaseTwoHandler handler) {
