@@ -1,0 +1,125 @@
+package dev.quorate.raft.storage;
+
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which segments the log still needs, and requests snapshots when it needs too many.
+ *
+ * <p>Snapshots start when the log is twice the size of all snapshots, so writing them adds at most
+ * half to the volume of the log, within the bounds of the settings.
+ */
+final class LogRetention {
+  /** A group's hold on the log. The group's loop writes it and the log writer reads it. */
+  static final class Pin {
+    /** The oldest segment with records that the group needs. */
+    volatile long firstSegment;
+
+    volatile long snapshotBytes;
+
+    /** Passes a snapshot request to the group's loop; null until the group is opened. */
+    volatile @Nullable Runnable snapshotRequester;
+  }
+
+  private final StorageSettings settings;
+  private final SegmentPool pool;
+  private final NavigableMap<Integer, Pin> pins = new ConcurrentSkipListMap<>();
+
+  /** The sizes of the sealed segments that are still needed. Only the log writer accesses it. */
+  private final NavigableMap<Long, Long> sealedSegments = new TreeMap<>();
+
+  private long sealedBytes;
+  private volatile long logBytes;
+  private volatile long lastExcessSegment;
+
+  LogRetention(StorageSettings settings, SegmentPool pool) {
+    this.settings = settings;
+    this.pool = pool;
+  }
+
+  /** Returns the group's pin; a new one holds {@code firstSegment} and all later segments. */
+  Pin acquirePin(int groupId, long firstSegment) {
+    Pin newPin = new Pin();
+    newPin.firstSegment = firstSegment;
+    return pins.computeIfAbsent(groupId, _ -> newPin);
+  }
+
+  void releasePin(int groupId) {
+    pins.remove(groupId);
+  }
+
+  NavigableSet<Integer> getGroupIds() {
+    return new TreeSet<>(pins.keySet());
+  }
+
+  long getLogBytes() {
+    return logBytes;
+  }
+
+  long getSnapshotBytes() {
+    return pins.values().stream().mapToLong(pin -> pin.snapshotBytes).sum();
+  }
+
+  boolean isLogFull() {
+    return logBytes > 2 * settings.maxLogBytes();
+  }
+
+  /** Returns whether {@code pin} keeps the log above its target size. */
+  boolean isSnapshotNeeded(Pin pin) {
+    return pin.firstSegment <= lastExcessSegment;
+  }
+
+  /** Returns the oldest segment that any group needs, at most {@code currentSegment}. */
+  long findFirstSegment(long currentSegment) {
+    long firstSegment = currentSegment;
+    for (Pin pin : pins.values()) {
+      firstSegment = Math.min(firstSegment, pin.firstSegment);
+    }
+    return firstSegment;
+  }
+
+  void addSealedSegment(long number, long sizeBytes) {
+    sealedSegments.put(number, sizeBytes);
+    sealedBytes += sizeBytes;
+  }
+
+  /** Recycles the segments before {@code firstSegment}, which a durable batch has recorded. */
+  void releaseSegments(long firstSegment) {
+    while (!sealedSegments.isEmpty() && sealedSegments.firstKey() < firstSegment) {
+      var segment = sealedSegments.pollFirstEntry();
+      sealedBytes -= segment.getValue();
+      long maxSpareBytes = computeTargetBytes() + 2L * settings.maxSegmentBytes();
+      pool.releaseSegment(segment.getKey(), segment.getValue(), maxSpareBytes);
+    }
+  }
+
+  void updateLogBytes(int currentSegmentBytes) {
+    logBytes = sealedBytes + currentSegmentBytes;
+  }
+
+  /** Requests snapshots of the groups that pin the segments in excess of the target size. */
+  void requestSnapshots() {
+    long excessBytes = logBytes - computeTargetBytes();
+    for (var segment : sealedSegments.entrySet()) {
+      if (excessBytes <= 0) {
+        break;
+      }
+      excessBytes -= segment.getValue();
+      lastExcessSegment = segment.getKey();
+    }
+    for (Pin pin : pins.values()) {
+      Runnable requester = pin.snapshotRequester;
+      if (requester != null && isSnapshotNeeded(pin)) {
+        requester.run();
+      }
+    }
+  }
+
+  private long computeTargetBytes() {
+    return Math.clamp(2 * getSnapshotBytes(), settings.minLogBytes(), settings.maxLogBytes());
+  }
+}

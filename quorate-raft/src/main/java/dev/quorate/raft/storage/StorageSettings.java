@@ -1,0 +1,51 @@
+package dev.quorate.raft.storage;
+
+/**
+ * Sizes that trade disk space and replay time against snapshot cost. They may change between
+ * restarts.
+ *
+ * @param minSegmentBytes the size of the first segments; each next one doubles
+ * @param maxSegmentBytes the size at which segments stop growing
+ * @param minLogBytes the lower bound of the log size that triggers snapshots, which is otherwise
+ *     twice the size of all snapshots
+ * @param maxLogBytes the upper bound of that trigger; at twice this size the node is overloaded
+ * @param maxPendingBytes the bytes awaiting fsync above which the node is overloaded
+ * @param snapshotChunkBytes the unit of snapshot I/O and transfer, at most 1 MiB
+ */
+public record StorageSettings(
+    int minSegmentBytes,
+    int maxSegmentBytes,
+    long minLogBytes,
+    long maxLogBytes,
+    long maxPendingBytes,
+    int snapshotChunkBytes) {
+
+  /** The production settings. */
+  public static final StorageSettings DEFAULTS =
+      new StorageSettings(1 << 20, 32 << 20, 128 << 20, 768 << 20, 64 << 20, 512 << 10);
+
+  /** Settings for simulations, which recycle segments and take snapshots every few batches. */
+  public static final StorageSettings SMALL =
+      new StorageSettings(16 << 10, 64 << 10, 256 << 10, 16 << 20, 16 << 20, 4 << 10);
+
+  public StorageSettings {
+    requireRange("maxSegmentBytes", maxSegmentBytes, BatchHeader.BLOCK_BYTES, 256 << 20);
+    requireRange("minSegmentBytes", minSegmentBytes, BatchHeader.BLOCK_BYTES, maxSegmentBytes);
+    requireRange("maxLogBytes", maxLogBytes, 2L * maxSegmentBytes, 1L << 40);
+    requireRange("minLogBytes", minLogBytes, 1, maxLogBytes);
+    requireRange("maxPendingBytes", maxPendingBytes, 1, 1 << 30);
+    requireRange("snapshotChunkBytes", snapshotChunkBytes, SnapshotCodec.BLOCK_BYTES, 1 << 20);
+    if (snapshotChunkBytes % SnapshotCodec.BLOCK_BYTES != 0) {
+      throw new IllegalArgumentException(
+          "snapshotChunkBytes must be a multiple of %d, got %d"
+              .formatted(SnapshotCodec.BLOCK_BYTES, snapshotChunkBytes));
+    }
+  }
+
+  private static void requireRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be in %d..%d, got %d".formatted(name, minimum, maximum, value));
+    }
+  }
+}
