@@ -1,0 +1,92 @@
+package dev.quorate.coordinator;
+
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's view of one group's leader, valid until the end of the current turn of its event
+ * loop. No method's cost grows with the phase-two backlog.
+ */
+public interface GroupInspector {
+  /** Returns up to {@code maxCount} of this home group's transactions above an id, by id. */
+  List<TransactionView> listTransactions(long afterTransactionId, int maxCount);
+
+  /** Returns a transaction of this home group, or null if only its outcome, if any, is left. */
+  @Nullable TransactionView findTransaction(long transactionId);
+
+  /** Returns COMMITTED, ROLLED_BACK, UNDECIDED or EXPIRED, as far as this replica has applied. */
+  Status getOutcome(long transactionId);
+
+  /** Returns where any group's transaction holds or awaits locks in this group's resources. */
+  List<ParticipationView> findParticipations(long transactionId);
+
+  /** Returns up to {@code maxCount} parked conflicts above a transaction id, by that id. */
+  List<ParticipationView> listConflicts(long afterTransactionId, int maxCount);
+
+  /** Returns up to {@code maxCount} queued lock requests, the longest wait first. */
+  List<LockWaitView> listLockWaits(int maxCount);
+
+  /** Returns up to {@code maxCount} keys that have a queue, the longest queue first. */
+  List<HotKeyView> listHotKeys(int maxCount);
+
+  /** Returns the most recent choices that {@link #resolveConflict} logged, oldest first. */
+  List<ResolutionView> listResolutions();
+
+  /**
+   * Logs an operator's choice for a parked conflict. {@code onResult} then receives whether the
+   * conflict was parked; it is not called if leadership ends first.
+   *
+   * @param attribution who chose, and when
+   */
+  void resolveConflict(
+      String resourceName,
+      long transactionId,
+      UndoOrder.Mode mode,
+      String attribution,
+      Consumer<Boolean> onResult);
+
+  record TransactionView(
+      long transactionId,
+      Transaction.Phase phase,
+      RollbackCause rollbackCause,
+      long ageMs,
+      long timeoutMs,
+      List<BranchView> branches) {}
+
+  /** A member. Its resource's name is known in the group {@code resourceGroupId}. */
+  record BranchView(long branchId, int resourceGroupId, long resourceId, Vote vote) {}
+
+  enum ParticipationState {
+    OPEN,
+    WAITING,
+    UNDOING,
+    CONFIRMING,
+    PARKED
+  }
+
+  record ParticipationView(
+      String resourceName,
+      long transactionId,
+      ParticipationState state,
+      int lockedKeyCount,
+      @Nullable String conflict) {}
+
+  record LockWaitView(
+      String resourceName,
+      String key,
+      long transactionId,
+      List<Long> blockerTransactionIds,
+      long waitMs) {}
+
+  record HotKeyView(
+      String resourceName, String key, int waiterCount, double holdMs, long refusalCount) {}
+
+  record ResolutionView(
+      String resourceName, long transactionId, UndoOrder.Mode mode, String attribution) {}
+}

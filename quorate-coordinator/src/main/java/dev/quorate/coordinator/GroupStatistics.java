@@ -1,0 +1,43 @@
+package dev.quorate.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sizes of one replica's state, and its counters since the process started.
+ *
+ * @param openTransactionCount transactions without a decision
+ * @param resolvingTransactionCount decided transactions whose outcome some resource group lacks
+ */
+public record GroupStatistics(
+    int openTransactionCount,
+    int resolvingTransactionCount,
+    List<ResourceStatistics> resources,
+    Map<Counter, Long> counters) {
+
+  /**
+   * One resource of the group.
+   *
+   * @param openCount transactions with branches here whose outcome is not known here
+   * @param backlogCount phase-two orders that the database has not applied, of every kind
+   * @param lockHoldingBacklogCount the undos and confirms among them, parked ones included
+   * @param parkedCount conflicts that wait for an operator
+   * @param instanceCount instances that poll or are applying a batch; 0 on a follower
+   * @param lastFailure why the latest batch failed, or null if it succeeded
+   */
+  public record ResourceStatistics(
+      String name,
+      int openCount,
+      long backlogCount,
+      int lockHoldingBacklogCount,
+      int parkedCount,
+      int lockedKeyCount,
+      int waiterCount,
+      int instanceCount,
+      @Nullable String lastFailure) {}
+
+  public long getBacklogCount() {
+    return resources.stream().mapToLong(ResourceStatistics::backlogCount).sum();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.quorate.coordinator.home;
+
+import dev.quorate.protocol.wire.Status;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The sequence numbers that a group has issued, and which of them rolled back (R9). Numbers are
+ * dense within a segment, so an outcome costs less than a bit.
+ */
+public final class OutcomeHistory {
+  private static final long SEGMENT_SPAN_MS = 10_000;
+
+  private final TreeMap<Long, Segment> segmentsByFirstSequence = new TreeMap<>();
+  private @Nullable Segment newest;
+
+  /** Consecutive sequence numbers, which expire together. */
+  public static final class Segment {
+    private final long firstSequence;
+    private final long startMs;
+    private final RoaringBitmap rolledBackOffsets;
+    private int count;
+    private long lastDecisionMs;
+
+    public Segment(
+        long firstSequence,
+        int count,
+        long startMs,
+        long lastDecisionMs,
+        RoaringBitmap rolledBackOffsets) {
+      this.firstSequence = firstSequence;
+      this.count = count;
+      this.startMs = startMs;
+      this.lastDecisionMs = lastDecisionMs;
+      this.rolledBackOffsets = rolledBackOffsets;
+    }
+
+    public long getFirstSequence() {
+      return firstSequence;
+    }
+
+    public int getCount() {
+      return count;
+    }
+
+    public long getStartMs() {
+      return startMs;
+    }
+
+    /** Returns an upper bound for the time of the decisions in this segment. */
+    public long getLastDecisionMs() {
+      return lastDecisionMs;
+    }
+
+    public RoaringBitmap getRolledBackOffsets() {
+      return rolledBackOffsets;
+    }
+
+    private long getEndSequence() {
+      return firstSequence + count;
+    }
+  }
+
+  public void addSegment(Segment segment) {
+    segmentsByFirstSequence.put(segment.firstSequence, segment);
+    newest = segment;
+  }
+
+  /** Returns copies that later changes do not affect. */
+  public List<Segment> copySegments() {
+    return segmentsByFirstSequence.values().stream()
+        .map(
+            segment ->
+                new Segment(
+                    segment.firstSequence,
+                    segment.count,
+                    segment.startMs,
+                    segment.lastDecisionMs,
+                    segment.rolledBackOffsets.clone()))
+        .toList();
+  }
+
+  public boolean hasDecisionsOnlyBefore(long timeMs) {
+    Map.Entry<Long, Segment> oldest = segmentsByFirstSequence.firstEntry();
+    return oldest != null && oldest.getValue().lastDecisionMs < timeMs;
+  }
+
+  void recordBegin(long sequence, long timeMs, long deadlineMs) {
+    Segment segment = newest;
+    if (segment == null
+        || segment.getEndSequence() != sequence
+        || timeMs - segment.startMs >= SEGMENT_SPAN_MS) {
+      segment = new Segment(sequence, 0, timeMs, deadlineMs, new RoaringBitmap());
+      addSegment(segment);
+    }
+    segment.count++;
+    // A commit precedes the deadline, so only a rollback can move this bound later.
+    segment.lastDecisionMs = Math.max(segment.lastDecisionMs, deadlineMs);
+  }
+
+  void recordRollback(long sequence, long timeMs) {
+    Segment segment = findSegment(sequence);
+    if (segment != null) {
+      segment.rolledBackOffsets.add((int) (sequence - segment.firstSequence));
+      segment.lastDecisionMs = Math.max(segment.lastDecisionMs, timeMs);
+    }
+  }
+
+  /** Returns the outcome of {@code sequence}, which the caller knows is not undecided. */
+  Status getOutcome(long sequence) {
+    Segment segment = findSegment(sequence);
+    if (segment == null) {
+      return Status.EXPIRED;
+    }
+    return segment.rolledBackOffsets.contains((int) (sequence - segment.firstSequence))
+        ? Status.ROLLED_BACK
+        : Status.COMMITTED;
+  }
+
+  void dropDecisionsBefore(long timeMs) {
+    while (hasDecisionsOnlyBefore(timeMs)) {
+      segmentsByFirstSequence.pollFirstEntry();
+    }
+    if (segmentsByFirstSequence.isEmpty()) {
+      newest = null;
+    }
+  }
+
+  /** Keeps every outcome for {@code durationMs} longer. */
+  void extendRetention(long durationMs) {
+    segmentsByFirstSequence.values().forEach(segment -> segment.lastDecisionMs += durationMs);
+  }
+
+  private @Nullable Segment findSegment(long sequence) {
+    Map.Entry<Long, Segment> floor = segmentsByFirstSequence.floorEntry(sequence);
+    return floor != null && sequence < floor.getValue().getEndSequence() ? floor.getValue() : null;
+  }
+}

@@ -1,0 +1,11 @@
+package dev.quorate.coordinator.home;
+
+/** The home group's answer when a resource group reports a branch. */
+public enum SyncResult {
+  /** The branch is a member of an undecided transaction. */
+  ACCEPTED,
+  /** The branch may not proceed. The resource has a member, so the outcome will reach it. */
+  REFUSED,
+  /** No outcome will reach the resource any more, so it discards what is still open (R5). */
+  NOT_MEMBER
+}

@@ -1,0 +1,234 @@
+package dev.quorate.coordinator.home;
+
+import dev.quorate.coordinator.home.Transaction.Phase;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.Vote;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions of one home group. The first decision in the log is final.
+ *
+ * <p>This is a deterministic state machine: time arrives through {@link #advance}, and every other
+ * mutator applies one command.
+ */
+public final class TransactionTable {
+  /** How long a commit request waits for votes. It covers a failover of a resource group (R2). */
+  private static final long VOTE_TIMEOUT_MS = 3_000;
+
+  /**
+   * Sequence numbers skipped per term. Forced recovery raises the term by 2^16, so the ids that it
+   * lost with the log are never issued again.
+   */
+  private static final long SEQUENCE_GAP_PER_TERM = 1L << 24;
+
+  /** A step of group time this large means that no replica knew the time, not that it passed. */
+  private static final long MIN_TIME_JUMP_MS = 1L << 31;
+
+  private final int groupId;
+  private final Long2ObjectMap<Transaction> transactions = new Long2ObjectOpenHashMap<>(4096);
+  private final OutcomeHistory outcomes = new OutcomeHistory();
+  private HomeObserver observer = HomeObserver.NONE;
+  private long term;
+  private long timeMs;
+  private long nextSequence;
+  private int undecidedCount;
+
+  public TransactionTable(int groupId, long term, long timeMs, long nextSequence) {
+    this.groupId = groupId;
+    this.term = term;
+    this.timeMs = timeMs;
+    this.nextSequence = nextSequence;
+  }
+
+  public void setObserver(HomeObserver observer) {
+    this.observer = observer;
+  }
+
+  /** Adds a transaction that was read from a snapshot. */
+  public void restore(Transaction transaction) {
+    transactions.put(transaction.id(), transaction);
+    undecidedCount += transaction.isDecided() ? 0 : 1;
+  }
+
+  /** Moves to the term and the time of the next log entry. */
+  public void advance(long entryTerm, long entryTimeMs) {
+    if (entryTimeMs - timeMs >= MIN_TIME_JUMP_MS) {
+      outcomes.extendRetention(entryTimeMs - timeMs);
+    }
+    timeMs = Math.max(timeMs, entryTimeMs);
+    if (entryTerm > term) {
+      nextSequence += (entryTerm - term) * SEQUENCE_GAP_PER_TERM;
+      term = entryTerm;
+    }
+  }
+
+  public void begin(int timeoutMs) {
+    long sequence = nextSequence++;
+    Transaction transaction =
+        Transaction.begin(TransactionIds.create(groupId, sequence), timeMs, timeMs + timeoutMs);
+    transactions.put(transaction.id(), transaction);
+    undecidedCount++;
+    outcomes.recordBegin(sequence, timeMs, transaction.deadlineMs());
+    observer.onBegin(transaction);
+  }
+
+  /** Makes a branch of the group {@code resourceGroupId} a member, if it still can be one. */
+  public SyncResult sync(long transactionId, int resourceGroupId, long resourceId, long branchId) {
+    Transaction transaction = enforceDeadline(transactionId);
+    if (transaction == null) {
+      return SyncResult.NOT_MEMBER;
+    }
+    if (!transaction.isDecided() && transaction.findMember(branchId) >= 0) {
+      return SyncResult.ACCEPTED;
+    }
+    if (transaction.phase() == Phase.OPEN) {
+      int memberCount = transaction.members().length;
+      if (memberCount < Limits.MAX_BRANCH_COUNT) {
+        Member member = new Member(resourceGroupId, resourceId, branchId, Vote.VOTE_UNSPECIFIED);
+        transactions.put(transactionId, transaction.withMember(memberCount, member));
+        return SyncResult.ACCEPTED;
+      }
+      recordDecision(transaction.toRolledBack(RollbackCause.BRANCH_FAILED));
+    }
+    if (transaction.findFirstMemberIn(resourceId) < 0) {
+      return SyncResult.NOT_MEMBER;
+    }
+    if (transaction.isDecided()) {
+      observer.onSyncAfterDecision(transaction, resourceId);
+    }
+    return SyncResult.REFUSED;
+  }
+
+  /**
+   * Counts a vote. Returns true if it is late: a rollback may have been decided without it, so the
+   * branch may have a barrier that can now be deleted (R3).
+   */
+  public boolean vote(long transactionId, long branchId, Vote vote) {
+    Transaction transaction = enforceDeadline(transactionId);
+    if (transaction == null) {
+      return getOutcome(transactionId) != Status.COMMITTED;
+    }
+    int index = transaction.findMember(branchId);
+    if (transaction.isDecided()) {
+      return index >= 0 && !transaction.members()[index].hasVoted();
+    }
+    if (index < 0) {
+      // The branch failed before it became a member (R2).
+      if (vote != Vote.READ_ONLY) {
+        recordDecision(transaction.toRolledBack(RollbackCause.BRANCH_FAILED));
+      }
+    } else if (!transaction.members()[index].hasVoted()) {
+      Transaction voted =
+          transaction.withMember(index, transaction.members()[index].withVote(vote));
+      if (vote == Vote.FAILED) {
+        recordDecision(voted.toRolledBack(RollbackCause.BRANCH_FAILED));
+      } else if (voted.phase() == Phase.CLOSING && voted.hasAllVotes()) {
+        recordDecision(voted.toCommitted());
+      } else {
+        transactions.put(transactionId, voted);
+      }
+    }
+    return false;
+  }
+
+  /** Applies a request to roll back for {@code rollbackCause}, or to commit if that is null. */
+  public void decide(long transactionId, @Nullable RollbackCause rollbackCause) {
+    Transaction transaction = enforceDeadline(transactionId);
+    if (transaction != null && !transaction.isDecided()) {
+      if (rollbackCause != null) {
+        recordDecision(transaction.toRolledBack(rollbackCause));
+      } else if (transaction.hasAllVotes()) {
+        recordDecision(transaction.toCommitted());
+      } else {
+        transactions.put(transactionId, transaction.toClosing(timeMs + VOTE_TIMEOUT_MS));
+      }
+    }
+    observer.onDecideCommand(transactionId);
+  }
+
+  /**
+   * Rolls the transaction back if its deadline has passed, and returns its current state. Every
+   * command starts here, so an entry that decides a commit is stamped before the deadline (R12).
+   */
+  public @Nullable Transaction enforceDeadline(long transactionId) {
+    Transaction transaction = transactions.get(transactionId);
+    if (transaction == null || transaction.isDecided() || timeMs < transaction.deadlineMs()) {
+      return transaction;
+    }
+    boolean isClosing = transaction.phase() == Phase.CLOSING;
+    recordDecision(
+        transaction.toRolledBack(isClosing ? RollbackCause.VOTE_MISSING : RollbackCause.TIMED_OUT));
+    return transactions.get(transactionId);
+  }
+
+  /** Keeps only the outcome of a decided transaction. */
+  public void forget(long transactionId) {
+    Transaction transaction = transactions.remove(transactionId);
+    if (transaction != null && !transaction.isDecided()) {
+      throw new IllegalStateException(
+          "The log forgets the undecided transaction " + TransactionIds.format(transactionId));
+    }
+  }
+
+  public void dropOutcomes(long retentionMs) {
+    outcomes.dropDecisionsBefore(timeMs - retentionMs);
+  }
+
+  /** Returns COMMITTED, ROLLED_BACK, UNDECIDED or EXPIRED. */
+  public Status getOutcome(long transactionId) {
+    Transaction transaction = transactions.get(transactionId);
+    if (transaction == null) {
+      return outcomes.getOutcome(TransactionIds.getSequence(transactionId));
+    }
+    return switch (transaction.phase()) {
+      case OPEN, CLOSING -> Status.UNDECIDED;
+      case COMMITTED -> Status.COMMITTED;
+      case ROLLED_BACK -> Status.ROLLED_BACK;
+    };
+  }
+
+  public @Nullable Transaction find(long transactionId) {
+    return transactions.get(transactionId);
+  }
+
+  /** Returns a live view in no particular order. */
+  public Collection<Transaction> getTransactions() {
+    return Collections.unmodifiableCollection(transactions.values());
+  }
+
+  public OutcomeHistory getOutcomes() {
+    return outcomes;
+  }
+
+  public int getUndecidedCount() {
+    return undecidedCount;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  private void recordDecision(Transaction decided) {
+    undecidedCount--;
+    if (decided.phase() == Phase.ROLLED_BACK) {
+      outcomes.recordRollback(TransactionIds.getSequence(decided.id()), timeMs);
+    }
+    transactions.put(decided.id(), decided);
+    observer.onDecision(decided);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.AttachRequest;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes sessions for resources, and registers a resource when it is first attached. */
+final class AttachedResources {
+  private static final int MAX_RESOURCE_COUNT = 4_096;
+
+  private final LeaderContext context;
+  private final Long2ObjectMap<AttachedResource> resourcesById = new Long2ObjectOpenHashMap<>();
+  private final List<AttachedResource> resources = new ArrayList<>();
+  private int registeredCount;
+
+  AttachedResources(LeaderContext context) {
+    this.context = context;
+    this.registeredCount = context.state.getResources().size();
+  }
+
+  /** Returns the resource if {@code request}'s session attached it, and otherwise refuses. */
+  static @Nullable AttachedResource authorize(Request request, long resourceId) {
+    AttachedResource resource = request.session().resources.get(resourceId);
+    if (resource == null) {
+      request.refuse(Status.PERMISSION_DENIED, "The connection has not attached the resource");
+    }
+    return resource;
+  }
+
+  @Nullable AttachedResource find(long resourceId) {
+    return resourcesById.get(resourceId);
+  }
+
+  /** Returns a live view, in the order of attachment. */
+  List<AttachedResource> getAll() {
+    return resources;
+  }
+
+  void handleAttach(ClientSession session, AttachRequest attach) {
+    Request request = new Request(session, attach.getRequestId());
+    ResourceName name;
+    try {
+      name = new ResourceName(attach.getResourceName());
+    } catch (IllegalArgumentException e) {
+      request.refuse(Status.INVALID_REQUEST, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (name.computeGroupId(context.groupCount) != context.groupId) {
+      request.refuse(Status.INVALID_REQUEST, "Group " + context.groupId + " does not own " + name);
+    } else if (!session.connection.isAuthorized(name)) {
+      request.refuse(Status.PERMISSION_DENIED, "The client's certificate does not cover " + name);
+    } else {
+      attach(request, name);
+    }
+  }
+
+  private void attach(Request request, ResourceName name) {
+    long id = name.computeId();
+    AttachedResource resource = resourcesById.get(id);
+    Resource registered = context.state.findResource(id);
+    ResourceName owner =
+        resource != null
+            ? resource.state.getName()
+            : registered != null ? registered.getName() : null;
+    if (owner == null && registeredCount >= MAX_RESOURCE_COUNT) {
+      request.refuse(
+          Status.LIMIT_EXCEEDED, "A group has at most " + MAX_RESOURCE_COUNT + " resources");
+      return;
+    }
+    if (owner != null && !owner.equals(name)) {
+      request.refuse(
+          Status.INVALID_REQUEST, "The id of " + name + " is taken; choose another name");
+      return;
+    }
+    if (owner == null) {
+      registeredCount++;
+      context.proposals.add(name.value().length()).addRegisteredResourceNames(name.value());
+    }
+    if (resource == null) {
+      resource =
+          new AttachedResource(
+              context, registered != null ? registered : context.state.prepareResource(name));
+      resourcesById.put(id, resource);
+      resources.add(resource);
+    }
+    request.session().resources.put(id, resource);
+    request.reply(Status.OK);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ReplyBatch;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+
+/** One client connection at the leader: the resources it attached, and its unsent replies. */
+final class ClientSession {
+  /** With {@link #MAX_ORDER_BYTES_PER_FRAME}, keeps a frame well below the size limit. */
+  private static final int MAX_REPLIES_PER_FRAME = 16_384;
+
+  private static final int MAX_ORDER_BYTES_PER_FRAME = 1 << 20;
+
+  final ClientConnection connection;
+  final Long2ObjectMap<AttachedResource> resources = new Long2ObjectLinkedOpenHashMap<>(2);
+
+  private final ClientSessions sessions;
+  private ReplyBatch.Builder replies = ReplyBatch.newBuilder();
+  private int replyCount;
+  private int orderBytes;
+  private boolean isSendScheduled;
+  private boolean isDeferralScheduled;
+  private boolean isClosed;
+
+  ClientSession(ClientConnection connection, ClientSessions sessions) {
+    this.connection = connection;
+    this.sessions = sessions;
+  }
+
+  void add(Reply reply) {
+    replies.addReplies(reply);
+    orderBytes += reply.hasOrders() ? reply.getSerializedSize() : 0;
+    countReply();
+    scheduleSend();
+  }
+
+  void addSuccess(long requestId) {
+    replies.addSucceededRequestIds(requestId);
+    countReply();
+    scheduleSend();
+  }
+
+  /** Adds a success that no caller waits for, so it need not cost a packet of its own. */
+  void addDeferredSuccess(long requestId) {
+    replies.addSucceededRequestIds(requestId);
+    countReply();
+    if (!isDeferralScheduled) {
+      isDeferralScheduled = true;
+      sessions.scheduleDeferredSend(this);
+    }
+  }
+
+  /** Sends a frame at the end of this turn, even an empty one. */
+  void scheduleSend() {
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      sessions.scheduleSend(this);
+    }
+  }
+
+  void endDeferral() {
+    isDeferralScheduled = false;
+    if (replyCount > 0) {
+      scheduleSend();
+    }
+  }
+
+  void flush(LogPosition position) {
+    isSendScheduled = false;
+    send(position);
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  private void countReply() {
+    if (++replyCount >= MAX_REPLIES_PER_FRAME || orderBytes >= MAX_ORDER_BYTES_PER_FRAME) {
+      send(sessions.getPosition());
+    }
+  }
+
+  private void send(LogPosition position) {
+    ReplyBatch batch = replies.setPosition(position).build();
+    replies = ReplyBatch.newBuilder();
+    replyCount = 0;
+    orderBytes = 0;
+    connection.send(batch);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.wire.LogPosition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions of one leader, and which of them have replies to send. */
+final class ClientSessions {
+  /** How long a reply that nobody waits for may wait for a frame to share. */
+  private static final long MAX_DEFERRAL_MS = 25;
+
+  private final IdentityHashMap<ClientConnection, ClientSession> sessions = new IdentityHashMap<>();
+  private final List<ClientSession> ready = new ArrayList<>();
+  private final ArrayDeque<Deferral> deferrals = new ArrayDeque<>();
+  private final LeaderContext context;
+  private long appliedIndex;
+
+  private record Deferral(ClientSession session, long dueMs) {}
+
+  ClientSessions(LeaderContext context, long appliedIndex) {
+    this.context = context;
+    this.appliedIndex = appliedIndex;
+  }
+
+  ClientSession getOrCreate(ClientConnection connection) {
+    ClientSession session = sessions.get(connection);
+    if (session == null) {
+      session = new ClientSession(connection, this);
+      sessions.put(connection, session);
+    }
+    return session;
+  }
+
+  @Nullable ClientSession remove(ClientConnection connection) {
+    return sessions.remove(connection);
+  }
+
+  void setAppliedIndex(long appliedIndex) {
+    this.appliedIndex = appliedIndex;
+  }
+
+  LogPosition getPosition() {
+    return LogPosition.newBuilder().setTerm(context.term).setIndex(appliedIndex).build();
+  }
+
+  void scheduleSend(ClientSession session) {
+    ready.add(session);
+  }
+
+  void scheduleDeferredSend(ClientSession session) {
+    deferrals.add(new Deferral(session, context.nowMs + MAX_DEFERRAL_MS));
+  }
+
+  /** Sends one frame to each session that is due. */
+  void flush() {
+    while (!deferrals.isEmpty() && deferrals.element().dueMs() <= context.nowMs) {
+      deferrals.remove().session().endDeferral();
+    }
+    if (!ready.isEmpty()) {
+      LogPosition position = getPosition();
+      for (ClientSession session : ready) {
+        session.flush(position);
+      }
+      ready.clear();
+    }
+  }
+}

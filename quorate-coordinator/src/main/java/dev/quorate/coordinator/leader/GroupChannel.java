@@ -1,0 +1,191 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.format.Acknowledgement;
+import dev.quorate.coordinator.format.Branch;
+import dev.quorate.coordinator.format.BranchVote;
+import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.Resolve;
+import dev.quorate.coordinator.home.SyncResult;
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets commands into the log of another group, at least once. Commands are batched into deliveries,
+ * a few deliveries are in flight, and each is repeated until that group has applied it. The channel
+ * ends with its leader's term; the next leader derives what is owed from the replicated state.
+ */
+final class GroupChannel {
+  private static final int MAX_IN_FLIGHT_COUNT = 8;
+  private static final int MAX_COMMANDS_PER_DELIVERY = 1_024;
+  private static final int MAX_QUEUED_DELIVERY_COUNT = 256;
+  private static final long RETRANSMIT_TIMEOUT_MS = 250;
+
+  private final int sourceGroupId;
+  private final long term;
+  private final int targetGroupId;
+  private final GroupRuntime runtime;
+  private final Consumer<GroupChannel> onActive;
+  private final ArrayDeque<Batch> queued = new ArrayDeque<>();
+  private final List<Sent> inFlight = new ArrayList<>();
+  private GroupMessage.@Nullable Builder message;
+  private long nextSequence;
+  private long retransmitMs;
+  private long targetTerm;
+  private boolean isActive;
+
+  private static final class Batch {
+    final Delivery.Builder delivery = Delivery.newBuilder();
+    final List<Consumer<SyncResult>> syncCallbacks = new ArrayList<>();
+    final List<BooleanConsumer> voteCallbacks = new ArrayList<>();
+    final List<Runnable> resolveCallbacks = new ArrayList<>();
+    int commandCount;
+  }
+
+  private record Sent(Delivery delivery, Batch batch) {}
+
+  GroupChannel(
+      int sourceGroupId,
+      long term,
+      int targetGroupId,
+      GroupRuntime runtime,
+      Consumer<GroupChannel> onActive) {
+    this.sourceGroupId = sourceGroupId;
+    this.term = term;
+    this.targetGroupId = targetGroupId;
+    this.runtime = runtime;
+    this.onActive = onActive;
+  }
+
+  void sendSync(Branch branch, Consumer<SyncResult> onResult) {
+    Batch batch = addCommand();
+    batch.delivery.addSyncs(branch);
+    batch.syncCallbacks.add(onResult);
+  }
+
+  /** Sends {@code vote}. {@code onLogged} receives whether it was late. */
+  void sendVote(BranchVote vote, BooleanConsumer onLogged) {
+    Batch batch = addCommand();
+    batch.delivery.addVotes(vote);
+    batch.voteCallbacks.add(onLogged);
+  }
+
+  void sendResolve(Resolve outcome, Runnable onLogged) {
+    Batch batch = addCommand();
+    batch.delivery.addResolves(outcome);
+    batch.resolveCallbacks.add(onLogged);
+  }
+
+  /** Returns the message of this turn, for content that is sent once and may be lost. */
+  GroupMessage.Builder getMessage() {
+    if (message == null) {
+      message = GroupMessage.newBuilder().setSourceGroupId(sourceGroupId).setSourceTerm(term);
+      activate();
+    }
+    return message;
+  }
+
+  /** Returns whether so much awaits the target that requests which add more should be refused. */
+  boolean isFull() {
+    return queued.size() >= MAX_QUEUED_DELIVERY_COUNT;
+  }
+
+  /** Notes the term of a message from the target. A new leader has none of our deliveries. */
+  void observeTargetTerm(long observedTerm) {
+    if (observedTerm > targetTerm) {
+      targetTerm = observedTerm;
+      scheduleRetransmission();
+    }
+  }
+
+  void scheduleRetransmission() {
+    retransmitMs = 0;
+  }
+
+  void handleAcknowledgement(Acknowledgement acknowledgement, long nowMs) {
+    // An answer to an earlier leader may precede this leader's entry for the branch (R1).
+    if (acknowledgement.getDeliveryTerm() != term) {
+      return;
+    }
+    for (int index = 0; index < inFlight.size(); index++) {
+      if (inFlight.get(index).delivery().getSequence() == acknowledgement.getDeliverySequence()) {
+        // Only the oldest delivery restarts the timeout, so a lost one is not overlooked.
+        if (index == 0 && retransmitMs != 0) {
+          retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
+        }
+        runCallbacks(inFlight.remove(index).batch(), acknowledgement);
+        return;
+      }
+    }
+  }
+
+  /** Sends what is due. Returns true if the channel is now idle and needs no further flush. */
+  boolean flush(long nowMs) {
+    if (inFlight.isEmpty() || nowMs >= retransmitMs) {
+      retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
+      inFlight.forEach(sent -> getMessage().addDeliveries(sent.delivery()));
+    }
+    while (!queued.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
+      Batch batch = queued.remove();
+      batch
+          .delivery
+          .setSourceGroupId(sourceGroupId)
+          .setSourceTerm(term)
+          .setSequence(nextSequence++);
+      Delivery delivery = batch.delivery.build();
+      inFlight.add(new Sent(delivery, batch));
+      getMessage().addDeliveries(delivery);
+    }
+    if (message != null) {
+      runtime.sendToGroup(targetGroupId, message.build().toByteArray());
+      message = null;
+    }
+    isActive = !inFlight.isEmpty();
+    return !isActive;
+  }
+
+  private Batch addCommand() {
+    if (queued.isEmpty() || queued.getLast().commandCount == MAX_COMMANDS_PER_DELIVERY) {
+      queued.add(new Batch());
+      activate();
+    }
+    Batch batch = queued.getLast();
+    batch.commandCount++;
+    return batch;
+  }
+
+  private void activate() {
+    if (!isActive) {
+      isActive = true;
+      onActive.accept(this);
+    }
+  }
+
+  private static void runCallbacks(Batch batch, Acknowledgement acknowledgement) {
+    SyncResult[] syncResults = new SyncResult[batch.syncCallbacks.size()];
+    Arrays.fill(syncResults, SyncResult.ACCEPTED);
+    for (int index : acknowledgement.getRefusedSyncIndexesList()) {
+      syncResults[index] = SyncResult.REFUSED;
+    }
+    for (int index : acknowledgement.getNonMemberSyncIndexesList()) {
+      syncResults[index] = SyncResult.NOT_MEMBER;
+    }
+    boolean[] isVoteLate = new boolean[batch.voteCallbacks.size()];
+    for (int index : acknowledgement.getLateVoteIndexesList()) {
+      isVoteLate[index] = true;
+    }
+    for (int index = 0; index < syncResults.length; index++) {
+      batch.syncCallbacks.get(index).accept(syncResults[index]);
+    }
+    for (int index = 0; index < isVoteLate.length; index++) {
+      batch.voteCallbacks.get(index).accept(isVoteLate[index]);
+    }
+    batch.resolveCallbacks.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.GroupRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A leader's channel to every group. A flush visits only those that have something to do. */
+final class GroupChannels {
+  private final List<GroupChannel> channels;
+  private final List<GroupChannel> active = new ArrayList<>();
+
+  GroupChannels(int groupId, int groupCount, long term, GroupRuntime runtime) {
+    channels =
+        IntStream.range(0, groupCount)
+            .mapToObj(target -> new GroupChannel(groupId, term, target, runtime, active::add))
+            .toList();
+  }
+
+  GroupChannel get(int groupId) {
+    return channels.get(groupId);
+  }
+
+  /** Tells every group that this leader serves, so that they repeat their deliveries at once. */
+  void announceLeadership() {
+    channels.forEach(GroupChannel::getMessage);
+  }
+
+  void flush(long nowMs) {
+    active.removeIf(channel -> channel.flush(nowMs));
+  }
+}

@@ -1,0 +1,188 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.format.Decide;
+import dev.quorate.coordinator.home.HomeObserver;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.BeginRequest;
+import dev.quorate.protocol.wire.DecideRequest;
+import dev.quorate.protocol.wire.OutcomeRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The leader in its home role: it serves initiators and enforces deadlines. */
+final class HomeLeader implements HomeObserver {
+  /** Most transactions end before their first check, so long timeouts cost no memory for them. */
+  private static final long FIRST_CHECK_DELAY_MS = 500;
+
+  private static final long RETENTION_CHECK_INTERVAL_MS = 5_000;
+
+  private final LeaderContext context;
+  private final TransactionTable table;
+  private final OutcomeSender outcomeSender;
+  private final ArrayDeque<Request> unappliedBegins = new ArrayDeque<>();
+  private final ArrayDeque<Request> unappliedDecides = new ArrayDeque<>();
+  private final Long2ObjectMap<List<Request>> commitsAwaitingVotes =
+      new Long2ObjectOpenHashMap<>(256);
+  private final DeadlineQueue deadlines = new DeadlineQueue();
+  private final SliceBudget expiryBudget = new SliceBudget();
+  private long nextRetentionCheckMs;
+
+  HomeLeader(LeaderContext context) {
+    this.context = context;
+    this.table = context.state.getTransactions();
+    this.outcomeSender = new OutcomeSender(context);
+    for (Transaction transaction : table.getTransactions()) {
+      if (transaction.isDecided()) {
+        outcomeSender.sendToAllMembers(transaction);
+      } else {
+        deadlines.add(transaction.id(), transaction.deadlineMs());
+      }
+    }
+  }
+
+  void handleBegin(ClientSession session, BeginRequest begin) {
+    Request request = new Request(session, begin.getRequestId());
+    int openCount = table.getUndecidedCount() + unappliedBegins.size();
+    if (begin.getTimeoutMs() < 1 || begin.getTimeoutMs() > Limits.MAX_TIMEOUT_MS) {
+      request.refuse(
+          Status.LIMIT_EXCEEDED,
+          "The timeout is %s ms; it must be from 1 to %d ms"
+              .formatted(Integer.toUnsignedString(begin.getTimeoutMs()), Limits.MAX_TIMEOUT_MS));
+    } else if (openCount >= context.settings.maxOpenTransactionCount()
+        || context.proposals.isCongested(context.nowMs)) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      request.reply(Status.OVERLOADED);
+    } else {
+      context.proposals.add().addBeginTimeoutsMs(begin.getTimeoutMs());
+      unappliedBegins.add(request);
+    }
+  }
+
+  void handleDecide(ClientSession session, DecideRequest decide) {
+    Request request = new Request(session, decide.getRequestId());
+    if (!checkIsHome(request, decide.getTransactionId())) {
+      return;
+    }
+    Decide.Builder command = Decide.newBuilder().setTransactionId(decide.getTransactionId());
+    if (decide.hasRollbackCause()) {
+      boolean isKnownCause = decide.getRollbackCause() != RollbackCause.UNRECOGNIZED;
+      command.setRollbackCause(
+          isKnownCause ? decide.getRollbackCauseValue() : RollbackCause.REQUESTED_VALUE);
+    }
+    context.proposals.add().addDecides(command);
+    unappliedDecides.add(request);
+  }
+
+  void handleOutcomeQuery(ClientSession session, OutcomeRequest query) {
+    Request request = new Request(session, query.getRequestId());
+    if (checkIsHome(request, query.getTransactionId())) {
+      context.runtime.runAfterReadBarrier(
+          () -> replyWithOutcome(request, query.getTransactionId()));
+    }
+  }
+
+  void flush() {
+    expireTransactions();
+    if (context.nowMs >= nextRetentionCheckMs) {
+      nextRetentionCheckMs = context.nowMs + RETENTION_CHECK_INTERVAL_MS;
+      long retentionMs = context.settings.outcomeRetention().toMillis();
+      if (table.getOutcomes().hasDecisionsOnlyBefore(context.nowMs - retentionMs)) {
+        context.proposals.add().setOutcomeRetentionMs(retentionMs);
+      }
+    }
+    outcomeSender.flush();
+  }
+
+  @Override
+  public void onBegin(Transaction transaction) {
+    context.counters.increment(Counter.TRANSACTIONS_BEGUN);
+    unappliedBegins.remove().reply(Reply.newBuilder().setTransactionId(transaction.id()));
+    deadlines.add(
+        transaction.id(),
+        Math.min(transaction.deadlineMs(), transaction.beginMs() + FIRST_CHECK_DELAY_MS));
+  }
+
+  @Override
+  public void onDecideCommand(long transactionId) {
+    Request request = unappliedDecides.remove();
+    if (table.find(transactionId) instanceof Transaction closing && !closing.isDecided()) {
+      commitsAwaitingVotes.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(request);
+      deadlines.add(transactionId, closing.deadlineMs());
+    } else {
+      replyWithOutcome(request, transactionId);
+    }
+  }
+
+  @Override
+  public void onDecision(Transaction transaction) {
+    countDecision(transaction);
+    if (commitsAwaitingVotes.remove(transaction.id()) instanceof List<Request> requests) {
+      requests.forEach(request -> replyWithOutcome(request, transaction.id()));
+    }
+    outcomeSender.sendToAllMembers(transaction);
+  }
+
+  @Override
+  public void onSyncAfterDecision(Transaction transaction, long resourceId) {
+    outcomeSender.sendAgain(transaction, resourceId);
+  }
+
+  private void expireTransactions() {
+    while (deadlines.hasDue(context.nowMs)) {
+      long transactionId = deadlines.removeNext();
+      if (table.find(transactionId) instanceof Transaction open && !open.isDecided()) {
+        if (open.deadlineMs() > context.nowMs) {
+          deadlines.add(transactionId, open.deadlineMs());
+        } else {
+          context.proposals.add().addExpiredTransactionIds(transactionId);
+          if (!expiryBudget.tryConsume(context.nowMs)) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private boolean checkIsHome(Request request, long transactionId) {
+    boolean isHome = TransactionIds.getGroupId(transactionId) == context.groupId;
+    if (!isHome) {
+      request.refuse(
+          Status.INVALID_REQUEST,
+          "Group %d is not the home of transaction %s"
+              .formatted(context.groupId, TransactionIds.format(transactionId)));
+    }
+    return isHome;
+  }
+
+  /** Answers from applied state, so a client learns an outcome only from the log (R9). */
+  private void replyWithOutcome(Request request, long transactionId) {
+    Reply.Builder reply = Reply.newBuilder().setStatus(table.getOutcome(transactionId));
+    if (reply.getStatus() == Status.ROLLED_BACK
+        && table.find(transactionId) instanceof Transaction transaction) {
+      reply.setRollbackCause(transaction.rollbackCause());
+    }
+    request.reply(reply);
+  }
+
+  private void countDecision(Transaction transaction) {
+    if (transaction.phase() == Transaction.Phase.COMMITTED) {
+      context.counters.increment(Counter.TRANSACTIONS_COMMITTED);
+      context.counters.add(Counter.COMMIT_DURATION_MS, table.getTimeMs() - transaction.beginMs());
+    } else {
+      context.counters.increment(Counter.TRANSACTIONS_ROLLED_BACK);
+      if (table.getTimeMs() >= transaction.deadlineMs()) {
+        context.counters.increment(Counter.TRANSACTIONS_TIMED_OUT);
+      }
+    }
+  }
+}

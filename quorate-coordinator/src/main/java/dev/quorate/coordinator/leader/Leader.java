@@ -1,0 +1,143 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.format.Acknowledgement;
+import dev.quorate.coordinator.format.CommandBatch;
+import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.home.HomeObserver;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.resource.ResourceObserver;
+import dev.quorate.coordinator.state.DeliveryObserver;
+import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.wire.RequestBatch;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of one group's leader. It changes the state only through the log, and holds nothing that
+ * the next leader cannot derive from the state or get from a client's retry.
+ */
+public final class Leader {
+  private final LeaderContext context;
+  private final ClientSessions sessions;
+  private final HomeLeader home;
+  private final ResourceLeader resource;
+
+  /** What every leader of one replica is created with. */
+  public record Environment(
+      int groupId,
+      int groupCount,
+      CoordinatorSettings settings,
+      GroupRuntime runtime,
+      RandomGenerator random,
+      Counters counters) {}
+
+  /** Takes over {@code state}, to which every entry of earlier terms has been applied. */
+  public Leader(Environment environment, GroupState state, long term, long appliedIndex) {
+    context = new LeaderContext(environment, state, term);
+    sessions = new ClientSessions(context, appliedIndex);
+    home = new HomeLeader(context);
+    resource = new ResourceLeader(context);
+    state.setObservers(home, resource, new DeliveryAcknowledger(context.channels));
+    context.channels.announceLeadership();
+  }
+
+  public void close() {
+    context.state.setObservers(HomeObserver.NONE, ResourceObserver.NONE, DeliveryObserver.NONE);
+  }
+
+  /** Returns the commands that this leader appended at {@code index}, for the caller to apply. */
+  public CommandBatch takeCommands(long index, long term) {
+    if (term != context.term) {
+      throw new IllegalStateException(
+          "Entry %d of term %d reached the leader of term %d".formatted(index, term, context.term));
+    }
+    context.updateTime();
+    sessions.setAppliedIndex(index);
+    return context.proposals.take(index);
+  }
+
+  public void handleRequests(ClientConnection connection, RequestBatch batch) {
+    context.updateTime();
+    ClientSession session = sessions.getOrCreate(connection);
+    int requestCount =
+        handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
+            + handleEach(session, batch.getBeginsList(), home::handleBegin)
+            + handleEach(session, batch.getAcquiresList(), resource.locks::handleAcquire)
+            + handleEach(session, batch.getVotesList(), resource.votes::handleVote)
+            + handleEach(session, batch.getDecidesList(), home::handleDecide)
+            + handleEach(session, batch.getOutcomeQueriesList(), home::handleOutcomeQuery)
+            + handleEach(session, batch.getLockChecksList(), resource.locks::handleLockCheck)
+            + handleEach(session, batch.getOrderReportsList(), resource::handleReport)
+            + handleEach(session, batch.getPollsList(), resource::handlePoll);
+    if (requestCount == 0) {
+      session.scheduleSend();
+    }
+  }
+
+  public void handleConnectionClosed(ClientConnection connection) {
+    if (sessions.remove(connection) instanceof ClientSession session) {
+      session.close();
+      session.resources.values().forEach(each -> each.dispatcher.handleSessionClosed(session));
+    }
+  }
+
+  public void handleGroupMessage(GroupMessage message) {
+    context.updateTime();
+    GroupChannel channel = context.channels.get(message.getSourceGroupId());
+    for (Acknowledgement acknowledgement : message.getAcknowledgementsList()) {
+      channel.handleAcknowledgement(acknowledgement, context.nowMs);
+    }
+    channel.observeTargetTerm(message.getSourceTerm());
+    // The sender repeats what is dropped here.
+    if (!context.proposals.isFull()) {
+      for (Delivery delivery : message.getDeliveriesList()) {
+        context.proposals.add(delivery.getSerializedSize()).addDeliveries(delivery);
+      }
+    }
+    resource.handleDeadlockMessages(message);
+  }
+
+  public void handleLeaderChange(int groupId) {
+    context.channels.get(groupId).scheduleRetransmission();
+  }
+
+  /** Ends the turn. The entry is appended before the syncs of its branches are sent (R1). */
+  public void flush() {
+    context.updateTime();
+    resource.flush();
+    home.flush();
+    context.proposals.flush();
+    context.channels.flush(context.nowMs);
+    sessions.flush();
+  }
+
+  public GroupInspector createInspector() {
+    context.updateTime();
+    return new LeaderInspector(context, resource);
+  }
+
+  public int getInstanceCount(Resource state) {
+    AttachedResource attached = resource.resources.find(state.getId());
+    return attached == null ? 0 : attached.dispatcher.getInstanceCount();
+  }
+
+  public @Nullable String getLastFailure(Resource state) {
+    AttachedResource attached = resource.resources.find(state.getId());
+    return attached == null ? null : attached.dispatcher.getLastFailure();
+  }
+
+  private static <T> int handleEach(
+      ClientSession session, List<T> requests, BiConsumer<ClientSession, T> handler) {
+    for (int index = 0; index < requests.size(); index++) {
+      handler.accept(session, requests.get(index));
+    }
+    return requests.size();
+  }
+}

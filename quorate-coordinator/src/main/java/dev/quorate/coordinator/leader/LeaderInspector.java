@@ -1,0 +1,208 @@
+package dev.quorate.coordinator.leader;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.coordinator.format.ConflictResolution;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.leader.QueueAdmission.HotKey;
+import dev.quorate.coordinator.resource.LockTable;
+import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.UndoOrder;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds an operator's views from a leader's state. */
+final class LeaderInspector implements GroupInspector {
+  private static final int MAX_BLOCKER_COUNT = 8;
+
+  private final LeaderContext context;
+  private final ResourceLeader leader;
+
+  LeaderInspector(LeaderContext context, ResourceLeader leader) {
+    this.context = context;
+    this.leader = leader;
+  }
+
+  @Override
+  public List<TransactionView> listTransactions(long afterTransactionId, int maxCount) {
+    LongHeapPriorityQueue lowestIds =
+        new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
+    for (Transaction transaction : context.state.getTransactions().getTransactions()) {
+      if (transaction.id() > afterTransactionId) {
+        lowestIds.enqueue(transaction.id());
+        if (lowestIds.size() > maxCount) {
+          lowestIds.dequeueLong();
+        }
+      }
+    }
+    List<TransactionView> views = new ArrayList<>();
+    while (!lowestIds.isEmpty()) {
+      views.add(requireNonNull(findTransaction(lowestIds.dequeueLong())));
+    }
+    return views.reversed();
+  }
+
+  @Override
+  public @Nullable TransactionView findTransaction(long transactionId) {
+    Transaction transaction = context.state.getTransactions().find(transactionId);
+    if (transaction == null) {
+      return null;
+    }
+    return new TransactionView(
+        transactionId,
+        transaction.phase(),
+        transaction.rollbackCause(),
+        context.nowMs - transaction.beginMs(),
+        transaction.deadlineMs() - transaction.beginMs(),
+        Arrays.stream(transaction.members())
+            .map(
+                each ->
+                    new BranchView(each.branchId(), each.groupId(), each.resourceId(), each.vote()))
+            .toList());
+  }
+
+  @Override
+  public Status getOutcome(long transactionId) {
+    return context.state.getTransactions().getOutcome(transactionId);
+  }
+
+  @Override
+  public List<ParticipationView> findParticipations(long transactionId) {
+    return context.state.getResources().stream()
+        .filter(resource -> resource.find(transactionId) != null)
+        .map(resource -> describeParticipation(resource, transactionId))
+        .toList();
+  }
+
+  @Override
+  public List<ParticipationView> listConflicts(long afterTransactionId, int maxCount) {
+    return context.state.getResources().stream()
+        .flatMap(
+            resource ->
+                resource.getParkedIds().tailSet(afterTransactionId + 1).stream()
+                    .limit(maxCount)
+                    .map(transactionId -> describeParticipation(resource, transactionId)))
+        .sorted(comparingLong(ParticipationView::transactionId))
+        .limit(maxCount)
+        .toList();
+  }
+
+  @Override
+  public List<LockWaitView> listLockWaits(int maxCount) {
+    return leader.resources.getAll().stream()
+        .flatMap(resource -> resource.waiting.values().stream().limit(maxCount))
+        .sorted(comparingLong(pending -> pending.arrivalMs))
+        .limit(maxCount)
+        .map(this::describeWait)
+        .toList();
+  }
+
+  @Override
+  public List<HotKeyView> listHotKeys(int maxCount) {
+    return leader.resources.getAll().stream()
+        .flatMap(
+            resource ->
+                resource.admission.getHotKeys().stream().map(key -> describeHotKey(resource, key)))
+        .sorted(comparingInt(HotKeyView::waiterCount).reversed())
+        .limit(maxCount)
+        .toList();
+  }
+
+  @Override
+  public List<ResolutionView> listResolutions() {
+    return context.state.copyConflictResolutions().stream()
+        .map(
+            each ->
+                new ResolutionView(
+                    requireNonNull(context.state.findResource(each.getResourceId()))
+                        .getName()
+                        .value(),
+                    each.getTransactionId(),
+                    requireNonNull(UndoOrder.Mode.forNumber(each.getMode())),
+                    each.getAttribution()))
+        .toList();
+  }
+
+  @Override
+  public void resolveConflict(
+      String resourceName,
+      long transactionId,
+      UndoOrder.Mode mode,
+      String attribution,
+      Consumer<Boolean> onResult) {
+    long resourceId = new ResourceName(resourceName).computeId();
+    if (context.state.findResource(resourceId) == null) {
+      onResult.accept(false);
+      return;
+    }
+    leader.resolveConflict(
+        ConflictResolution.newBuilder()
+            .setResourceId(resourceId)
+            .setTransactionId(transactionId)
+            .setMode(mode.getNumber())
+            .setAttribution(AlertLog.truncate(attribution))
+            .build(),
+        onResult);
+  }
+
+  private static ParticipationView describeParticipation(Resource resource, long transactionId) {
+    Participation participation = requireNonNull(resource.find(transactionId));
+    ParticipationState state =
+        switch (participation) {
+          case Participation.Open _ ->
+              resource.getLocks().getQueues().copyWaitersOf(transactionId).isEmpty()
+                  ? ParticipationState.OPEN
+                  : ParticipationState.WAITING;
+          case Participation.Pending pending when pending.conflict() != null ->
+              ParticipationState.PARKED;
+          case Participation.Pending pending ->
+              pending.isCommitted() ? ParticipationState.CONFIRMING : ParticipationState.UNDOING;
+        };
+    return new ParticipationView(
+        resource.getName().value(),
+        transactionId,
+        state,
+        participation.writeKeys().length + participation.reservationKeys().length,
+        participation instanceof Participation.Pending pending ? pending.conflict() : null);
+  }
+
+  private LockWaitView describeWait(PendingAcquire pending) {
+    Resource resource = pending.resource.state;
+    LockTable locks = resource.getLocks();
+    Waiter waiter = requireNonNull(pending.waiter);
+    ByteString key = pending.findBlockedKey(locks, waiter, /* isWrite= */ true);
+    if (key == null) {
+      key = pending.findBlockedKey(locks, waiter, /* isWrite= */ false);
+    }
+    return new LockWaitView(
+        resource.getName().value(),
+        new LockKey(requireNonNullElse(key, ByteString.EMPTY)).toString(),
+        waiter.getTransactionId(),
+        List.copyOf(locks.findBlockers(waiter, MAX_BLOCKER_COUNT)),
+        context.nowMs - pending.arrivalMs);
+  }
+
+  private static HotKeyView describeHotKey(AttachedResource resource, HotKey hotKey) {
+    return new HotKeyView(
+        resource.state.getName().value(),
+        new LockKey(hotKey.key).toString(),
+        hotKey.waiterCount,
+        hotKey.holdMs,
+        hotKey.refusalCount);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.quorate.coordinator.leader;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.format.Acquire;
+import dev.quorate.coordinator.format.Branch;
+import dev.quorate.coordinator.home.SyncResult;
+import dev.quorate.coordinator.leader.QueueAdmission.HotKey;
+import dev.quorate.coordinator.resource.LockTable;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
+import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.CheckLocksRequest;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Serves lock requests: admits or refuses them, appends them, and matches the results to them. */
+final class LockService {
+  private final LeaderContext context;
+  private final WaitMonitor waitMonitor;
+  private final ArrayDeque<PendingAcquire> unapplied = new ArrayDeque<>();
+
+  LockService(LeaderContext context, WaitMonitor waitMonitor) {
+    this.context = context;
+    this.waitMonitor = waitMonitor;
+  }
+
+  void handleAcquire(ClientSession session, AcquireRequest acquire) {
+    Request request = new Request(session, acquire.getRequestId());
+    AttachedResource resource = AttachedResources.authorize(request, acquire.getResourceId());
+    if (resource == null
+        || !checkKeys(request, acquire.getWriteKeysList(), acquire.getReservationKeysList())
+        || !checkCapacity(request, resource, acquire.getTransactionId())) {
+      return;
+    }
+    long[] writeKeys = KeyHashes.hashAll(acquire.getWriteKeysList(), LongArrays.EMPTY_ARRAY);
+    PendingAcquire pending = new PendingAcquire(request, resource, acquire, context.nowMs);
+    if (acquire.getWaitMs() != 0 && !admitToQueues(pending, writeKeys)) {
+      context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
+      pending.answer(Status.LOCK_QUEUE_FULL);
+      return;
+    }
+    append(acquire, writeKeys, KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys));
+    unapplied.add(pending);
+    // The sync leaves after the append and does not wait for the commit. Any outcome that follows
+    // its acceptance therefore comes later in this log than the branch does (R1).
+    Branch branch =
+        Branch.newBuilder()
+            .setResourceId(resource.id)
+            .setTransactionId(acquire.getTransactionId())
+            .setBranchId(acquire.getBranchId())
+            .build();
+    context
+        .getHomeChannel(acquire.getTransactionId())
+        .sendSync(branch, result -> handleSyncResult(pending, branch, result));
+  }
+
+  void handleLockCheck(ClientSession session, CheckLocksRequest check) {
+    Request request = new Request(session, check.getRequestId());
+    AttachedResource resource = AttachedResources.authorize(request, check.getResourceId());
+    if (resource != null && checkKeys(request, check.getKeysList(), List.of())) {
+      context.runtime.runAfterReadBarrier(
+          () -> {
+            boolean isLocked =
+                check.getKeysList().stream()
+                    .anyMatch(key -> resource.state.getLocks().isLocked(KeyHashes.hash(key)));
+            request.reply(isLocked ? Status.LOCK_CONFLICT : Status.OK);
+          });
+    }
+  }
+
+  void onAcquireAnswered(Status status) {
+    PendingAcquire pending = unapplied.remove();
+    if (status == Status.OK) {
+      pending.markGranted();
+    } else {
+      pending.answer(status);
+    }
+  }
+
+  void onAcquireQueued(Waiter waiter) {
+    PendingAcquire pending = unapplied.remove();
+    if (pending.isAnswered()) {
+      return; // The home group refused the branch, so a resolve or a discard removes the waiter.
+    }
+    context.counters.increment(Counter.LOCK_WAITS);
+    AttachedResource resource = pending.resource;
+    pending.waiter = waiter;
+    resource.waiting.put(waiter.id(), pending);
+    LockTable locks = resource.state.getLocks();
+    if (pending.hotKey == null
+        && pending.findBlockedKey(locks, waiter, /* isWrite= */ true) instanceof ByteString key) {
+      pending.hotKey = resource.admission.join(KeyHashes.hash(key), key, context.nowMs);
+    }
+    waitMonitor.watch(pending);
+  }
+
+  void onWaitEnded(AttachedResource resource, Waiter waiter, WaitResult result) {
+    // A waiter of an earlier leader, or one that was answered already, has no request here.
+    PendingAcquire pending = resource.waiting.get(waiter.id());
+    if (pending == null) {
+      return;
+    }
+    if (result != WaitResult.GRANTED) {
+      pending.answer(Status.TRANSACTION_CLOSED);
+      return;
+    }
+    if (pending.hotKey != null) {
+      pending.hotKey.recordGrant(context.nowMs);
+    }
+    pending.markGranted();
+  }
+
+  private void handleSyncResult(PendingAcquire pending, Branch branch, SyncResult result) {
+    if (result == SyncResult.ACCEPTED) {
+      pending.markAccepted();
+      waitMonitor.startProbe(pending);
+      return;
+    }
+    pending.answer(Status.TRANSACTION_CLOSED);
+    if (result == SyncResult.NOT_MEMBER) {
+      context.proposals.add().addDiscardedBranches(branch);
+    }
+  }
+
+  private static boolean checkKeys(Request request, List<ByteString> keys, List<ByteString> more) {
+    boolean isValid =
+        keys.size() + more.size() <= Limits.MAX_KEY_COUNT
+            && KeyHashes.areWithinSizeLimit(keys)
+            && KeyHashes.areWithinSizeLimit(more);
+    if (!isValid) {
+      request.refuse(
+          Status.LIMIT_EXCEEDED,
+          "A request has at most %d keys of at most %d bytes each; this one has %d keys"
+              .formatted(Limits.MAX_KEY_COUNT, Limits.MAX_KEY_BYTES, keys.size() + more.size()));
+    }
+    return isValid;
+  }
+
+  private boolean checkCapacity(Request request, AttachedResource resource, long transactionId) {
+    if (!context.isWellFormed(transactionId)) {
+      request.refuse(Status.INVALID_REQUEST, "This cluster did not issue the transaction id");
+      return false;
+    }
+    if (context.proposals.isFull() || context.getHomeChannel(transactionId).isFull()) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      request.reply(Status.OVERLOADED);
+      return false;
+    }
+    Resource state = resource.state;
+    if (state.getBacklogCount() >= context.settings.maxBacklogCount()
+        && state.find(transactionId) == null) {
+      context.counters.increment(Counter.BACKLOG_REFUSALS);
+      request.refuse(
+          Status.BACKLOG_FULL,
+          state.getName() + " has " + state.getBacklogCount() + " orders that await phase two");
+      return false;
+    }
+    return true;
+  }
+
+  private boolean admitToQueues(PendingAcquire pending, long[] writeKeys) {
+    AttachedResource resource = pending.resource;
+    for (long key : writeKeys) {
+      HotKey hotKey = resource.admission.find(key);
+      if (hotKey != null
+          && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
+        if (!hotKey.admit(pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
+          return false;
+        }
+        if (pending.hotKey == null) {
+          pending.hotKey = resource.admission.join(key, hotKey.key, context.nowMs);
+        }
+      }
+    }
+    return true;
+  }
+
+  private void append(AcquireRequest acquire, long[] writeKeys, long[] reservationKeys) {
+    Acquire.Builder command =
+        Acquire.newBuilder()
+            .setResourceId(acquire.getResourceId())
+            .setTransactionId(acquire.getTransactionId())
+            .setBranchId(acquire.getBranchId())
+            .setMayWait(acquire.getWaitMs() != 0);
+    for (long key : writeKeys) {
+      command.addWriteKeys(key);
+    }
+    for (long key : reservationKeys) {
+      command.addReservationKeys(key);
+    }
+    int keyBytes = (writeKeys.length + reservationKeys.length) * Long.BYTES;
+    context.proposals.add(Proposals.SMALL_COMMAND_BYTES + keyBytes).addAcquires(command);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.format.Resolve;
+import dev.quorate.coordinator.home.Member;
+import dev.quorate.coordinator.home.Transaction;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Gets each decision logged by every member's resource group, then forgets the transaction. */
+final class OutcomeSender {
+  /** Nobody waits for a transaction to be forgotten, so that rarely gets an entry of its own. */
+  private static final long MAX_FORGET_DELAY_MS = 100;
+
+  private final LeaderContext context;
+  private final LongArrayList forgettableIds = new LongArrayList();
+  private long forgetDueMs;
+
+  /** Counts down the resources that have not logged one transaction's outcome. */
+  private final class Countdown implements Runnable {
+    private final long transactionId;
+    private int remainingCount = 1;
+
+    Countdown(long transactionId) {
+      this.transactionId = transactionId;
+    }
+
+    @Override
+    public void run() {
+      if (--remainingCount == 0) {
+        forgettableIds.add(transactionId);
+      }
+    }
+  }
+
+  OutcomeSender(LeaderContext context) {
+    this.context = context;
+  }
+
+  void sendToAllMembers(Transaction decided) {
+    Countdown countdown = new Countdown(decided.id());
+    Member[] members = decided.members();
+    for (int index = 0; index < members.length; index++) {
+      if (decided.findFirstMemberIn(members[index].resourceId()) == index) {
+        countdown.remainingCount++;
+        send(decided, index, countdown);
+      }
+    }
+    countdown.run();
+  }
+
+  /** Repeats the outcome for a resource that registered a branch after it had logged it. */
+  void sendAgain(Transaction decided, long resourceId) {
+    send(decided, decided.findFirstMemberIn(resourceId), () -> {});
+  }
+
+  void flush() {
+    if (forgettableIds.isEmpty()) {
+      forgetDueMs = context.nowMs + MAX_FORGET_DELAY_MS;
+    } else if (!context.proposals.isEmpty() || context.nowMs >= forgetDueMs) {
+      for (int index = 0; index < forgettableIds.size(); index++) {
+        context.proposals.add(Long.BYTES).addForgottenTransactionIds(forgettableIds.getLong(index));
+      }
+      forgettableIds.clear();
+    }
+  }
+
+  private void send(Transaction decided, int firstMemberIndex, Runnable onLogged) {
+    Member[] members = decided.members();
+    Member first = members[firstMemberIndex];
+    Resolve.Builder outcome =
+        Resolve.newBuilder()
+            .setResourceId(first.resourceId())
+            .setTransactionId(decided.id())
+            .setIsCommitted(decided.phase() == Transaction.Phase.COMMITTED);
+    for (int index = firstMemberIndex; index < members.length; index++) {
+      if (members[index].resourceId() == first.resourceId()) {
+        addMember(outcome, members[index]);
+      }
+    }
+    context.channels.get(first.groupId()).sendResolve(outcome.build(), onLogged);
+  }
+
+  private static void addMember(Resolve.Builder outcome, Member member) {
+    switch (member.vote()) {
+      case PREPARED -> outcome.addPreparedBranchIds(member.branchId());
+      case PREPARED_DEFERRED ->
+          outcome.addPreparedBranchIds(member.branchId()).setHasDeferredWork(true);
+      case VOTE_UNSPECIFIED, UNRECOGNIZED -> outcome.addUnvotedBranchIds(member.branchId());
+      case READ_ONLY, FAILED -> {} // The branch left nothing in the database.
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.quorate.coordinator.leader;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Predicts the wait for each write lock that has a queue, so that a request which would wait too
+ * long is refused before it costs a log entry.
+ *
+ * <p>A burst may queue for half of the caller's wait time. A queue that never empties serves no
+ * more requests by being long, so it is kept short.
+ */
+final class QueueAdmission {
+  private static final long BURST_DURATION_MS = 1_000;
+  private static final long STANDING_QUEUE_DELAY_MS = 100;
+  private static final int ALWAYS_ADMITTED_COUNT = 3;
+  private static final double INITIAL_HOLD_MS = 8;
+  private static final double SMOOTHING_FACTOR = 0.125;
+
+  /** One stalled holder says little about the next ones. */
+  private static final double MAX_SAMPLE_GROWTH = 4;
+
+  private final Long2ObjectMap<HotKey> hotKeys = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** A key with waiters, counting those whose command is not applied yet. */
+  static final class HotKey {
+    final long hash;
+    final ByteString key;
+    final long queuedSinceMs;
+    int waiterCount;
+    double holdMs = INITIAL_HOLD_MS;
+    long lastGrantMs;
+    long refusalCount;
+
+    private HotKey(long hash, ByteString key, long nowMs) {
+      this.hash = hash;
+      this.key = key;
+      this.queuedSinceMs = nowMs;
+      this.lastGrantMs = nowMs;
+    }
+
+    /** Returns whether one more request, prepared to wait {@code waitMs}, may queue. */
+    boolean admit(long waitMs, long nowMs) {
+      boolean isStanding = nowMs - queuedSinceMs > BURST_DURATION_MS;
+      long limitMs = isStanding ? Math.min(waitMs / 2, STANDING_QUEUE_DELAY_MS) : waitMs / 2;
+      boolean isAdmitted = waiterCount < ALWAYS_ADMITTED_COUNT || waiterCount * holdMs <= limitMs;
+      refusalCount += isAdmitted ? 0 : 1;
+      return isAdmitted;
+    }
+
+    void recordGrant(long nowMs) {
+      double sampleMs = Math.min((double) (nowMs - lastGrantMs), MAX_SAMPLE_GROWTH * (holdMs + 1));
+      holdMs += SMOOTHING_FACTOR * (sampleMs - holdMs);
+      lastGrantMs = nowMs;
+    }
+  }
+
+  @Nullable HotKey find(long hash) {
+    return hotKeys.get(hash);
+  }
+
+  Collection<HotKey> getHotKeys() {
+    return hotKeys.values();
+  }
+
+  /** Counts a waiter until {@link #leave}. */
+  HotKey join(long hash, ByteString key, long nowMs) {
+    HotKey hotKey = hotKeys.computeIfAbsent(hash, _ -> new HotKey(hash, key, nowMs));
+    hotKey.waiterCount++;
+    return hotKey;
+  }
+
+  void leave(HotKey hotKey) {
+    if (--hotKey.waiterCount == 0) {
+      hotKeys.remove(hotKey.hash);
+    }
+  }
+}

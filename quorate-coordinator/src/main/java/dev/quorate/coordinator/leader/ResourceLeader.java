@@ -1,0 +1,109 @@
+package dev.quorate.coordinator.leader;
+
+import dev.quorate.coordinator.format.ConflictResolution;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.resource.ResourceObserver;
+import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.PollRequest;
+import dev.quorate.protocol.wire.Status;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** The leader in its resource role. It routes requests and events to the part that owns them. */
+final class ResourceLeader implements ResourceObserver {
+  final AttachedResources resources;
+  final LockService locks;
+  final VoteRelay votes;
+
+  private final LeaderContext context;
+  private final DeadlockDetector deadlockDetector;
+  private final WaitMonitor waitMonitor;
+  private final OrphanSweep orphanSweep;
+  private final ArrayDeque<Consumer<Boolean>> unappliedResolutions = new ArrayDeque<>();
+
+  ResourceLeader(LeaderContext context) {
+    this.context = context;
+    this.resources = new AttachedResources(context);
+    this.deadlockDetector = new DeadlockDetector(context, resources);
+    this.waitMonitor = new WaitMonitor(context, resources, deadlockDetector);
+    this.locks = new LockService(context, waitMonitor);
+    this.votes = new VoteRelay(context);
+    this.orphanSweep = new OrphanSweep(context);
+  }
+
+  void handlePoll(ClientSession session, PollRequest poll) {
+    Request request = new Request(session, poll.getRequestId());
+    if (AttachedResources.authorize(request, poll.getResourceId())
+        instanceof AttachedResource resource) {
+      resource.dispatcher.handlePoll(request);
+    }
+  }
+
+  void handleReport(ClientSession session, OrderReport report) {
+    if (session.resources.get(report.getResourceId()) instanceof AttachedResource resource) {
+      resource.dispatcher.handleReport(session, report);
+    }
+  }
+
+  void handleDeadlockMessages(GroupMessage message) {
+    message.getProbesList().forEach(deadlockDetector::handleProbe);
+    message.getDeadlockVictimsList().forEach(waitMonitor::handleVictim);
+  }
+
+  void resolveConflict(ConflictResolution resolution, Consumer<Boolean> onResult) {
+    context.proposals.add(resolution.getSerializedSize()).addConflictResolutions(resolution);
+    unappliedResolutions.add(onResult);
+  }
+
+  void flush() {
+    waitMonitor.flush();
+    orphanSweep.flush();
+    for (AttachedResource resource : resources.getAll()) {
+      resource.dispatcher.flush();
+    }
+  }
+
+  @Override
+  public void onAcquireAnswered(Status status) {
+    locks.onAcquireAnswered(status);
+  }
+
+  @Override
+  public void onAcquireQueued(Waiter waiter) {
+    locks.onAcquireQueued(waiter);
+  }
+
+  @Override
+  public void onWaitEnded(Resource state, Waiter waiter, WaitResult result) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      locks.onWaitEnded(resource, waiter, result);
+    }
+  }
+
+  @Override
+  public void onBranchEnded() {
+    votes.onBranchEnded();
+  }
+
+  @Override
+  public void onOrderPending(Resource state, long transactionId, boolean isFirstDelivery) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      resource.dispatcher.onOrderPending(transactionId, isFirstDelivery);
+    }
+  }
+
+  @Override
+  public void onPhaseTwoDone(Resource state, PhaseTwoDone result) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      resource.dispatcher.onApplied(result);
+    }
+  }
+
+  @Override
+  public void onConflictResolution(boolean wasParked) {
+    unappliedResolutions.remove().accept(wasParked);
+  }
+}

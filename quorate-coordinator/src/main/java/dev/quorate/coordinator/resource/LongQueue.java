@@ -1,0 +1,66 @@
+package dev.quorate.coordinator.resource;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A queue of {@code long} values with absolute positions, at eight bytes per element. An element
+ * never moves or changes, so a copy shares the chunks.
+ */
+public final class LongQueue {
+  private static final int CHUNK_LENGTH = 2048;
+
+  private final List<long[]> chunks = new ArrayList<>();
+  private long firstChunkPosition;
+  private long startPosition;
+  private long endPosition;
+
+  public LongQueue(long startPosition) {
+    this.firstChunkPosition = startPosition;
+    this.startPosition = startPosition;
+    this.endPosition = startPosition;
+  }
+
+  public long getStartPosition() {
+    return startPosition;
+  }
+
+  public long getEndPosition() {
+    return endPosition;
+  }
+
+  public long getSize() {
+    return endPosition - startPosition;
+  }
+
+  public long get(long position) {
+    Objects.checkIndex(position - startPosition, getSize());
+    long offset = position - firstChunkPosition;
+    return chunks.get((int) (offset / CHUNK_LENGTH))[(int) (offset % CHUNK_LENGTH)];
+  }
+
+  public void add(long element) {
+    int index = (int) ((endPosition++ - firstChunkPosition) % CHUNK_LENGTH);
+    if (index == 0) {
+      chunks.add(new long[CHUNK_LENGTH]);
+    }
+    chunks.getLast()[index] = element;
+  }
+
+  /** Returns a copy that another thread may read, and nobody may add to. */
+  public LongQueue copy() {
+    LongQueue copy = new LongQueue(firstChunkPosition);
+    copy.chunks.addAll(chunks);
+    copy.startPosition = startPosition;
+    copy.endPosition = endPosition;
+    return copy;
+  }
+
+  void removeBefore(long position) {
+    startPosition = Math.clamp(position, startPosition, endPosition);
+    int emptyChunkCount = (int) ((startPosition - firstChunkPosition) / CHUNK_LENGTH);
+    chunks.subList(0, emptyChunkCount).clear();
+    firstChunkPosition += (long) emptyChunkCount * CHUNK_LENGTH;
+  }
+}

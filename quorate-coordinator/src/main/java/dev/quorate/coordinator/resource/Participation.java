@@ -1,0 +1,119 @@
+package dev.quorate.coordinator.resource;
+
+import static dev.quorate.coordinator.resource.LongArraySets.EMPTY;
+
+import dev.quorate.protocol.wire.UndoOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All branches of one transaction in one resource, for as long as they hold locks. The branches
+ * share their locks and are undone together (R7).
+ *
+ * <p>A participation is immutable, its arrays included, so a snapshot only copies references. An
+ * outage leaves millions of them, which is why they are flat and use arrays.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface Participation {
+  long transactionId();
+
+  long[] writeKeys();
+
+  long[] reservationKeys();
+
+  /** Branches that voted after the rollback. Their barriers are deleted after the undo (R3). */
+  long[] endedBranchIds();
+
+  /**
+   * The outcome is not known here yet.
+   *
+   * @param firstBranchId the branch that registered it, which a later sync names (R6)
+   * @param grantedBranchIds the only branches that can have written
+   */
+  record Open(
+      long transactionId,
+      long[] writeKeys,
+      long[] reservationKeys,
+      long[] endedBranchIds,
+      long firstBranchId,
+      long[] grantedBranchIds)
+      implements Participation {
+    static Open register(long transactionId, long branchId) {
+      return new Open(transactionId, EMPTY, EMPTY, EMPTY, branchId, EMPTY);
+    }
+
+    Open withGrant(long branchId, long[] newWriteKeys, long[] newReservationKeys) {
+      return new Open(
+          transactionId,
+          LongArraySets.join(writeKeys, newWriteKeys),
+          LongArraySets.join(reservationKeys, newReservationKeys),
+          endedBranchIds,
+          firstBranchId,
+          LongArraySets.add(grantedBranchIds, branchId));
+    }
+
+    Open withEndedBranch(long branchId) {
+      return new Open(
+          transactionId,
+          writeKeys,
+          reservationKeys,
+          LongArraySets.add(endedBranchIds, branchId),
+          firstBranchId,
+          grantedBranchIds);
+    }
+
+    Pending toPending(boolean isCommitted, int preparedBranchCount, long[] unvotedBranchIds) {
+      return new Pending(
+          transactionId,
+          writeKeys,
+          reservationKeys,
+          endedBranchIds,
+          isCommitted,
+          preparedBranchCount,
+          unvotedBranchIds,
+          UndoOrder.Mode.VERIFY,
+          null);
+    }
+  }
+
+  /**
+   * Keeps its locks until the database has applied an undo, or the deferred work of a commit (R4).
+   *
+   * @param conflict not null while it is parked for an operator
+   */
+  record Pending(
+      long transactionId,
+      long[] writeKeys,
+      long[] reservationKeys,
+      long[] endedBranchIds,
+      boolean isCommitted,
+      int preparedBranchCount,
+      long[] unvotedBranchIds,
+      UndoOrder.Mode mode,
+      @Nullable String conflict)
+      implements Participation {
+    Pending withEndedBranch(long branchId) {
+      return copy(LongArraySets.add(endedBranchIds, branchId), mode, conflict);
+    }
+
+    Pending toParked(String description) {
+      return copy(endedBranchIds, mode, description);
+    }
+
+    Pending toResumed(UndoOrder.Mode newMode) {
+      return copy(endedBranchIds, newMode, null);
+    }
+
+    private Pending copy(long[] newEndedIds, UndoOrder.Mode newMode, @Nullable String newConflict) {
+      return new Pending(
+          transactionId,
+          writeKeys,
+          reservationKeys,
+          newEndedIds,
+          isCommitted,
+          preparedBranchCount,
+          unvotedBranchIds,
+          newMode,
+          newConflict);
+    }
+  }
+}

@@ -1,0 +1,344 @@
+package dev.quorate.coordinator.resource;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.coordinator.format.Conflict;
+import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.format.QueueProgress;
+import dev.quorate.coordinator.format.Resolve;
+import dev.quorate.coordinator.resource.Participation.Open;
+import dev.quorate.coordinator.resource.Participation.Pending;
+import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.UndoOrder;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One database as its resource group sees it: the transactions that hold or await its locks, and
+ * the phase two that it is owed. This is a deterministic state machine.
+ */
+public final class Resource {
+  private static final int MAX_WAITER_COUNT = 50_000;
+
+  private final ResourceName name;
+  private final long id;
+  private final LockTable locks = new LockTable();
+  private final WaitQueues queues = locks.getQueues();
+  private final Long2ObjectMap<Open> open = new Long2ObjectOpenHashMap<>(256);
+  private final Long2ObjectMap<Pending> pending = new Long2ObjectOpenHashMap<>();
+  private final LongSortedSet parkedIds = new LongRBTreeSet();
+  private final LongQueue cleanupQueue;
+  private final LongQueue barrierCleanupQueue;
+
+  /** Keys whose queue may be able to advance. Empty between commands. */
+  private final LongArrayFIFOQueue changedKeys = new LongArrayFIFOQueue();
+
+  private ResourceObserver observer = ResourceObserver.NONE;
+  private long nextWaiterId;
+
+  public Resource(
+      ResourceName name, long nextWaiterId, long cleanupPosition, long barrierCleanupPosition) {
+    this.name = name;
+    this.id = name.computeId();
+    this.nextWaiterId = nextWaiterId;
+    this.cleanupQueue = new LongQueue(cleanupPosition);
+    this.barrierCleanupQueue = new LongQueue(barrierCleanupPosition);
+  }
+
+  public void setObserver(ResourceObserver observer) {
+    this.observer = observer;
+  }
+
+  /** Adds a participation that was read from a snapshot, with its locks. */
+  public void restore(Participation participation) {
+    long transactionId = participation.transactionId();
+    locks.lock(transactionId, participation.writeKeys());
+    locks.reserve(transactionId, participation.reservationKeys());
+    switch (participation) {
+      case Open restored -> open.put(transactionId, restored);
+      case Pending restored -> putPending(restored);
+    }
+  }
+
+  /** Adds a waiter that was read from a snapshot, after those that arrived before it. */
+  public void restore(Waiter waiter) {
+    queues.add(waiter);
+  }
+
+  /** Registers the branch, and grants, queues or refuses {@code request}. */
+  public void acquire(LockRequest request, boolean mayWait) {
+    long transactionId = request.transactionId();
+    if (pending.containsKey(transactionId)) {
+      observer.onAcquireAnswered(Status.TRANSACTION_CLOSED);
+      return;
+    }
+    Open holder = open.get(transactionId);
+    if (holder == null) {
+      holder = Open.register(transactionId, request.branchId());
+    } else if (holder.writeKeys().length + holder.reservationKeys().length
+        >= Limits.MAX_KEY_COUNT) {
+      observer.onAcquireAnswered(Status.LIMIT_EXCEEDED);
+      return;
+    }
+    if (locks.isGrantable(request, nextWaiterId)) {
+      grant(holder, request);
+      observer.onAcquireAnswered(Status.OK);
+      return;
+    }
+    open.put(transactionId, holder);
+    if (mayWait && queues.getWaiterCount() < MAX_WAITER_COUNT) {
+      Waiter waiter = new Waiter(nextWaiterId++, request);
+      queues.add(waiter);
+      observer.onAcquireQueued(waiter);
+    } else {
+      observer.onAcquireAnswered(mayWait ? Status.LOCK_QUEUE_FULL : Status.LOCK_CONFLICT);
+    }
+  }
+
+  public void cancelWait(long waiterId) {
+    if (queues.find(waiterId) instanceof Waiter waiter) {
+      endWait(waiter, WaitResult.CANCELLED);
+      advanceQueues();
+    }
+  }
+
+  /** Applies the outcome. Locks stay held while the rows still have to change (R4). */
+  public void resolve(Resolve outcome) {
+    Open closed = close(outcome.getTransactionId());
+    if (closed == null) {
+      return;
+    }
+    // A branch that was never granted anything wrote nothing, and needs no undo or barrier (R3).
+    long[] granted = closed.grantedBranchIds();
+    int preparedCount =
+        LongArraySets.intersect(
+                granted, outcome.getPreparedBranchIdsCount(), outcome::getPreparedBranchIds)
+            .length;
+    long[] unvotedIds =
+        LongArraySets.intersect(
+            granted, outcome.getUnvotedBranchIdsCount(), outcome::getUnvotedBranchIds);
+    if (preparedCount == 0 && unvotedIds.length == 0) {
+      release(closed);
+    } else if (outcome.getIsCommitted() && !outcome.getHasDeferredWork()) {
+      cleanupQueue.add(closed.transactionId());
+      release(closed);
+    } else {
+      putPending(closed.toPending(outcome.getIsCommitted(), preparedCount, unvotedIds));
+      observer.onOrderPending(this, closed.transactionId(), /* isFirstDelivery= */ true);
+    }
+    advanceQueues();
+  }
+
+  /**
+   * Frees an open participation that has no member. It gets no undo, because it may be a duplicate
+   * of one that committed (R5).
+   */
+  public void discard(long transactionId) {
+    if (close(transactionId) instanceof Open closed) {
+      release(closed);
+      advanceQueues();
+    }
+  }
+
+  /** Schedules the deletion of the branch's barrier, after any undo that can write it (R3). */
+  public void endBranch(long transactionId, long branchId) {
+    switch (find(transactionId)) {
+      case Open holder -> open.put(transactionId, holder.withEndedBranch(branchId));
+      case Pending holder -> putPending(holder.withEndedBranch(branchId));
+      case null -> addBarrierCleanup(transactionId, branchId);
+    }
+    observer.onBranchEnded();
+  }
+
+  public void completePhaseTwo(PhaseTwoDone result) {
+    for (int index = 0; index < result.getSettledTransactionIdsCount(); index++) {
+      if (pending.remove(result.getSettledTransactionIds(index)) instanceof Pending settled) {
+        parkedIds.remove(settled.transactionId());
+        release(settled);
+      }
+    }
+    for (Conflict conflict : result.getConflictsList()) {
+      if (pending.get(conflict.getTransactionId()) instanceof Pending conflicting) {
+        putPending(conflicting.toParked(conflict.getDescription()));
+      }
+    }
+    applyProgress(cleanupQueue, result.getCleanup());
+    applyProgress(barrierCleanupQueue, result.getBarrierCleanup());
+    advanceQueues();
+    observer.onPhaseTwoDone(this, result);
+  }
+
+  /** Lets a parked order be delivered again in {@code mode}. Returns false if none is parked. */
+  public boolean resumeParked(long transactionId, UndoOrder.Mode mode) {
+    boolean wasParked = parkedIds.remove(transactionId);
+    if (wasParked) {
+      putPending(requireNonNull(pending.get(transactionId)).toResumed(mode));
+      observer.onOrderPending(this, transactionId, /* isFirstDelivery= */ false);
+    }
+    observer.onConflictResolution(wasParked);
+    return wasParked;
+  }
+
+  public ResourceName getName() {
+    return name;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public LockTable getLocks() {
+    return locks;
+  }
+
+  public long getNextWaiterId() {
+    return nextWaiterId;
+  }
+
+  public @Nullable Participation find(long transactionId) {
+    Open holder = open.get(transactionId);
+    return holder != null ? holder : pending.get(transactionId);
+  }
+
+  /** Returns the open and the pending participations in no particular order, as of now. */
+  public List<Object[]> copyParticipations() {
+    // Untyped arrays are filled without a type check, which would read millions of objects.
+    return List.of(open.values().toArray(), pending.values().toArray());
+  }
+
+  public long[] copyOpenIds() {
+    return open.keySet().toLongArray();
+  }
+
+  public long[] copyPendingIds() {
+    return pending.keySet().toLongArray();
+  }
+
+  public LongSortedSet getParkedIds() {
+    return LongSortedSets.unmodifiable(parkedIds);
+  }
+
+  /** Returns the committed transactions whose undo records are still to be deleted. */
+  public LongQueue getCleanupQueue() {
+    return cleanupQueue;
+  }
+
+  /** Returns the barriers to delete, as pairs of a transaction id and a branch id. */
+  public LongQueue getBarrierCleanupQueue() {
+    return barrierCleanupQueue;
+  }
+
+  public int getOpenCount() {
+    return open.size();
+  }
+
+  public int getPendingCount() {
+    return pending.size();
+  }
+
+  /** Returns the number of phase-two orders that the database has not applied. */
+  public long getBacklogCount() {
+    return pending.size() + cleanupQueue.getSize() + barrierCleanupQueue.getSize() / 2;
+  }
+
+  private void putPending(Pending participation) {
+    pending.put(participation.transactionId(), participation);
+    if (participation.conflict() != null) {
+      parkedIds.add(participation.transactionId());
+    }
+  }
+
+  /** Removes an open participation and cancels its waiters. The caller disposes of its locks. */
+  private @Nullable Open close(long transactionId) {
+    if (!queues.isEmpty()) {
+      for (Waiter waiter : queues.copyWaitersOf(transactionId)) {
+        endWait(waiter, WaitResult.TRANSACTION_CLOSED);
+      }
+    }
+    return open.remove(transactionId);
+  }
+
+  private void release(Participation holder) {
+    locks.release(holder);
+    markChanged(holder.writeKeys());
+    markChanged(holder.reservationKeys());
+    for (long branchId : holder.endedBranchIds()) {
+      addBarrierCleanup(holder.transactionId(), branchId);
+    }
+  }
+
+  private void grant(Open holder, LockRequest request) {
+    long transactionId = request.transactionId();
+    open.put(
+        transactionId,
+        holder.withGrant(
+            request.branchId(),
+            locks.lock(transactionId, request.writeKeys()),
+            locks.reserve(transactionId, request.reservationKeys())));
+  }
+
+  private void endWait(Waiter waiter, WaitResult result) {
+    queues.remove(waiter);
+    markChanged(waiter.request().getAllKeys());
+    observer.onWaitEnded(this, waiter, result);
+  }
+
+  private void markChanged(long[] keys) {
+    if (!queues.isEmpty()) {
+      for (long key : keys) {
+        changedKeys.enqueue(key);
+      }
+    }
+  }
+
+  /** Grants every waiter that the changes allow, so one entry frees a lock and hands it on. */
+  private void advanceQueues() {
+    while (!changedKeys.isEmpty()) {
+      long key = changedKeys.dequeueLong();
+      if (findGrantableWaiter(key) instanceof Waiter waiter) {
+        grant(requireNonNull(open.get(waiter.getTransactionId())), waiter.request());
+        // This marks the key again, so the next waiter is considered too.
+        endWait(waiter, WaitResult.GRANTED);
+      }
+    }
+  }
+
+  private @Nullable Waiter findGrantableWaiter(long key) {
+    // Only the key's sole holder can pass the queue, with a repeated request or an upgrade.
+    long writer = locks.getWriter(key);
+    long holder = writer != LockTable.NO_TRANSACTION ? writer : locks.getSoleReserver(key);
+    for (Waiter waiter : queues.copyWaitersOf(holder)) {
+      if (locks.isGrantable(waiter.request(), waiter.id())) {
+        return waiter;
+      }
+    }
+    for (WaitQueues.Slot slot : queues.getQueue(key)) {
+      if (locks.isGrantable(slot.waiter().request(), slot.waiter().id())) {
+        return slot.waiter();
+      }
+      if (slot.isWrite() || writer != LockTable.NO_TRANSACTION) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  private void addBarrierCleanup(long transactionId, long branchId) {
+    barrierCleanupQueue.add(transactionId);
+    barrierCleanupQueue.add(branchId);
+  }
+
+  private static void applyProgress(LongQueue queue, QueueProgress progress) {
+    queue.removeBefore(progress.getEndPosition());
+    progress.getRequeuedElementsList().forEach(queue::add);
+  }
+}

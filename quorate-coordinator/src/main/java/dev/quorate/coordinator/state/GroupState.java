@@ -1,0 +1,217 @@
+package dev.quorate.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.coordinator.format.Acquire;
+import dev.quorate.coordinator.format.Branch;
+import dev.quorate.coordinator.format.BranchVote;
+import dev.quorate.coordinator.format.CancelWait;
+import dev.quorate.coordinator.format.CommandBatch;
+import dev.quorate.coordinator.format.ConflictResolution;
+import dev.quorate.coordinator.format.Decide;
+import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.format.Resolve;
+import dev.quorate.coordinator.home.HomeObserver;
+import dev.quorate.coordinator.home.SyncResult;
+import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.resource.LockRequest;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.resource.ResourceObserver;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a group replicates, in both its roles. Leaders and followers apply the log
+ * through the same code; a leader differs only in that it observes the events.
+ */
+public final class GroupState {
+  /** The version of log entries and snapshots that this code writes, and the highest it reads. */
+  public static final int FORMAT_VERSION = 1;
+
+  private static final int MAX_RETAINED_RESOLUTION_COUNT = 1_000;
+
+  private final TransactionTable transactions;
+  private final Long2ObjectMap<Resource> resources = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<Resource> preparedResources = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<ConflictResolution> conflictResolutions = new ArrayDeque<>();
+  private ResourceObserver resourceObserver = ResourceObserver.NONE;
+  private DeliveryObserver deliveryObserver = DeliveryObserver.NONE;
+
+  /** Creates the state of a group before its first entry. */
+  public GroupState(int groupId) {
+    this(new TransactionTable(groupId, 0, 0, 1));
+  }
+
+  GroupState(TransactionTable transactions) {
+    this.transactions = transactions;
+  }
+
+  public void setObservers(
+      HomeObserver home, ResourceObserver resource, DeliveryObserver delivery) {
+    transactions.setObserver(home);
+    resourceObserver = resource;
+    resources.values().forEach(each -> each.setObserver(resource));
+    deliveryObserver = delivery;
+  }
+
+  /** Applies the commands of the committed entry with {@code term} and {@code timeMs}. */
+  public void apply(long term, long timeMs, CommandBatch commands) {
+    checkFormatVersion("log entry", commands.getFormatVersion());
+    transactions.advance(term, timeMs);
+    for (String name : commands.getRegisteredResourceNamesList()) {
+      Resource resource = prepareResource(new ResourceName(name));
+      preparedResources.remove(resource.getId());
+      addResource(resource);
+    }
+    for (Delivery delivery : commands.getDeliveriesList()) {
+      applyDelivery(delivery);
+    }
+    applyHomeCommands(commands);
+    applyResourceCommands(commands);
+  }
+
+  public TransactionTable getTransactions() {
+    return transactions;
+  }
+
+  public @Nullable Resource findResource(long resourceId) {
+    return resources.get(resourceId);
+  }
+
+  /**
+   * Returns the empty resource that registering {@code name} will add to the state, so that a
+   * leader can refer to it before that entry is applied.
+   */
+  public Resource prepareResource(ResourceName name) {
+    return preparedResources.computeIfAbsent(name.computeId(), _ -> new Resource(name, 0, 0, 0));
+  }
+
+  /** Returns a live view, in the order of registration. */
+  public Collection<Resource> getResources() {
+    return Collections.unmodifiableCollection(resources.values());
+  }
+
+  /** Returns the operators' most recent choices, oldest first. */
+  public List<ConflictResolution> copyConflictResolutions() {
+    return List.copyOf(conflictResolutions);
+  }
+
+  static void checkFormatVersion(String subject, int version) {
+    if (Integer.compareUnsigned(version, FORMAT_VERSION) > 0) {
+      throw new IllegalStateException(
+          "The %s has format version %s, and this release reads up to version %d; upgrade this node"
+              .formatted(subject, Integer.toUnsignedString(version), FORMAT_VERSION));
+    }
+  }
+
+  void addResource(Resource resource) {
+    resource.setObserver(resourceObserver);
+    resources.putIfAbsent(resource.getId(), resource);
+  }
+
+  void addConflictResolution(ConflictResolution resolution) {
+    conflictResolutions.add(resolution);
+    if (conflictResolutions.size() > MAX_RETAINED_RESOLUTION_COUNT) {
+      conflictResolutions.remove();
+    }
+  }
+
+  private void applyDelivery(Delivery delivery) {
+    for (int index = 0; index < delivery.getSyncsCount(); index++) {
+      Branch branch = delivery.getSyncs(index);
+      SyncResult result =
+          transactions.sync(
+              branch.getTransactionId(),
+              delivery.getSourceGroupId(),
+              branch.getResourceId(),
+              branch.getBranchId());
+      if (result != SyncResult.ACCEPTED) {
+        deliveryObserver.onSyncNotAccepted(index, result);
+      }
+    }
+    for (int index = 0; index < delivery.getVotesCount(); index++) {
+      BranchVote vote = delivery.getVotes(index);
+      if (transactions.vote(
+          vote.getTransactionId(),
+          vote.getBranchId(),
+          requireNonNull(Vote.forNumber(vote.getVote())))) {
+        deliveryObserver.onLateVote(index);
+      }
+    }
+    for (int index = 0; index < delivery.getResolvesCount(); index++) {
+      Resolve outcome = delivery.getResolves(index);
+      // A sync precedes the commit of its entry, so the registration may have been lost with it.
+      if (findResource(outcome.getResourceId()) instanceof Resource resource) {
+        resource.resolve(outcome);
+      }
+    }
+    deliveryObserver.onDeliveryApplied(delivery);
+  }
+
+  private void applyHomeCommands(CommandBatch commands) {
+    for (int index = 0; index < commands.getBeginTimeoutsMsCount(); index++) {
+      transactions.begin(commands.getBeginTimeoutsMs(index));
+    }
+    for (Decide decide : commands.getDecidesList()) {
+      transactions.decide(
+          decide.getTransactionId(),
+          decide.hasRollbackCause()
+              ? requireNonNull(RollbackCause.forNumber(decide.getRollbackCause()))
+              : null);
+    }
+    for (int index = 0; index < commands.getExpiredTransactionIdsCount(); index++) {
+      transactions.enforceDeadline(commands.getExpiredTransactionIds(index));
+    }
+    for (int index = 0; index < commands.getForgottenTransactionIdsCount(); index++) {
+      transactions.forget(commands.getForgottenTransactionIds(index));
+    }
+    if (commands.hasOutcomeRetentionMs()) {
+      transactions.dropOutcomes(commands.getOutcomeRetentionMs());
+    }
+  }
+
+  private void applyResourceCommands(CommandBatch commands) {
+    for (PhaseTwoDone result : commands.getPhaseTwoResultsList()) {
+      getResource(result.getResourceId()).completePhaseTwo(result);
+    }
+    for (ConflictResolution resolution : commands.getConflictResolutionsList()) {
+      UndoOrder.Mode mode = requireNonNull(UndoOrder.Mode.forNumber(resolution.getMode()));
+      if (getResource(resolution.getResourceId())
+          .resumeParked(resolution.getTransactionId(), mode)) {
+        addConflictResolution(resolution);
+      }
+    }
+    for (Branch branch : commands.getDiscardedBranchesList()) {
+      getResource(branch.getResourceId()).discard(branch.getTransactionId());
+    }
+    for (Branch branch : commands.getEndedBranchesList()) {
+      getResource(branch.getResourceId())
+          .endBranch(branch.getTransactionId(), branch.getBranchId());
+    }
+    for (CancelWait cancel : commands.getCancelledWaitsList()) {
+      getResource(cancel.getResourceId()).cancelWait(cancel.getWaiterId());
+    }
+    for (Acquire acquire : commands.getAcquiresList()) {
+      getResource(acquire.getResourceId()).acquire(LockRequest.from(acquire), acquire.getMayWait());
+    }
+  }
+
+  private Resource getResource(long resourceId) {
+    Resource resource = resources.get(resourceId);
+    if (resource == null) {
+      throw new IllegalStateException("The log names the unregistered resource " + resourceId);
+    }
+    return resource;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.quorate.coordinator.state;
+
+import dev.quorate.coordinator.format.SnapshotHeader;
+import dev.quorate.coordinator.format.SnapshotPage;
+import dev.quorate.coordinator.format.StoredOutcomeSegment;
+import dev.quorate.coordinator.format.StoredResource;
+import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.ResourceName;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Builds a new {@link GroupState} from what a {@link SnapshotWriter} wrote. */
+public final class SnapshotReader {
+  private SnapshotReader() {}
+
+  /**
+   * Reads the snapshot of the group {@code groupId}.
+   *
+   * @throws IOException if {@code input} is truncated or malformed, or of a later format version
+   */
+  public static GroupState read(int groupId, InputStream input) throws IOException {
+    try {
+      return readPages(groupId, input);
+    } catch (RuntimeException e) {
+      throw new IOException("Cannot read the snapshot of group " + groupId + ": " + e, e);
+    }
+  }
+
+  private static GroupState readPages(int groupId, InputStream input) throws IOException {
+    SnapshotHeader header = readPage(input).getHeader();
+    if (header.getFormatVersion() == 0) {
+      throw new IOException("The snapshot of group " + groupId + " has no header");
+    }
+    GroupState.checkFormatVersion("snapshot", header.getFormatVersion());
+    TransactionTable table =
+        new TransactionTable(
+            groupId, header.getTerm(), header.getTimeMs(), header.getNextSequence());
+    GroupState state = new GroupState(table);
+    header.getConflictResolutionsList().forEach(state::addConflictResolution);
+
+    Resource resource = null;
+    for (SnapshotPage page = readPage(input); !page.getIsLast(); page = readPage(input)) {
+      for (StoredOutcomeSegment segment : page.getOutcomeSegmentsList()) {
+        table.getOutcomes().addSegment(SnapshotRecords.decode(segment));
+      }
+      page.getTransactionsList().forEach(stored -> table.restore(SnapshotRecords.decode(stored)));
+      if (page.hasResource()) {
+        resource = createResource(page.getResource());
+        state.addResource(resource);
+      }
+      if (resource != null) {
+        restoreResourcePage(resource, page);
+      }
+    }
+    return state;
+  }
+
+  private static Resource createResource(StoredResource stored) {
+    return new Resource(
+        new ResourceName(stored.getName()),
+        stored.getNextWaiterId(),
+        stored.getCleanupPosition(),
+        stored.getBarrierCleanupPosition());
+  }
+
+  private static void restoreResourcePage(Resource resource, SnapshotPage page) {
+    page.getParticipationsList().forEach(each -> resource.restore(SnapshotRecords.decode(each)));
+    page.getWaitersList().forEach(each -> resource.restore(SnapshotRecords.decode(each)));
+    page.getCleanupElementsList().forEach(resource.getCleanupQueue()::add);
+    page.getBarrierCleanupElementsList().forEach(resource.getBarrierCleanupQueue()::add);
+  }
+
+  private static SnapshotPage readPage(InputStream input) throws IOException {
+    SnapshotPage page = SnapshotPage.parseDelimitedFrom(input);
+    if (page == null) {
+      throw new EOFException("The snapshot ends before its last page");
+    }
+    return page;
+  }
+}

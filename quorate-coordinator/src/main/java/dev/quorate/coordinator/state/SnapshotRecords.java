@@ -1,0 +1,166 @@
+package dev.quorate.coordinator.state;
+
+import static dev.quorate.coordinator.resource.LongArraySets.copyElements;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.format.Acquire;
+import dev.quorate.coordinator.format.StoredMember;
+import dev.quorate.coordinator.format.StoredOpenState;
+import dev.quorate.coordinator.format.StoredOutcomeSegment;
+import dev.quorate.coordinator.format.StoredParticipation;
+import dev.quorate.coordinator.format.StoredPendingState;
+import dev.quorate.coordinator.format.StoredTransaction;
+import dev.quorate.coordinator.format.StoredWaiter;
+import dev.quorate.coordinator.home.Member;
+import dev.quorate.coordinator.home.OutcomeHistory.Segment;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.resource.LockRequest;
+import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Converts each kind of state object to its stored form and back. */
+final class SnapshotRecords {
+  private SnapshotRecords() {}
+
+  static StoredOutcomeSegment encode(Segment segment) {
+    RoaringBitmap rolledBack = segment.getRolledBackOffsets();
+    ByteBuffer bitmap = ByteBuffer.allocate(rolledBack.serializedSizeInBytes());
+    rolledBack.serialize(bitmap);
+    return StoredOutcomeSegment.newBuilder()
+        .setFirstSequence(segment.getFirstSequence())
+        .setCount(segment.getCount())
+        .setStartMs(segment.getStartMs())
+        .setLastDecisionMs(segment.getLastDecisionMs())
+        .setRolledBack(ByteString.copyFrom(bitmap.array()))
+        .build();
+  }
+
+  static StoredTransaction encode(Transaction transaction) {
+    StoredTransaction.Builder stored =
+        StoredTransaction.newBuilder()
+            .setTransactionId(transaction.id())
+            .setBeginMs(transaction.beginMs())
+            .setDeadlineMs(transaction.deadlineMs())
+            .setPhase(StoredTransaction.Phase.valueOf(transaction.phase().name()))
+            .setRollbackCause(transaction.rollbackCause().getNumber());
+    for (Member member : transaction.members()) {
+      stored.addMembers(
+          StoredMember.newBuilder()
+              .setGroupId(member.groupId())
+              .setResourceId(member.resourceId())
+              .setBranchId(member.branchId())
+              .setVote(member.vote().getNumber()));
+    }
+    return stored.build();
+  }
+
+  static StoredParticipation encode(Participation participation) {
+    StoredParticipation.Builder stored =
+        StoredParticipation.newBuilder()
+            .setTransactionId(participation.transactionId())
+            .addAllWriteKeys(LongArrayList.wrap(participation.writeKeys()))
+            .addAllReservationKeys(LongArrayList.wrap(participation.reservationKeys()))
+            .addAllEndedBranchIds(LongArrayList.wrap(participation.endedBranchIds()));
+    switch (participation) {
+      case Participation.Open open ->
+          stored.setOpen(
+              StoredOpenState.newBuilder()
+                  .setFirstBranchId(open.firstBranchId())
+                  .addAllGrantedBranchIds(LongArrayList.wrap(open.grantedBranchIds())));
+      case Participation.Pending pending -> {
+        StoredPendingState.Builder state =
+            StoredPendingState.newBuilder()
+                .setIsCommitted(pending.isCommitted())
+                .setPreparedBranchCount(pending.preparedBranchCount())
+                .addAllUnvotedBranchIds(LongArrayList.wrap(pending.unvotedBranchIds()))
+                .setMode(pending.mode().getNumber());
+        stored.setPending(
+            pending.conflict() == null ? state : state.setConflict(pending.conflict()));
+      }
+    }
+    return stored.build();
+  }
+
+  static StoredWaiter encode(Waiter waiter) {
+    LockRequest request = waiter.request();
+    return StoredWaiter.newBuilder()
+        .setWaiterId(waiter.id())
+        .setRequest(
+            Acquire.newBuilder()
+                .setTransactionId(request.transactionId())
+                .setBranchId(request.branchId())
+                .addAllWriteKeys(LongArrayList.wrap(request.writeKeys()))
+                .addAllReservationKeys(LongArrayList.wrap(request.reservationKeys())))
+        .build();
+  }
+
+  static Segment decode(StoredOutcomeSegment stored) throws IOException {
+    RoaringBitmap rolledBack = new RoaringBitmap();
+    rolledBack.deserialize(stored.getRolledBack().asReadOnlyByteBuffer());
+    return new Segment(
+        stored.getFirstSequence(),
+        stored.getCount(),
+        stored.getStartMs(),
+        stored.getLastDecisionMs(),
+        rolledBack);
+  }
+
+  static Transaction decode(StoredTransaction stored) {
+    return new Transaction(
+        stored.getTransactionId(),
+        stored.getBeginMs(),
+        stored.getDeadlineMs(),
+        Transaction.Phase.valueOf(stored.getPhase().name()),
+        requireNonNull(RollbackCause.forNumber(stored.getRollbackCause())),
+        stored.getMembersList().stream().map(SnapshotRecords::decode).toArray(Member[]::new));
+  }
+
+  static Participation decode(StoredParticipation stored) {
+    long[] writeKeys = copyElements(stored.getWriteKeysCount(), stored::getWriteKeys);
+    long[] reservationKeys =
+        copyElements(stored.getReservationKeysCount(), stored::getReservationKeys);
+    long[] endedBranchIds =
+        copyElements(stored.getEndedBranchIdsCount(), stored::getEndedBranchIds);
+    if (stored.hasOpen()) {
+      StoredOpenState open = stored.getOpen();
+      return new Participation.Open(
+          stored.getTransactionId(),
+          writeKeys,
+          reservationKeys,
+          endedBranchIds,
+          open.getFirstBranchId(),
+          copyElements(open.getGrantedBranchIdsCount(), open::getGrantedBranchIds));
+    }
+    StoredPendingState pending = stored.getPending();
+    return new Participation.Pending(
+        stored.getTransactionId(),
+        writeKeys,
+        reservationKeys,
+        endedBranchIds,
+        pending.getIsCommitted(),
+        pending.getPreparedBranchCount(),
+        copyElements(pending.getUnvotedBranchIdsCount(), pending::getUnvotedBranchIds),
+        requireNonNull(UndoOrder.Mode.forNumber(pending.getMode())),
+        pending.hasConflict() ? pending.getConflict() : null);
+  }
+
+  static Waiter decode(StoredWaiter stored) {
+    return new Waiter(stored.getWaiterId(), LockRequest.from(stored.getRequest()));
+  }
+
+  private static Member decode(StoredMember stored) {
+    return new Member(
+        stored.getGroupId(),
+        stored.getResourceId(),
+        stored.getBranchId(),
+        requireNonNull(Vote.forNumber(stored.getVote())));
+  }
+}

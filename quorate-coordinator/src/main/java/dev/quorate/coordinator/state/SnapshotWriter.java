@@ -1,0 +1,125 @@
+package dev.quorate.coordinator.state;
+
+import dev.quorate.coordinator.format.SnapshotHeader;
+import dev.quorate.coordinator.format.SnapshotPage;
+import dev.quorate.coordinator.format.StoredResource;
+import dev.quorate.coordinator.home.OutcomeHistory.Segment;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.resource.LongQueue;
+import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.resource.Waiter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * A point-in-time view of a {@link GroupState} that any thread can write out. Capturing it copies
+ * only references to immutable objects, so it neither stalls the event loop nor doubles the heap.
+ */
+public final class SnapshotWriter {
+  private static final int RECORDS_PER_PAGE = 512;
+
+  private final SnapshotHeader header;
+  private final List<Segment> outcomeSegments;
+  private final Object[] transactions;
+  private final List<ResourceView> resources;
+
+  private record ResourceView(
+      StoredResource stored,
+      List<Object[]> participations,
+      List<Waiter> waiters,
+      LongQueue cleanupQueue,
+      LongQueue barrierCleanupQueue) {}
+
+  /** Captures {@code state}, on the thread that owns it. */
+  public SnapshotWriter(GroupState state) {
+    TransactionTable table = state.getTransactions();
+    header =
+        SnapshotHeader.newBuilder()
+            .setFormatVersion(GroupState.FORMAT_VERSION)
+            .setTerm(table.getTerm())
+            .setTimeMs(table.getTimeMs())
+            .setNextSequence(table.getNextSequence())
+            .addAllConflictResolutions(state.copyConflictResolutions())
+            .build();
+    outcomeSegments = table.getOutcomes().copySegments();
+    transactions = table.getTransactions().toArray();
+    resources = state.getResources().stream().map(SnapshotWriter::captureResource).toList();
+  }
+
+  public void writeTo(OutputStream output) throws IOException {
+    SnapshotPage.newBuilder().setHeader(header).build().writeDelimitedTo(output);
+    writePages(
+        output,
+        outcomeSegments.size(),
+        (page, index) ->
+            page.addOutcomeSegments(SnapshotRecords.encode(outcomeSegments.get(index))));
+    writePages(
+        output,
+        transactions.length,
+        (page, index) ->
+            page.addTransactions(SnapshotRecords.encode((Transaction) transactions[index])));
+    for (ResourceView resource : resources) {
+      writeResource(output, resource);
+    }
+    SnapshotPage.newBuilder().setIsLast(true).build().writeDelimitedTo(output);
+  }
+
+  private static ResourceView captureResource(Resource resource) {
+    return new ResourceView(
+        StoredResource.newBuilder()
+            .setName(resource.getName().value())
+            .setNextWaiterId(resource.getNextWaiterId())
+            .setCleanupPosition(resource.getCleanupQueue().getStartPosition())
+            .setBarrierCleanupPosition(resource.getBarrierCleanupQueue().getStartPosition())
+            .build(),
+        resource.copyParticipations(),
+        resource.getLocks().getQueues().copyWaiters(),
+        resource.getCleanupQueue().copy(),
+        resource.getBarrierCleanupQueue().copy());
+  }
+
+  private static void writeResource(OutputStream output, ResourceView resource) throws IOException {
+    SnapshotPage.newBuilder().setResource(resource.stored()).build().writeDelimitedTo(output);
+    for (Object[] participations : resource.participations()) {
+      writePages(
+          output,
+          participations.length,
+          (page, index) ->
+              page.addParticipations(
+                  SnapshotRecords.encode((Participation) participations[index])));
+    }
+    writePages(
+        output,
+        resource.waiters().size(),
+        (page, index) -> page.addWaiters(SnapshotRecords.encode(resource.waiters().get(index))));
+    writeQueue(output, resource.cleanupQueue(), SnapshotPage.Builder::addCleanupElements);
+    writeQueue(
+        output, resource.barrierCleanupQueue(), SnapshotPage.Builder::addBarrierCleanupElements);
+  }
+
+  private static void writeQueue(
+      OutputStream output, LongQueue queue, ObjLongConsumer<SnapshotPage.Builder> addElement)
+      throws IOException {
+    writePages(
+        output,
+        Math.toIntExact(queue.getSize()),
+        (page, index) -> addElement.accept(page, queue.get(queue.getStartPosition() + index)));
+  }
+
+  private static void writePages(
+      OutputStream output, int recordCount, ObjIntConsumer<SnapshotPage.Builder> addRecord)
+      throws IOException {
+    for (int start = 0; start < recordCount; start += RECORDS_PER_PAGE) {
+      SnapshotPage.Builder page = SnapshotPage.newBuilder();
+      for (int index = start; index < Math.min(recordCount, start + RECORDS_PER_PAGE); index++) {
+        addRecord.accept(page, index);
+      }
+      page.build().writeDelimitedTo(output);
+    }
+  }
+}
