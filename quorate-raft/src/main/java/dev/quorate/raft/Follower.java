@@ -6,7 +6,6 @@ import dev.quorate.raft.message.MessageBody.AppendRequest;
 import dev.quorate.raft.message.MessageBody.AppendResponse;
 import dev.quorate.raft.message.MessageBody.SnapshotChunk;
 import dev.quorate.raft.storage.LogEntry;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Receives the log from the leader of one term.
@@ -29,7 +28,10 @@ final class Follower {
   private long replicatedIndex;
   private long round;
   private long responseDeadlineMs = Long.MAX_VALUE;
-  private @Nullable AppendRequest rejectedRequest;
+
+  // The lowest previous index and the highest round of the requests rejected in this turn.
+  private long rejectedIndex = Long.MAX_VALUE;
+  private long rejectedRound;
 
   Follower(ReplicaContext context, Applier applier, int leaderNodeId) {
     this.context = context;
@@ -67,8 +69,9 @@ final class Follower {
     LogPosition previous = request.previous();
     if (log.containsEntry(previous.index(), previous.term())) {
       appendEntries(request);
-    } else if (rejectedRequest == null || request.round() >= rejectedRequest.round()) {
-      rejectedRequest = request;
+    } else {
+      rejectedIndex = Math.min(rejectedIndex, previous.index());
+      rejectedRound = Math.max(rejectedRound, request.round());
     }
     if (!request.acknowledgements().isEmpty()) {
       HardState hardState = context.hardState();
@@ -82,12 +85,11 @@ final class Follower {
   }
 
   void sendResponses() {
-    AppendRequest rejected = rejectedRequest;
-    rejectedRequest = null;
-    if (rejected != null && rejected.previous().index() > matchIndex) {
-      long retryIndex = findRetryIndex(rejected.previous().index());
-      context.sendMessage(leaderNodeId, new AppendRejection(rejected.round(), retryIndex));
+    if (rejectedRound > 0 && rejectedIndex > matchIndex) {
+      context.sendMessage(leaderNodeId, new AppendRejection(rejectedRound, findRetryIndex()));
     }
+    rejectedIndex = Long.MAX_VALUE;
+    rejectedRound = 0;
     long durableIndex = Math.min(matchIndex, log.getDurableIndex());
     boolean hasProgress = durableIndex > acknowledgedIndex && canAcknowledge();
     if (hasProgress) {
@@ -131,7 +133,7 @@ final class Follower {
   }
 
   /** Skips the whole conflicting term, so that one round trip per term finds the common prefix. */
-  private long findRetryIndex(long rejectedIndex) {
+  private long findRetryIndex() {
     if (rejectedIndex > log.getLastIndex()) {
       return log.getLastIndex() + 1;
     }
