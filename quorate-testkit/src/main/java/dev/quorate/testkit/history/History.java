@@ -41,9 +41,7 @@ public record History(Path directory, long startTimeUs) {
   }
 
   public Settlements readSettlements() {
-    long referenceTimeUs =
-        streamDeliveries().sequential().findFirst().map(DeliveryRecord::timeUs).orElse(0L);
-    return new Settlements(referenceTimeUs, streamDeliveries());
+    return new Settlements(streamDeliveries());
   }
 
   /** Prints one line per record, behind the name of its file. */

@@ -11,8 +11,14 @@ public final class HistoryClock {
   /** The time of an event that did not happen. It compares as later than every other time. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** The system property that shifts this process's clock to agree with another machine's. */
+  public static final String OFFSET_PROPERTY = "quorate.history.offsetUs";
+
+  /** The difference between this clock and the machine's wall clock. */
+  public static final long OFFSET_US = Long.getLong(OFFSET_PROPERTY, 0);
+
   private static final int CALIBRATION_SAMPLE_COUNT = 200;
-  private static final long ORIGIN_NS = measureOriginNs();
+  private static final long ORIGIN_NS = measureOriginNs() + 1_000 * OFFSET_US;
 
   private HistoryClock() {}
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -44,11 +45,10 @@ public final class Settlements {
 
   private final Map<Long, Page> pages = new ConcurrentHashMap<>();
   private final Queue<Duplicate> duplicates = new ConcurrentLinkedQueue<>();
-  private final long baseTimeUs;
+  private final AtomicLong baseTimeUs = new AtomicLong(HistoryClock.NEVER);
 
-  /** All deliveries must lie within 100 days of {@code referenceTimeUs}. */
-  Settlements(long referenceTimeUs, Stream<DeliveryRecord> deliveries) {
-    baseTimeUs = referenceTimeUs - TIME_MASK / 2;
+  /** All {@code deliveries} must lie within 100 days. The stream may be parallel. */
+  public Settlements(Stream<DeliveryRecord> deliveries) {
     deliveries.forEach(this::addDelivery);
   }
 
@@ -89,7 +89,11 @@ public final class Settlements {
   }
 
   private void addDelivery(DeliveryRecord delivery) {
-    long entry = (delivery.databaseIndex() + 1L) << TIME_BITS | (delivery.timeUs() - baseTimeUs);
+    if (baseTimeUs.get() == HistoryClock.NEVER) {
+      baseTimeUs.compareAndSet(HistoryClock.NEVER, delivery.timeUs() - TIME_MASK / 2);
+    }
+    long entry =
+        (delivery.databaseIndex() + 1L) << TIME_BITS | (delivery.timeUs() - baseTimeUs.get());
     LongList transactionIds = delivery.appliedTransactionIds();
     for (int index = 0; index < transactionIds.size(); index++) {
       addEntry(transactionIds.getLong(index), delivery.databaseIndex(), entry);
@@ -110,7 +114,7 @@ public final class Settlements {
   }
 
   private long getTimeUs(long slot) {
-    return baseTimeUs + (slot & TIME_MASK);
+    return baseTimeUs.get() + (slot & TIME_MASK);
   }
 
   private static long getPageKey(long transactionId) {

@@ -141,16 +141,19 @@ final class MemoryInstance {
             ? branch.acquireAsync(List.of(), keys)
             : branch.acquireAsync(keys, List.of());
     grant.whenComplete(
-        (_, failure) -> {
-          Runnable step = () -> finishBranch(call, branch, failure, callback);
-          if (failure != null || call.localCommitDelayUs() == 0) {
-            runStep(step);
-          } else {
-            environment
-                .timer()
-                .schedule(() -> runStep(step), call.localCommitDelayUs(), TimeUnit.MICROSECONDS);
-          }
-        });
+        (_, failure) ->
+            scheduleStep(
+                failure == null ? call.localCommitDelayUs() + faults.getCommitDelayUs() : 0,
+                () -> finishBranch(call, branch, failure, callback)));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void scheduleStep(long delayUs, Runnable step) {
+    if (delayUs == 0) {
+      runStep(step);
+    } else {
+      environment.timer().schedule(() -> runStep(step), delayUs, TimeUnit.MICROSECONDS);
+    }
   }
 
   private List<LockKey> createKeys(BranchWrite write) {
@@ -200,7 +203,8 @@ final class MemoryInstance {
 
   private CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
     CompletableFuture<PhaseTwoReport> report = new CompletableFuture<>();
-    runStep(
+    scheduleStep(
+        faults.getCommitDelayUs(),
         () ->
             report.complete(
                 state == State.KILLED || faults.isDatabaseUnreachable()

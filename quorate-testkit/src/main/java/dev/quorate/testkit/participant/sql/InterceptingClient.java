@@ -1,0 +1,61 @@
+package dev.quorate.testkit.participant.sql;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
+import dev.quorate.client.PhaseTwoHandler;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.protocol.ResourceName;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
+
+/** A client that decorates the phase-two handler of each resource that is opened through it. */
+record InterceptingClient(QuorateClient delegate, UnaryOperator<PhaseTwoHandler> decorator)
+    implements QuorateClient {
+  @Override
+  public Resource openResource(ResourceName name, PhaseTwoHandler handler) {
+    return delegate.openResource(name, decorator.apply(handler));
+  }
+
+  @Override
+  public String getClusterId() {
+    return delegate.getClusterId();
+  }
+
+  @Override
+  public GlobalTransaction begin(Duration timeout) {
+    return delegate.begin(timeout);
+  }
+
+  @Override
+  public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
+    return delegate.beginAsync(timeout);
+  }
+
+  @Override
+  public Outcome queryOutcome(long transactionId) {
+    return delegate.queryOutcome(transactionId);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> queryOutcomeAsync(long transactionId) {
+    return delegate.queryOutcomeAsync(transactionId);
+  }
+
+  @Override
+  public Executor getEventLoop() {
+    return delegate.getEventLoop();
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  @Override
+  public void abort() {
+    delegate.abort();
+  }
+}

@@ -1,0 +1,113 @@
+package dev.quorate.testkit.participant.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.testkit.history.BranchResult;
+import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.history.DeliveryRecord;
+import dev.quorate.testkit.history.RecordWriter;
+import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.ClientFactory;
+import dev.quorate.testkit.participant.InstanceFaults;
+import dev.quorate.testkit.participant.ParticipantHost;
+import dev.quorate.testkit.participant.rpc.BranchServer;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import javax.sql.DataSource;
+
+/**
+ * Runs service instances and serves their branch calls, each on a virtual thread. Instances of one
+ * database share a connection pool.
+ */
+public final class ServiceHost implements ParticipantHost {
+  private static final long POOL_TIMEOUT_MS = 5_000;
+
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<Integer, HikariDataSource> pools = new HashMap<>();
+  private final Map<Integer, SqlInstance> instances = new HashMap<>();
+  private final RecordWriter<DeliveryRecord> deliveryWriter;
+  private final BranchServer server;
+
+  /** Starts the instances, on databases that {@link SqlDatabase#createTables} has prepared. */
+  public ServiceHost(
+      Catalog catalog, ServiceHostSpec spec, ClientFactory clientFactory, Path historyDirectory)
+      throws SQLException {
+    deliveryWriter = new RecordWriter<>(DeliveryRecord.FORMAT, historyDirectory, spec.name());
+    SqlInstance.Environment environment =
+        new SqlInstance.Environment(
+            catalog, spec.settings(), clientFactory, threads, this::recordDelivery);
+    for (int instanceIndex : spec.instanceIndexes()) {
+      Catalog.Instance instance = catalog.getInstance(instanceIndex);
+      int databaseIndex = instance.database().index();
+      String jdbcUrl =
+          requireNonNull(
+              spec.jdbcUrls().get(databaseIndex), () -> "jdbcUrls lacks database " + databaseIndex);
+      SqlDatabase database = new SqlDatabase(catalog, databaseIndex, jdbcUrl, spec.settings());
+      DataSource pool =
+          pools.computeIfAbsent(databaseIndex, _ -> createPool(database, instance.database()));
+      instances.put(instanceIndex, new SqlInstance(environment, instance, database, pool));
+    }
+    server = new BranchServer(new InetSocketAddress(spec.bindHost(), 0), this::startBranch);
+  }
+
+  public InetSocketAddress getAddress() {
+    return server.getAddress();
+  }
+
+  @Override
+  public InstanceFaults getFaults(int instanceIndex) {
+    SqlInstance instance = instances.get(instanceIndex);
+    if (instance == null) {
+      throw new IllegalArgumentException(
+          "instanceIndex " + instanceIndex + " is not among " + instances.keySet());
+    }
+    return instance.getFaults();
+  }
+
+  @Override
+  public void flushHistory() {
+    deliveryWriter.flush();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    instances.values().forEach(SqlInstance::close);
+    threads.shutdownNow();
+    pools.values().forEach(HikariDataSource::close);
+    deliveryWriter.close();
+  }
+
+  private static HikariDataSource createPool(SqlDatabase database, Catalog.Database identity) {
+    ConnectionSource connections = database::openConnection;
+    HikariConfig config = new HikariConfig();
+    config.setDataSource(connections);
+    config.setPoolName(identity.name().value());
+    config.setMaximumPoolSize(database.getProduct().getPoolSize());
+    config.setConnectionTimeout(POOL_TIMEOUT_MS);
+    return new HikariDataSource(config);
+  }
+
+  private void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback) {
+    SqlInstance instance = instances.get(instanceIndex);
+    if (instance == null) {
+      callback.accept(BranchResult.UNREACHABLE);
+    } else {
+      threads.execute(() -> callback.accept(instance.runBranch(call)));
+    }
+  }
+
+  /** A delivery reaches the file before its report is sent, so a kill cannot hide a settlement. */
+  private void recordDelivery(DeliveryRecord delivery) {
+    deliveryWriter.writeRecord(delivery);
+    deliveryWriter.flush();
+  }
+}

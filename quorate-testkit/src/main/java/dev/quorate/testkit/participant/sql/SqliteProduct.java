@@ -1,0 +1,112 @@
+package dev.quorate.testkit.participant.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.testkit.history.HistoryClock;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Properties;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.sqlite.Function;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+
+/** SQLite in WAL mode. It has no session variables, so triggers call a function instead. */
+final class SqliteProduct implements SqlProduct {
+  /** A commit appends every changed page to the WAL, so small pages mean little disk traffic. */
+  private static final int PAGE_BYTES = 1024;
+
+  private static final int BUSY_TIMEOUT_MS = 5_000;
+
+  private final Map<SQLiteConnection, AtomicReference<AuditContext>> auditContexts =
+      new WeakHashMap<>();
+
+  @Override
+  public String getDialectName() {
+    return "sqlite";
+  }
+
+  @Override
+  public Properties createConnectionProperties(DatabaseSync sync) {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setPageSize(PAGE_BYTES);
+    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+    config.setSynchronous(
+        sync == DatabaseSync.FULL
+            ? SQLiteConfig.SynchronousMode.FULL
+            : SQLiteConfig.SynchronousMode.NORMAL);
+    config.setBusyTimeout(BUSY_TIMEOUT_MS);
+    config.setGetGeneratedKeys(false);
+    return config.toProperties();
+  }
+
+  /** There is one writer at a time, and each write empties the page caches of other connections. */
+  @Override
+  public int getPoolSize() {
+    return 1;
+  }
+
+  @Override
+  public String getKeyColumnType() {
+    return "INTEGER PRIMARY KEY";
+  }
+
+  @Override
+  public String getSequenceColumnType() {
+    return getKeyColumnType();
+  }
+
+  @Override
+  public String formatSeries(long count) {
+    return "(WITH RECURSIVE series(seq) AS (SELECT 0 UNION ALL SELECT seq + 1 FROM series LIMIT %s) SELECT seq FROM series)"
+        .formatted(count);
+  }
+
+  @Override
+  public String getAuditExpressions() {
+    return "bench_context(0), bench_context(1), bench_context(2), bench_context(3)";
+  }
+
+  @Override
+  public synchronized void setAuditContext(Connection connection, AuditContext context)
+      throws SQLException {
+    SQLiteConnection physicalConnection = connection.unwrap(SQLiteConnection.class);
+    AtomicReference<AuditContext> reference = auditContexts.get(physicalConnection);
+    if (reference == null) {
+      reference = new AtomicReference<>();
+      Function.create(physicalConnection, "bench_context", new ContextFunction(reference));
+      auditContexts.put(physicalConnection, reference);
+    }
+    reference.set(context);
+  }
+
+  @Override
+  public boolean isDuplicateKey(SQLException failure) {
+    return failure instanceof SQLiteException exception
+        && exception.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_PRIMARYKEY;
+  }
+
+  private static final class ContextFunction extends Function {
+    private final AtomicReference<AuditContext> reference;
+
+    ContextFunction(AtomicReference<AuditContext> reference) {
+      this.reference = reference;
+    }
+
+    @Override
+    protected void xFunc() throws SQLException {
+      AuditContext context = requireNonNull(reference.get());
+      result(
+          switch (value_int(0)) {
+            case 0 -> context.transactionId();
+            case 1 -> context.branchIndex();
+            case 2 -> context.term();
+            default -> HistoryClock.getTimeUs();
+          });
+    }
+  }
+}
