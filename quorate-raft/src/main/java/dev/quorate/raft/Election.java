@@ -29,6 +29,7 @@ final class Election {
   private long deadlineMs;
   private long lastRequestMs;
   private long leaderContactMs = TimeoutClock.NEVER;
+  private long suspicionEndMs = TimeoutClock.NEVER;
   private int timeoutCount;
 
   Election(ReplicaContext context, Applier applier) {
@@ -65,10 +66,14 @@ final class Election {
   void cancelCampaign() {
     preVoterIds.clear();
     voterIds.clear();
+    suspicionEndMs = TimeoutClock.NEVER;
   }
 
   /** Restarts the timer, after hearing a leader or voting for a candidate. */
   void recordLeaderContact() {
+    if (clock.getNowMs() < suspicionEndMs) {
+      return; // A crashed leader's last messages can arrive after the report of its disconnection.
+    }
     cancelCampaign();
     timeoutCount = 0;
     leaderContactMs = clock.getNowMs();
@@ -84,6 +89,7 @@ final class Election {
   /** Times out early. If the leader is alive, the peers that hear it refuse the pre-vote. */
   void suspectLeader() {
     leaderContactMs = TimeoutClock.NEVER;
+    suspicionEndMs = clock.getNowMs() + settings.heartbeatIntervalMs() / 2;
     long delayMs = context.random().nextInt(settings.heartbeatIntervalMs() / 2 + 1);
     deadlineMs = Math.min(deadlineMs, clock.getNowMs() + delayMs);
   }
@@ -159,7 +165,9 @@ final class Election {
         && response.requestPosition().equals(log.getLastPosition())
         && log.getMembership().isVoter(message.senderNodeId(), message.senderIncarnation())) {
       granterIds.add(message.senderNodeId());
-      context.groupClock().observeTime(response.clockTerm(), response.timeMs());
+      if (response.kind() == VoteKind.ELECTION) {
+        context.groupClock().observeTime(response.clockTerm(), response.timeMs());
+      }
     }
   }
 

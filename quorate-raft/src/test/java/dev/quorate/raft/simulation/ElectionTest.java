@@ -1,0 +1,142 @@
+package dev.quorate.raft.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.raft.RaftSettings;
+import dev.quorate.raft.Role;
+import java.util.function.Consumer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+
+/** Failover times and stability, in simulated time with the production timeouts. */
+@PropertyDefaults(tries = 30, shrinking = ShrinkingMode.OFF)
+class ElectionTest {
+  @Property(seed = "1")
+  void preferredFounderLeadsAtOnce(@ForAll long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, ClusterOptions.forFounders(3));
+
+    assertThat(cluster.waitUntil("node 1 leads", cluster.getNode(1)::isLeading)).isLessThan(50);
+  }
+
+  @Property(seed = "2")
+  void leaderIsReplacedWithin400MsOfPowerLossPauseOrIsolation(@ForAll long seed) {
+    assertThat(measureFailoverMs(seed, cluster -> cluster.getNode(1).losePower())).isLessThan(400);
+    assertThat(measureFailoverMs(seed, cluster -> cluster.getNode(1).pauseFor(5_000)))
+        .isLessThan(400);
+    assertThat(measureFailoverMs(seed, cluster -> cluster.isolateNode(1))).isLessThan(400);
+  }
+
+  @Property(seed = "3")
+  void closedConnectionShortensFailover(@ForAll long seed) {
+    long failoverMs =
+        measureFailoverMs(
+            seed,
+            cluster -> {
+              cluster.getNode(1).kill();
+              cluster.reportDisconnection(1);
+            });
+
+    assertThat(failoverMs).isLessThan(60);
+  }
+
+  @Property(seed = "4")
+  void transferUnderLoadTakesAFewRoundTrips(@ForAll long seed) {
+    long failoverMs =
+        measureFailoverMs(
+            seed, cluster -> cluster.getNode(1).submit(replica -> replica.transferLeadership(0)));
+
+    assertThat(failoverMs).isLessThan(20);
+  }
+
+  @Property(seed = "5")
+  void leaderThatCannotReceiveStepsDownAndIsReplaced(@ForAll long seed) {
+    SimulatedCluster cluster = startLoadedGroup(seed);
+    cluster.getNetwork().blockLink(2, 1);
+    cluster.getNetwork().blockLink(3, 1);
+
+    assertThat(cluster.waitUntil("node 1 steps down", () -> !cluster.getNode(1).isLeading()))
+        .isLessThan(700);
+    assertThat(cluster.waitUntil("a leader serves", () -> cluster.findLeader().isPresent()))
+        .isLessThan(800);
+  }
+
+  @Property(seed = "6")
+  void electionSucceedsWithin2SecondsWhenEveryFsyncTakes500Ms(@ForAll long seed) {
+    long failoverMs =
+        measureFailoverMs(
+            seed,
+            cluster -> {
+              cluster.getNodes().forEach(node -> node.setFsyncDelayMs(500, 500));
+              cluster.getNode(1).losePower();
+            });
+
+    assertThat(failoverMs).isLessThan(2_000);
+  }
+
+  @Property(seed = "7")
+  void leaderWithStalledDiskTransfersLeadership(@ForAll long seed) {
+    assertThat(
+            measureFailoverMs(seed, cluster -> cluster.getNode(1).setFsyncDelayMs(30_000, 30_000)))
+        .isLessThan(1_200);
+  }
+
+  @Property(seed = "8", tries = 5)
+  void shortPausesAndSlowDisksCauseNoElection(@ForAll long seed) {
+    SimulatedCluster cluster = startLoadedGroup(seed);
+    long term = cluster.getNode(1).getStatus().term();
+    cluster.getNode(2).setFsyncDelayMs(200, 200);
+    cluster.getNode(3).setFsyncDelayMs(200, 900);
+
+    for (int count = 0; count < 100; count++) {
+      cluster.getNode(1 + cluster.getRandom().nextInt(3)).pauseFor(100);
+      cluster.runFor(110 + cluster.getRandom().nextInt(100));
+    }
+
+    assertThat(cluster.waitForLeader().getStatus().term()).isEqualTo(term);
+  }
+
+  @Property(seed = "9")
+  void pauseOfAllNodesCausesNoElection(@ForAll long seed) {
+    SimulatedCluster cluster = startLoadedGroup(seed);
+    long term = cluster.getNode(1).getStatus().term();
+
+    cluster.getNodes().forEach(node -> node.pauseFor(5_000 + cluster.getRandom().nextInt(50)));
+    cluster.runFor(7_000);
+
+    assertThat(cluster.waitForLeader().getStatus().term()).isEqualTo(term);
+  }
+
+  @Property(seed = "10")
+  void followerWithoutLeaderContactCausesNoElection(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    long term = cluster.getNode(1).getStatus().term();
+
+    cluster.getNetwork().blockLink(1, 3);
+    cluster.getNode(3).submit(replica -> replica.handlePeerDisconnected(1));
+    cluster.runFor(3_000);
+    assertThat(cluster.getNode(3).getStatus().role()).isEqualTo(Role.CANDIDATE);
+    cluster.getNetwork().unblockLinks();
+    cluster.runFor(1_000);
+
+    assertThat(cluster.waitForConvergence().term()).isEqualTo(term);
+  }
+
+  private static SimulatedCluster startLoadedGroup(long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+    cluster.startLoad(2, 20);
+    cluster.runFor(100 + cluster.getRandom().nextInt(50));
+    return cluster;
+  }
+
+  private static long measureFailoverMs(long seed, Consumer<SimulatedCluster> fault) {
+    SimulatedCluster cluster = startLoadedGroup(seed);
+    fault.accept(cluster);
+    return cluster.waitUntil(
+        "another node leads",
+        () -> cluster.getNode(2).isLeading() || cluster.getNode(3).isLeading());
+  }
+}

@@ -1,0 +1,156 @@
+package dev.quorate.raft.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.raft.ReplicaStatus;
+import dev.quorate.raft.Role;
+import dev.quorate.raft.message.LogPosition;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.ShrinkingMode;
+
+/** Groups that have lost committed entries: how they halt, and how an operator restarts them. */
+@PropertyDefaults(tries = 10, shrinking = ShrinkingMode.OFF)
+class ForcedRecoveryTest {
+  @Property(seed = "1")
+  void witnessedIndexHaltsGroupUntilForcedRecovery(@ForAll long seed) {
+    SimulatedCluster cluster = startGroupWithBackups(seed);
+    LogPosition lost = cluster.commitEntries(20);
+    restoreAllNodes(cluster);
+
+    assertThat(presentPosition(cluster, lost)).isFalse();
+    waitUntilAllHalt(cluster);
+    getFounders(cluster).forEach(SimulatedNode::losePower);
+    getFounders(cluster).forEach(SimulatedNode::start);
+    cluster.runFor(2_000);
+    assertThat(getFounders(cluster)).allMatch(node -> node.hasRole(Role.HALTED));
+
+    cluster.getNode(2).kill();
+    cluster.getNode(2).forceRecovery();
+    cluster.getNode(2).start();
+    assertThat(cluster.waitForConvergence().membership().getVoters()).hasSize(3);
+    assertThat(presentPosition(cluster, lost)).isTrue();
+  }
+
+  @Property(seed = "2")
+  void witnessedTermHaltsGroup(@ForAll long seed) {
+    SimulatedCluster cluster = startGroupWithBackups(seed);
+    for (int count = 0; count < 5; count++) {
+      cluster.waitForLeader().submit(replica -> replica.transferLeadership(0));
+      cluster.runFor(200);
+    }
+    long lostTerm = cluster.commitEntries(1).term();
+    restoreAllNodes(cluster);
+
+    assertThat(presentPosition(cluster, new LogPosition(lostTerm, 0))).isFalse();
+    waitUntilAllHalt(cluster);
+  }
+
+  @Property(seed = "3")
+  void witnessedTermDoesNotHaltReplacedLeader(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    cluster.isolateNode(1);
+    cluster.waitUntil(
+        "another node leads",
+        () -> cluster.getNode(2).isLeading() || cluster.getNode(3).isLeading());
+    LogPosition position = cluster.commitEntries(1);
+
+    assertThat(
+            cluster
+                .getNode(1)
+                .getReplica()
+                .checkWitnessedPosition(position.term(), position.index()))
+        .isFalse();
+    cluster.getNetwork().unblockLinks();
+
+    assertThat(cluster.waitForConvergence().term()).isEqualTo(position.term());
+  }
+
+  @Property(seed = "4")
+  void replicaWithContradictedCommittedEntriesHaltsGroup(@ForAll long seed) {
+    SimulatedCluster cluster = startGroupWithBackups(seed);
+    cluster.commitEntries(20);
+    cluster.runFor(1_000);
+    cluster.getInvariants().expectLoss();
+    getFounders(cluster).forEach(SimulatedNode::kill);
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      cluster.getNode(nodeId).replaceFilesWithBackup();
+      cluster.getNode(nodeId).start();
+    }
+    cluster.commitEntries(30);
+
+    cluster.getNode(1).start();
+
+    waitUntilAllHalt(cluster);
+  }
+
+  @Property(seed = "5")
+  void survivorKeepsItsEntriesAndOldMembersRejoin(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    ReplicaStatus survived = cluster.getNode(3).getStatus();
+    long survivedTimeMs = cluster.getInvariants().getTimeMs(survived.appliedIndex());
+    RecoveryTest.commitWithoutNode3AndStop(cluster);
+    cluster.getInvariants().expectLoss();
+
+    cluster.getNode(3).forceRecovery();
+    cluster.getNode(3).start();
+    LogPosition position = cluster.commitEntries(10);
+
+    assertThat(position.term()).isGreaterThan(survived.term() + (1 << 16));
+    assertThat(position.index()).isEqualTo(survived.lastIndex() + 2 + 10);
+    assertThat(cluster.getNode(3).getReplica().getTimeMs())
+        .isGreaterThan(survivedTimeMs + (1L << 32));
+    cluster.getNode(1).start();
+    cluster.getNode(2).start();
+    assertThat(cluster.waitForConvergence().membership().getVoters()).hasSize(3);
+  }
+
+  @Property(seed = "6")
+  void recoveryOnTwoSurvivorsEndsInOneGroup(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    cluster.getInvariants().expectLoss();
+
+    getFounders(cluster).forEach(SimulatedNode::kill);
+    cluster.getNode(1).forceRecovery();
+    cluster.getNode(2).forceRecovery();
+    getFounders(cluster).forEach(SimulatedNode::start);
+
+    assertThat(cluster.waitForConvergence().membership().getVoters()).hasSize(3);
+  }
+
+  private static SimulatedCluster startGroupWithBackups(long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(seed, ClusterOptions.forFounders(3).withHiddenRestores());
+    cluster.getNodes().forEach(SimulatedNode::saveBackup);
+    return cluster;
+  }
+
+  private static List<SimulatedNode> getFounders(SimulatedCluster cluster) {
+    return cluster.getNodes().subList(0, 3);
+  }
+
+  /** Leaves no replica that remembers the lost entries, so the group elects a leader. */
+  private static void restoreAllNodes(SimulatedCluster cluster) {
+    cluster.getInvariants().expectLoss();
+    getFounders(cluster).forEach(SimulatedNode::kill);
+    cluster.runFor(100);
+    getFounders(cluster).forEach(SimulatedNode::replaceFilesWithBackup);
+    getFounders(cluster).forEach(SimulatedNode::start);
+  }
+
+  private static boolean presentPosition(SimulatedCluster cluster, LogPosition position) {
+    return cluster
+        .waitForLeader()
+        .getReplica()
+        .checkWitnessedPosition(position.term(), position.index());
+  }
+
+  private static void waitUntilAllHalt(SimulatedCluster cluster) {
+    cluster.waitUntil(
+        "all replicas halt",
+        () -> getFounders(cluster).stream().allMatch(node -> node.hasRole(Role.HALTED)));
+    cluster.runFor(100);
+  }
+}
