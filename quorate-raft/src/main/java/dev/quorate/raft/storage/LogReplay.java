@@ -17,21 +17,19 @@ final class LogReplay {
   /** The last complete batch, as header and as stored bytes. */
   record Tail(BatchHeader header, ByteBuffer bytes) {}
 
-  private final NumberedFiles files;
-  private final long logId;
+  private final SegmentReader reader;
   private final NavigableMap<Integer, ReplayedGroup> groups = new TreeMap<>();
   private @Nullable Tail tail;
   private @Nullable String damage;
   private long expectedSegment;
   private int expectedOffset;
 
-  private LogReplay(NumberedFiles files, long logId) {
-    this.files = files;
-    this.logId = logId;
+  private LogReplay(SegmentReader reader) {
+    this.reader = reader;
   }
 
   static LogReplay replayLog(NumberedFiles files, long logId) throws IOException {
-    LogReplay replay = new LogReplay(files, logId);
+    LogReplay replay = new LogReplay(new SegmentReader(files, logId));
     replay.replaySegments(files.listNumbers());
     return replay;
   }
@@ -58,7 +56,7 @@ final class LogReplay {
     }
     expectedSegment = tail.header().state().firstSegment();
     for (long number : numbers.tailSet(expectedSegment)) {
-      replaySegment(SegmentContent.readSegment(files, number, logId));
+      replaySegment(reader.readSegment(number));
     }
     if (!numbers.contains(expectedSegment)) {
       reportDamage("segment " + expectedSegment + " is missing");
@@ -68,10 +66,10 @@ final class LogReplay {
 
   private @Nullable Tail findTail(NavigableSet<Long> numbers) throws IOException {
     for (long number : numbers.descendingSet()) {
-      SegmentContent content = SegmentContent.readSegment(files, number, logId);
+      SegmentContent content = reader.readSegment(number);
       for (BatchHeader header : content.headers().reversed()) {
         if (content.isComplete(header)) {
-          return new Tail(header, content.getBatch(header));
+          return new Tail(header, content.copyBatch(header));
         }
       }
     }

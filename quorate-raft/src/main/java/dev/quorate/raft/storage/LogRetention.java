@@ -65,7 +65,7 @@ final class LogRetention {
   }
 
   boolean isLogFull() {
-    return logBytes > 2 * settings.maxLogBytes();
+    return logBytes > settings.maxLogBytes() + settings.maxLogBytes() / 2;
   }
 
   /** Returns whether {@code pin} keeps the log above its target size. */

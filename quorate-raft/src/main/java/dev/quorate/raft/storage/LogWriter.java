@@ -24,6 +24,9 @@ final class LogWriter implements Closeable {
     void reportDurable();
   }
 
+  /** The memory of a submission besides its records, so that tiny ones are bounded too. */
+  private static final int SUBMISSION_OVERHEAD_BYTES = 512;
+
   private final SegmentWriter segmentWriter;
   private final SegmentPool pool;
   private final LogRetention retention;
@@ -64,7 +67,7 @@ final class LogWriter implements Closeable {
 
   void submitRecords(Submission submission) {
     if (!lifecycle.isStopped()) {
-      pendingBytes.addAndGet(submission.getRecords().getSizeBytes());
+      pendingBytes.addAndGet(submission.getRecords().getSizeBytes() + SUBMISSION_OVERHEAD_BYTES);
       queue.add(submission);
       LockSupport.unpark(thread);
     }
@@ -147,9 +150,11 @@ final class LogWriter implements Closeable {
         "write the log",
         () -> {
           while (!queue.isEmpty()) {
-            writeBatch(takeSubmissions(), state.firstSegment(), false);
+            takeSubmissions();
+            writeBatch(state.firstSegment(), false);
           }
-          writeBatch(takeSubmissions(), state.firstSegment(), false);
+          buffers.clear();
+          writeBatch(state.firstSegment(), false);
         });
   }
 
@@ -175,8 +180,9 @@ final class LogWriter implements Closeable {
     long firstSegment = Math.max(state.firstSegment(), retention.findFirstSegment(currentSegment));
     if (bodyBytes > 0 || firstSegment > state.firstSegment()) {
       boolean sealed = segmentWriter.isNearlyFull(bodyBytes) && pool.isPrepared(currentSegment + 1);
-      updateRetention(writeBatch(bodyBytes, firstSegment, sealed));
+      updateRetention(writeBatch(firstSegment, sealed));
     }
+    pendingBytes.addAndGet(-bodyBytes - (long) submissions.size() * SUBMISSION_OVERHEAD_BYTES);
     for (Submission submission : submissions) {
       submission.reportDurable();
     }
@@ -196,11 +202,9 @@ final class LogWriter implements Closeable {
     return bodyBytes;
   }
 
-  private BatchHeader writeBatch(int bodyBytes, long firstSegment, boolean sealed)
-      throws IOException {
+  private BatchHeader writeBatch(long firstSegment, boolean sealed) throws IOException {
     state = new LogState(state.logId(), state.marker(), firstSegment, unknownGroupReason);
     BatchHeader header = segmentWriter.writeBatch(buffers, state, sealed);
-    pendingBytes.addAndGet(-bodyBytes);
     batchCount.incrementAndGet();
     writtenBytes.addAndGet(header.getEndOffset() - header.offset());
     return header;

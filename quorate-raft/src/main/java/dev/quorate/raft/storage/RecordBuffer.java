@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /** A growable buffer of encoded records. */
 final class RecordBuffer {
-  private static final int INITIAL_CAPACITY_BYTES = 4 << 10;
+  private static final int INITIAL_CAPACITY_BYTES = 256;
   private static final int MAX_RETAINED_BYTES = 1 << 20;
 
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES);

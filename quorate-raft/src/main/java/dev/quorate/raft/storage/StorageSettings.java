@@ -8,7 +8,7 @@ package dev.quorate.raft.storage;
  * @param maxSegmentBytes the size at which segments stop growing
  * @param minLogBytes the lower bound of the log size that triggers snapshots, which is otherwise
  *     twice the size of all snapshots
- * @param maxLogBytes the upper bound of that trigger; at twice this size the node is overloaded
+ * @param maxLogBytes the upper bound of that trigger; at 1.5 times this size the node is overloaded
  * @param maxPendingBytes the bytes awaiting fsync above which the node is overloaded
  * @param snapshotChunkBytes the unit of snapshot I/O and transfer, at most 1 MiB
  */
@@ -20,9 +20,9 @@ public record StorageSettings(
     long maxPendingBytes,
     int snapshotChunkBytes) {
 
-  /** The production settings. */
+  /** The production settings. A restart holds up to 1.5 times maxLogBytes in the heap. */
   public static final StorageSettings DEFAULTS =
-      new StorageSettings(1 << 20, 32 << 20, 128 << 20, 768 << 20, 64 << 20, 512 << 10);
+      new StorageSettings(1 << 20, 16 << 20, 64 << 20, 512 << 20, 64 << 20, 512 << 10);
 
   /** Settings for simulations, which recycle segments and take snapshots every few batches. */
   public static final StorageSettings SMALL =
