@@ -6,6 +6,7 @@ import static dev.quorate.raft.storage.TestNode.DIRECTORY;
 import static dev.quorate.raft.storage.TestNode.createDescriptor;
 import static dev.quorate.raft.storage.TestNode.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.raft.storage.disk.DiskFile;
 import dev.quorate.raft.storage.simulation.SimulatedDisk;
@@ -86,6 +87,54 @@ class DamageDetectionTest {
     assertThat(restarted.channel.openGroup(9).takeRecoveredState().recoveryReason())
         .contains(RecoveryReason.DAMAGED_LOG);
     assertThat(disk.getFileSizes()).containsKey(Path.of(segment + ".damaged"));
+  }
+
+  @Test
+  void entriesBeforeDamageDoNotFollowLaterSnapshot() throws IOException {
+    SimulatedDisk disk = createFormattedDisk(new SplittableRandom(1));
+    try (TestNode node = new TestNode(disk)) {
+      GroupStorage group = node.channel.openGroup(0);
+      for (LogEntry entry :
+          List.of(createEntry(1, 1, 10), createEntry(2, 1, 10), createEntry(1, 2, 10))) {
+        group.appendEntry(entry);
+        node.channel.flush();
+        node.storage.runWriterStep();
+      }
+      node.saveSnapshot(group, createDescriptor(1, 2), new byte[1], List.of());
+    }
+
+    // Block 4 holds the append that discarded entry 2.
+    disk.flipBit(getSegmentFiles(disk).getPath(1), 4L * BatchHeader.BLOCK_BYTES * 8);
+
+    RecoveredState state = new TestNode(disk).channel.openGroup(0).takeRecoveredState();
+    assertThat(state.snapshot()).isEqualTo(createDescriptor(1, 2));
+    assertThat(state.entries()).isEmpty();
+  }
+
+  /** The repair copies the large entry of group 0 in one batch, and marks group 1 in the next. */
+  @Test
+  void crashDuringRepairDoesNotHideMissingLastSegment() throws IOException {
+    boolean repaired = false;
+    for (int operationCount = 0; !repaired; operationCount++) {
+      SimulatedDisk disk = createFormattedDisk(new SplittableRandom(1));
+      try (TestNode node = new TestNode(disk)) {
+        node.channel.openGroup(0).appendEntry(createEntry(1, 1, SegmentWriter.TARGET_BATCH_BYTES));
+        GroupStorage group = node.channel.openGroup(1);
+        node.runUntilIdle();
+        group.appendEntry(createEntry(1, 1, 10));
+        node.runUntilIdle();
+      }
+      for (long number : getSegmentFiles(disk).listNumbers().tailSet(2L)) {
+        getSegmentFiles(disk).deleteFile(number);
+      }
+
+      disk.failAfterOperations(operationCount);
+      repaired = catchThrowable(() -> new TestNode(disk)) == null;
+      disk.killProcess();
+
+      assertThat(new TestNode(disk).channel.openGroup(1).takeRecoveredState().recoveryReason())
+          .contains(RecoveryReason.DAMAGED_LOG);
+    }
   }
 
   @Test

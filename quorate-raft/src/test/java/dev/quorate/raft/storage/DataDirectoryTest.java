@@ -172,6 +172,22 @@ class DataDirectoryTest {
     assertThat(readRecoveryReason()).isPresent();
   }
 
+  /** Like {@code rsync}, which skips the unchanged marker and renames a new file into place. */
+  @Test
+  void segmentReplacedWithCopyFromSameRunIsDetected() throws IOException {
+    Path segment = new DataDirectory(disk, directory).getSegmentFiles().getPath(1);
+    Path backup = temporaryDirectory.resolve("backup");
+    try (TestNode node = openNode()) {
+      Files.copy(segment, backup);
+      node.channel.openGroup(0).appendEntry(createEntry(1, 1, 10));
+      node.channel.flush();
+    }
+
+    disk.renameFile(backup, segment);
+
+    assertThat(readRecoveryReason()).contains(RecoveryReason.RESTORED_COPY);
+  }
+
   @Test
   void segmentTruncatedAtBatchBoundaryIsDetected() throws IOException {
     appendEntry(1);
