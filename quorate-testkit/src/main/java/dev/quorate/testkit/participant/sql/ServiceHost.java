@@ -55,7 +55,9 @@ public final class ServiceHost implements ParticipantHost {
           pools.computeIfAbsent(databaseIndex, _ -> createPool(database, instance.database()));
       instances.put(instanceIndex, new SqlInstance(environment, instance, database, pool));
     }
-    server = new BranchServer(new InetSocketAddress(spec.bindHost(), 0), this::startBranch);
+    server =
+        new BranchServer(
+            new InetSocketAddress(spec.bindHost(), spec.bindPort()), this::startBranch);
   }
 
   public InetSocketAddress getAddress() {

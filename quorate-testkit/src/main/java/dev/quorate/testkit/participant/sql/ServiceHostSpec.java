@@ -10,11 +10,13 @@ import java.util.Map;
  * @param name unique within a run, also among restarts, because it names a history file
  * @param instanceIndexes {@link Catalog} indexes
  * @param jdbcUrls by {@link Catalog} index, for at least the databases of these instances
- * @param bindHost the address on which branch calls are accepted, at a free port
+ * @param bindHost the address on which branch calls are accepted
+ * @param bindPort 0 for a free port
  */
 public record ServiceHostSpec(
     String name,
     List<Integer> instanceIndexes,
     Map<Integer, String> jdbcUrls,
     SqlSettings settings,
-    String bindHost) {}
+    String bindHost,
+    int bindPort) {}
