@@ -1,0 +1,48 @@
+# Telling a crash from lost state
+
+## Problem
+
+Raft is safe only if a replica remembers what it acknowledged. A replica that may have forgotten must not vote. But a
+replica that merely crashed must vote at once, or a power loss on all nodes would stop the cluster for good. Storage
+has to separate the two from the files alone.
+
+## Restored copies
+
+These options were compared by reasoning; the chosen one is tested on the real file system.
+
+| Evidence | Misses |
+|---|---|
+| Inode of the identity file | An overwrite in place; `rm -r` and `cp`, if the file system reuses the inode number. |
+| Inode and `ctime` of the identity file | `rsync`, which skips the unchanged file; a restore of the log alone. |
+| `ctime` of the segments | Nothing, but the node's own writes change it, and a crash leaves the recorded value behind. |
+| **A marker file, new at each start, whose inode and `ctime` are in every batch header, with the segment's inode** | A block-level restore; an in-place overwrite of segments from the same run. |
+
+The cost is a false alarm after `chown -R`, which `docs/storage.md` warns about.
+
+## Torn tail or damage
+
+A batch is written only after the previous one is durable, so any valid header after an invalid batch proves damage.
+Replay therefore checks every 4 KiB boundary, and does not stop at the first bad batch. A sealed batch proves that the
+next segment existed, and each header names the oldest live segment, so a deleted file at either end is noticed.
+
+After damage, dropping everything would be safe, but it would destroy what `quorate recover` needs if this is the last
+replica. Skipping the bad batch is unsafe: it may have replaced a suffix, and the entries around it would form a log
+that never existed. Replay keeps the entries before the damage, and only hard states and snapshots after it.
+
+After a failed fsync, Linux marks the pages clean. A restarted node reads the batch from the page cache, would
+acknowledge it, and would lose it at the next power loss. Startup therefore writes the last batch again before syncing.
+
+## Checking the tests
+
+The crash and damage tests passed on their first run, which proved little, so 16 rules were broken one at a time.
+
+| Broken rule | Failing test, among others |
+|---|---|
+| No fsync of a batch; no directory sync for a segment, snapshot or marker; no fsync of a snapshot | `crashAtEveryDiskOperationKeepsAcknowledgedState`, `entryLargerThanSegmentSurvivesRestart` |
+| No copy of entries, or of hard state, in a checkpoint; segment number not checked | `idleGroupIsCopiedForwardAndDiskUseStaysBounded` |
+| Last batch not rewritten at startup | `repeatedFaultsKeepAcknowledgedState` |
+| Entries joined across damage; missing successor ignored; no empty batch at a clean stop | `damagedFileIsHarmlessOrReported` |
+| Marker not checked | `restoredBackupIsHarmlessOrReported` |
+| Entries before damage kept after a later snapshot | None at first; now `entriesBeforeDamageDoNotFollowLaterSnapshot` |
+| The repair reuses a missing segment's number | None at first; now `crashDuringRepairDoesNotHideMissingLastSegment` |
+| Segment inode not checked | None at first; now `segmentReplacedWithCopyFromSameRunIsDetected` |
