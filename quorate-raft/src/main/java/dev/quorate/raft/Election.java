@@ -30,6 +30,7 @@ final class Election {
   private long lastRequestMs;
   private long leaderContactMs = TimeoutClock.NEVER;
   private long suspicionEndMs = TimeoutClock.NEVER;
+  private int contactNodeId;
   private int timeoutCount;
 
   Election(ReplicaContext context, Applier applier) {
@@ -70,11 +71,12 @@ final class Election {
   }
 
   /** Restarts the timer, after hearing a leader or voting for a candidate. */
-  void recordLeaderContact() {
+  void recordLeaderContact(int nodeId) {
     if (clock.getNowMs() < suspicionEndMs) {
       return; // A crashed leader's last messages can arrive after the report of its disconnection.
     }
     cancelCampaign();
+    contactNodeId = nodeId;
     timeoutCount = 0;
     leaderContactMs = clock.getNowMs();
     resetDeadline();
@@ -82,7 +84,7 @@ final class Election {
 
   /** Restarts the timer and grants pre-votes from now on, after this replica stopped leading. */
   void recordStepDown() {
-    recordLeaderContact();
+    recordLeaderContact(0);
     leaderContactMs = TimeoutClock.NEVER;
   }
 
@@ -143,7 +145,7 @@ final class Election {
     }
     if (votedNodeId == 0) {
       hardState.recordVote(message.senderNodeId());
-      recordLeaderContact();
+      recordLeaderContact(message.senderNodeId());
     }
     long incarnation = hardState.getIncarnation();
     context
@@ -184,7 +186,17 @@ final class Election {
       preVoterIds.add(context.getNodeId());
       requestVotes(VoteKind.PRE_VOTE);
     } else {
-      context.broadcastMessage(new MembershipQuery());
+      queryMembership();
+    }
+  }
+
+  /** Asks every node that may know whether this replica was removed. Its log may name none. */
+  private void queryMembership() {
+    Membership known =
+        log.getLastIndex() > 0 ? log.getMembership() : context.options().foundingMembership();
+    context.broadcastMessage(known, new MembershipQuery());
+    if (contactNodeId != 0 && known.findMember(contactNodeId).isEmpty()) {
+      context.sendMessage(contactNodeId, new MembershipQuery());
     }
   }
 

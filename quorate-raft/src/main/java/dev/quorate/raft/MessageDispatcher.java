@@ -112,18 +112,26 @@ final class MessageDispatcher {
     }
   }
 
-  /** Returns null, and tells the sender the current term, if the sender is a replaced leader. */
+  /** Returns null if the sender is not the leader. A replaced one is told the current term. */
   private @Nullable Follower findFollower(Message message) {
     if (message.term() < context.getTerm()) {
       context.sendMessage(message.senderNodeId(), new AppendResponse(0, 0));
+      return null;
+    }
+    if (roles.hasOtherLeader(message.senderNodeId())) {
+      roles.haltGroup(
+          "node %d is a second leader of term %d"
+              .formatted(message.senderNodeId(), message.term()));
       return null;
     }
     return roles.followLeader(message.senderNodeId());
   }
 
   private void handleContradiction(Message message) {
-    // A new incarnation may have lost its term, and so may be hearing a replaced leader.
-    if (context.isVoter()) {
+    if (log.getLastPosition().term() < hardState.getEpoch()) {
+      roles.markObsolete("its salvaged log predates a forced recovery");
+    } else if (context.isVoter()) {
+      // Not a new incarnation: that may have lost its term, and be hearing a replaced leader.
       roles.haltGroup(
           "the log of node %d in term %d contradicts the entries up to index %d that node %d has seen committed"
               .formatted(

@@ -251,7 +251,7 @@ final class RaftReplica implements Replica {
     TimeoutClock clock = context.clock();
     if (clock.getElapsedMs(lastHaltNoticeMs) >= context.getSettings().heartbeatIntervalMs()) {
       lastHaltNoticeMs = clock.getNowMs();
-      context.broadcastMessage(new HaltNotice(hardState.getHaltReason()));
+      context.broadcastMessage(log.getMembership(), new HaltNotice(hardState.getHaltReason()));
     }
   }
 

@@ -98,8 +98,8 @@ record ReplicaContext(
     host.send(createMessage(recipientNodeId, body));
   }
 
-  void broadcastMessage(MessageBody body) {
-    for (Member member : log.getMembership().members()) {
+  void broadcastMessage(Membership recipients, MessageBody body) {
+    for (Member member : recipients.members()) {
       if (member.nodeId() != getNodeId()) {
         sendMessage(member.nodeId(), body);
       }

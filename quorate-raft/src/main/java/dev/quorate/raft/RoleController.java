@@ -67,17 +67,17 @@ final class RoleController {
     return follower == null || election.hasTimedOut() ? 0 : follower.getLeaderNodeId();
   }
 
-  /** Accepts {@code leaderNodeId} as the leader of the current term. */
+  /** Returns whether a node other than {@code nodeId} is known to lead the current term. */
+  boolean hasOtherLeader(int nodeId) {
+    return leader != null || (follower != null && follower.getLeaderNodeId() != nodeId);
+  }
+
+  /** Accepts {@code leaderNodeId} as the leader of the current term, which has no other. */
   Follower followLeader(int leaderNodeId) {
-    if (leader != null || (follower != null && follower.getLeaderNodeId() != leaderNodeId)) {
-      throw new IllegalStateException(
-          "group %d has a second leader, node %d, in term %d"
-              .formatted(context.getGroupId(), leaderNodeId, context.getTerm()));
-    }
     if (follower == null) {
       follower = new Follower(context, applier, leaderNodeId);
     }
-    election.recordLeaderContact();
+    election.recordLeaderContact(leaderNodeId);
     return follower;
   }
 

@@ -27,6 +27,7 @@ final class SimulatedProcess implements ReplicaHost {
   private final LogChannel channel;
   private final long clockOriginMs;
   private final Queue<Runnable> mailbox = new ArrayDeque<>();
+  private final Queue<Runnable> unreportedCallbacks = new ArrayDeque<>();
   private final Queue<Runnable> suspendedActions = new ArrayDeque<>();
 
   private Replica replica;
@@ -34,6 +35,7 @@ final class SimulatedProcess implements ReplicaHost {
   private boolean isDeleting;
   private boolean isTurnScheduled;
   private boolean isWriteScheduled;
+  private boolean isBatchUnreported;
   private boolean isPaused;
   private boolean isKilled;
 
@@ -45,7 +47,7 @@ final class SimulatedProcess implements ReplicaHost {
     random = cluster.getRandom();
     clockOriginMs = random.nextLong(-1_000_000, 1_000_000);
     storage = node.openStorage(task -> schedule(node.drawBackgroundDelayMs(), task));
-    channel = storage.createChannel(this::submit);
+    channel = storage.createChannel(this::submitStorageCallback);
   }
 
   void startLoop() {
@@ -84,8 +86,8 @@ final class SimulatedProcess implements ReplicaHost {
 
   void resumeThreads() {
     isPaused = false;
-    while (!suspendedActions.isEmpty()) {
-      schedule(0, suspendedActions.remove());
+    while (!isKilled && !suspendedActions.isEmpty()) {
+      suspendedActions.remove().run();
     }
   }
 
@@ -174,13 +176,32 @@ final class SimulatedProcess implements ReplicaHost {
   private void scheduleWrite() {
     if (!isWriteScheduled && storage.hasPendingWrites()) {
       isWriteScheduled = true;
-      schedule(
-          node.drawFsyncDelayMs(),
-          () -> {
-            isWriteScheduled = false;
-            storage.runWriterStep();
-            scheduleWrite();
-          });
+      // The batch becomes durable at a random moment of its fsync, and is reported at the end.
+      int fsyncDelayMs = node.drawFsyncDelayMs();
+      schedule(random.nextInt(fsyncDelayMs + 1), this::writeBatch);
+      schedule(fsyncDelayMs, this::finishWrite);
+    }
+  }
+
+  private void writeBatch() {
+    isBatchUnreported = true;
+    storage.runWriterStep();
+  }
+
+  private void finishWrite() {
+    isWriteScheduled = false;
+    isBatchUnreported = false;
+    while (!unreportedCallbacks.isEmpty()) {
+      submit(unreportedCallbacks.remove());
+    }
+    scheduleWrite();
+  }
+
+  private void submitStorageCallback(Runnable callback) {
+    if (isBatchUnreported) {
+      unreportedCallbacks.add(callback);
+    } else {
+      submit(callback);
     }
   }
 
