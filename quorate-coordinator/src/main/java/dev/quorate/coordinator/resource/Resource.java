@@ -92,6 +92,8 @@ public final class Resource {
     if (locks.isGrantable(request, nextWaiterId)) {
       grant(holder, request);
       observer.onAcquireAnswered(Status.OK);
+      grantWaitersOf(transactionId);
+      advanceQueues();
       return;
     }
     open.put(transactionId, holder);
@@ -304,28 +306,43 @@ public final class Resource {
   private void advanceQueues() {
     while (!changedKeys.isEmpty()) {
       long key = changedKeys.dequeueLong();
+      grantWaitersOf(locks.getSoleReserver(key));
       if (findGrantableWaiter(key) instanceof Waiter waiter) {
-        grant(requireNonNull(open.get(waiter.getTransactionId())), waiter.request());
-        // This marks the key again, so the next waiter is considered too.
-        endWait(waiter, WaitResult.GRANTED);
+        grantWaiter(waiter);
+        grantWaitersOf(waiter.getTransactionId());
       }
     }
   }
 
-  private @Nullable Waiter findGrantableWaiter(long key) {
-    // Only the key's sole holder can pass the queue, with a repeated request or an upgrade.
-    long writer = locks.getWriter(key);
-    long holder = writer != LockTable.NO_TRANSACTION ? writer : locks.getSoleReserver(key);
-    for (Waiter waiter : queues.copyWaitersOf(holder)) {
+  /** Lets a holder pass the queues of its keys, with a repeated request or an upgrade. */
+  private void grantWaitersOf(long transactionId) {
+    if (queues.isEmpty()) {
+      return;
+    }
+    for (Waiter waiter : queues.copyWaitersOf(transactionId)) {
       if (locks.isGrantable(waiter.request(), waiter.id())) {
-        return waiter;
+        grantWaiter(waiter);
+        grantWaitersOf(transactionId);
+        return;
       }
+    }
+  }
+
+  private void grantWaiter(Waiter waiter) {
+    grant(requireNonNull(open.get(waiter.getTransactionId())), waiter.request());
+    // This marks the waiter's keys, so the next in each queue is considered too.
+    endWait(waiter, WaitResult.GRANTED);
+  }
+
+  private @Nullable Waiter findGrantableWaiter(long key) {
+    if (locks.getWriter(key) != LockTable.NO_TRANSACTION) {
+      return null;
     }
     for (WaitQueues.Slot slot : queues.getQueue(key)) {
       if (locks.isGrantable(slot.waiter().request(), slot.waiter().id())) {
         return slot.waiter();
       }
-      if (slot.isWrite() || writer != LockTable.NO_TRANSACTION) {
+      if (slot.isWrite()) {
         break;
       }
     }

@@ -1,0 +1,177 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.Vote;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Queues, reservations, early refusal and deadlocks, as clients see them. */
+class LockWaitTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestInstance stock = cluster.connectInstance(1);
+
+  @Test
+  void commitHandsTheLockToTheFirstWaiter() {
+    long holder = stock.prepare(1);
+    Call first = stock.lock(cluster.begin(), 1);
+    Call second = stock.lock(cluster.begin(), 1);
+    assertThat(first.isAnswered()).isFalse();
+
+    cluster.commit(holder);
+
+    assertThat(first.getStatus()).isEqualTo(Status.OK);
+    assertThat(second.isAnswered()).isFalse();
+  }
+
+  @Test
+  void rollbackKeepsTheLockUntilTheUndoIsDone() {
+    long holder = stock.prepare(1);
+    Call waiter = stock.lock(cluster.begin(), 1);
+
+    cluster.rollBack(holder);
+    OrderBatch orders = stock.receiveOrders();
+    assertThat(waiter.isAnswered()).isFalse();
+    assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.LOCK_CONFLICT);
+
+    stock.report(orders, OrderReport.newBuilder());
+    assertThat(waiter.getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void creditKeepsItsReservationUntilItIsApplied() {
+    long transactionId = cluster.begin();
+    stock.reserve(transactionId, 1);
+    stock.vote(transactionId, Vote.PREPARED_DEFERRED);
+
+    cluster.commit(transactionId);
+    assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.LOCK_CONFLICT);
+
+    assertThat(stock.applyOrders().getConfirmTransactionIdsList()).containsExactly(transactionId);
+    assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void writerIsNotStarvedByReservations() {
+    List<Long> reservers = List.of(cluster.begin(), cluster.begin());
+    reservers.forEach(id -> assertThat(stock.reserve(id, 1).getStatus()).isEqualTo(Status.OK));
+    Call writer = stock.lock(cluster.begin(), 1);
+    Call laterReserver = stock.reserve(cluster.begin(), 1);
+
+    for (long reserver : reservers) {
+      assertThat(writer.isAnswered()).isFalse();
+      stock.vote(reserver, Vote.PREPARED);
+      cluster.commit(reserver);
+    }
+
+    assertThat(writer.getStatus()).isEqualTo(Status.OK);
+    assertThat(laterReserver.isAnswered()).isFalse();
+  }
+
+  @Test
+  void requestWithoutWaitTimeNeverQueues() {
+    stock.prepare(2);
+
+    Call acquire =
+        stock.acquire(
+            stock
+                .createAcquire(cluster.begin())
+                .setWaitMs(0)
+                .addAllWriteKeys(TestInstance.createKeys(1, 2)));
+
+    assertThat(acquire.getStatus()).isEqualTo(Status.LOCK_CONFLICT);
+    assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void waitEndsAtItsTimeoutOrWithItsTransaction() {
+    stock.prepare(1);
+    long cancelledId = cluster.begin();
+    Call cancelled = stock.lock(cancelledId, 1);
+    Call timedOut = stock.lock(cluster.begin(), 1);
+    assertThat(stock.group.coordinator.getInspector().listLockWaits(10))
+        .extracting(GroupInspector.LockWaitView::key)
+        .containsExactly("stock/1", "stock/1");
+
+    cluster.rollBack(cancelledId);
+    cluster.runFor(TestInstance.WAIT_MS);
+
+    assertThat(cancelled.getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
+    assertThat(timedOut.getStatus()).isEqualTo(Status.LOCK_WAIT_TIMEOUT);
+    assertThat(stock.getStatistics().waiterCount()).isZero();
+    assertThat(stock.getStatistics().backlogCount()).isZero();
+  }
+
+  @Test
+  void hotRowRefusesEarlyAndLeavesOtherRowsAlone() {
+    long holder = stock.prepare(1);
+    List<Call> calls =
+        IntStream.range(0, 300).mapToObj(_ -> stock.lock(cluster.begin(), 1)).toList();
+    assertThat(calls.get(50).isAnswered()).isFalse();
+    assertThat(calls.getLast().getStatus()).isEqualTo(Status.LOCK_QUEUE_FULL);
+
+    long refusedId = cluster.begin();
+    long appliedIndex = stock.group.getAppliedIndex();
+    assertThat(stock.lock(refusedId, 1).getStatus()).isEqualTo(Status.LOCK_QUEUE_FULL);
+    assertThat(stock.group.getAppliedIndex()).isEqualTo(appliedIndex);
+
+    assertThat(stock.lock(holder, 1).getStatus()).isEqualTo(Status.OK);
+    assertThat(stock.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void deadlockAcrossGroupsHasOneVictimWithoutAnyTimer() {
+    List<TestInstance> instances =
+        List.of(cluster.connectInstance(0), stock, cluster.connectInstance(2));
+    List<Long> ids = List.of(cluster.begin(), cluster.begin(), cluster.begin());
+    IntStream.range(0, 3).forEach(index -> instances.get(index).lock(ids.get(index), 1));
+
+    List<Call> waits =
+        IntStream.range(0, 3)
+            .mapToObj(index -> instances.get((index + 1) % 3).lock(ids.get(index), 1))
+            .toList();
+
+    for (int durationMs : new int[] {0, 500}) {
+      cluster.runFor(durationMs);
+      assertThat(waits.stream().filter(Call::isAnswered).map(Call::getStatus))
+          .containsExactly(Status.DEADLOCK_VICTIM);
+    }
+  }
+
+  @Test
+  void youngerUpgraderIsTheVictim() {
+    long older = cluster.begin();
+    stock.reserve(older, 1);
+    cluster.runFor(2_000);
+    long younger = cluster.begin();
+    stock.reserve(younger, 1);
+
+    Call youngerUpgrade = stock.lock(younger, 1);
+    Call olderUpgrade = stock.lock(older, 1);
+    assertThat(youngerUpgrade.getStatus()).isEqualTo(Status.DEADLOCK_VICTIM);
+
+    stock.vote(younger, Vote.FAILED);
+    assertThat(olderUpgrade.getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void repeatedRequestKeepsItsPositionAcrossAFailover() {
+    long holder = stock.prepare(1);
+    long first = cluster.begin();
+    stock.lock(first, 1);
+    stock.group.electLeader();
+    TestInstance reconnected = cluster.connectInstance(1);
+    Call second = reconnected.lock(cluster.begin(), 1);
+    Call repeated = reconnected.lock(first, 1);
+
+    cluster.commit(holder);
+
+    assertThat(repeated.getStatus()).isEqualTo(Status.OK);
+    assertThat(second.isAnswered()).isFalse();
+  }
+}

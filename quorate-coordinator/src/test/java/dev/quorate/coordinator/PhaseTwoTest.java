@@ -1,0 +1,191 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.GroupInspector.ParticipationState;
+import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.wire.BranchReference;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.UndoConflict;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Delivery, fencing, pacing and repair of phase two. */
+class PhaseTwoTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestInstance stock = cluster.connectInstance(1);
+
+  @Test
+  void newLeaderRaisesTheTermThroughTheFirstPollAfterAQuorumRound() {
+    long firstTerm = stock.applyOrders().getTerm();
+    stock.group.electLeader();
+    TestInstance reconnected = cluster.connectInstance(1);
+
+    stock.group.isQuorumLost = true;
+    Call poll = reconnected.poll();
+    cluster.runFor(100);
+    assertThat(poll.isAnswered()).isFalse();
+
+    stock.group.isQuorumLost = false;
+    cluster.runUntilIdle();
+    assertThat(poll.getReply().getOrders().getTerm()).isGreaterThan(firstTerm);
+  }
+
+  @Test
+  void onlyAGrantedBranchWithoutAVoteGetsABarrier() {
+    long voted = stock.prepare(1);
+    long unvoted = cluster.begin();
+    long neverGranted = cluster.begin();
+    long failed = cluster.begin();
+    stock.lock(unvoted, 2);
+    stock.lock(neverGranted, 2);
+    stock.lock(failed, 3);
+    stock.vote(failed, Vote.FAILED);
+    List.of(voted, neverGranted, unvoted).forEach(cluster::rollBack);
+
+    assertThat(stock.applyOrders().getUndosList())
+        .containsExactlyInAnyOrder(
+            UndoOrder.newBuilder().setTransactionId(voted).setPreparedBranchCount(1).build(),
+            UndoOrder.newBuilder()
+                .setTransactionId(unvoted)
+                .addUnvotedBranchIds(stock.getBranchId())
+                .build());
+  }
+
+  @Test
+  void barrierIsDeletedOnlyAfterTheBranchEndedAndTheUndoIsDone() {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, 1);
+    cluster.rollBack(transactionId);
+    stock.vote(transactionId, Vote.FAILED);
+
+    assertThat(stock.applyOrders().getEndedBranchesList()).isEmpty();
+
+    assertThat(stock.applyOrders().getEndedBranchesList())
+        .extracting(BranchReference::getBranchId)
+        .containsExactly(stock.getBranchId());
+    assertThat(stock.getStatistics().backlogCount()).isZero();
+  }
+
+  @Test
+  void batchOfAPausedInstanceGoesToAnother() {
+    cluster.rollBack(stock.prepare(1));
+    cluster.commit(stock.prepare(2));
+    OrderBatch first = stock.receiveOrders();
+
+    OrderBatch second = cluster.connectInstance(1).applyOrders();
+
+    assertThat(first.getIsFirstDelivery()).isTrue();
+    assertThat(second.getIsFirstDelivery()).isFalse();
+    assertThat(second.getUndosList()).hasSize(1).isEqualTo(first.getUndosList());
+    assertThat(second.getCleanupTransactionIdsList()).hasSize(1);
+    assertThat(stock.getStatistics().backlogCount()).isZero();
+  }
+
+  @Test
+  void failingDatabaseIsProbedSlowlyAndThenDrainedWithSlowStart() {
+    for (int row = 0; row < 2_000; row++) {
+      cluster.commit(stock.prepare(row));
+    }
+    long startMs = cluster.timeMs;
+    for (int attempt = 0; attempt < 20; attempt++) {
+      stock.report(stock.receiveOrders(), OrderReport.newBuilder().setFailure("unreachable"));
+    }
+    assertThat(cluster.timeMs - startMs).isGreaterThan(5_000);
+    assertThat(stock.getStatistics().lastFailure()).isEqualTo("unreachable");
+
+    List<Integer> batchSizes = new ArrayList<>();
+    while (stock.getStatistics().backlogCount() > 0) {
+      batchSizes.add(stock.applyOrders().getCleanupTransactionIdsCount());
+    }
+    assertThat(batchSizes).containsExactly(128, 256, 512, 1_024, 80);
+  }
+
+  @Test
+  void undoThatARequestWaitsForGoesFirst() {
+    List<Long> ids = IntStream.range(0, 200).mapToObj(stock::prepare).toList();
+    ids.forEach(cluster::rollBack);
+
+    stock.lock(cluster.begin(), 199);
+
+    assertThat(stock.receiveOrders().getUndos(0).getTransactionId()).isEqualTo(ids.getLast());
+  }
+
+  @Test
+  void blockedOrdersAreRepeatedApartFromOthers() {
+    long blockedUndo = stock.prepare(1);
+    long blockedCleanup = stock.prepare(2);
+    cluster.rollBack(blockedUndo);
+    cluster.commit(blockedCleanup);
+    stock.report(
+        stock.receiveOrders(),
+        OrderReport.newBuilder()
+            .addBlockedTransactionIds(blockedUndo)
+            .addBlockedTransactionIds(blockedCleanup));
+    long laterUndo = stock.prepare(3);
+    cluster.rollBack(laterUndo);
+    cluster.runFor(100);
+
+    assertThat(stock.applyOrders().getUndosList())
+        .extracting(UndoOrder::getTransactionId)
+        .containsExactly(blockedUndo);
+    OrderBatch next = stock.applyOrders();
+    assertThat(next.getUndosList())
+        .extracting(UndoOrder::getTransactionId)
+        .containsExactly(laterUndo);
+    assertThat(next.getCleanupTransactionIdsList()).containsExactly(blockedCleanup);
+    assertThat(next.getIsFirstDelivery()).isFalse();
+  }
+
+  @Test
+  void conflictKeepsItsLocksAcrossAFailoverUntilAnOperatorResolvesIt() {
+    long transactionId = stock.prepare(1);
+    cluster.rollBack(transactionId);
+    stock.report(
+        stock.receiveOrders(),
+        OrderReport.newBuilder()
+            .addConflicts(
+                UndoConflict.newBuilder()
+                    .setTransactionId(transactionId)
+                    .setDescription("qty 50")));
+    stock.group.electLeader();
+    TestInstance reconnected = cluster.connectInstance(1);
+
+    assertThat(reconnected.applyOrders().getUndosList()).isEmpty();
+    assertThat(reconnected.checkLock(1).getStatus()).isEqualTo(Status.LOCK_CONFLICT);
+    GroupInspector inspector = stock.group.coordinator.getInspector();
+    assertThat(inspector.listConflicts(0, 10))
+        .containsExactly(
+            new GroupInspector.ParticipationView(
+                stock.resource.value(), transactionId, ParticipationState.PARKED, 1, "qty 50"));
+
+    List<Boolean> results = new ArrayList<>();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      inspector.resolveConflict(
+          stock.resource.value(), transactionId, UndoOrder.Mode.KEEP, "operator", results::add);
+    }
+    assertThat(reconnected.applyOrders().getUndos(0).getMode()).isEqualTo(UndoOrder.Mode.KEEP);
+    assertThat(results).containsExactly(true, false);
+    assertThat(reconnected.checkLock(1).getStatus()).isEqualTo(Status.OK);
+    assertThat(stock.group.coordinator.getInspector().listResolutions()).hasSize(1);
+  }
+
+  @Test
+  void fullBacklogRefusesOnlyThatResourcesNewBranches() {
+    TestCluster small = new TestCluster(new CoordinatorSettings(Duration.ofHours(1), 1, 100));
+    TestInstance full = small.connectInstance(1);
+    long inProgress = full.prepare(1);
+    small.commit(full.prepare(2));
+
+    assertThat(full.lock(small.begin(), 3).getStatus()).isEqualTo(Status.BACKLOG_FULL);
+    assertThat(full.lock(inProgress, 3).getStatus()).isEqualTo(Status.OK);
+    assertThat(small.connectInstance(2).lock(small.begin(), 3).getStatus()).isEqualTo(Status.OK);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.quorate.coordinator;
+
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RollbackCause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Groups on one thread with a manual clock. Transactions begin in a group without resources. */
+final class TestCluster {
+  static final int GROUP_COUNT = 3;
+  static final int TIMEOUT_MS = 5_000;
+
+  long timeMs = 1_000;
+
+  /** Messages to these groups are held back. */
+  Set<Integer> unreachableGroupIds = Set.of();
+
+  private final List<TestGroup> groups;
+  private final List<Message> messages = new ArrayList<>();
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Message(int groupId, byte[] content) {}
+
+  TestCluster() {
+    this(CoordinatorSettings.DEFAULTS);
+  }
+
+  TestCluster(CoordinatorSettings settings) {
+    groups =
+        IntStream.range(0, GROUP_COUNT)
+            .mapToObj(groupId -> new TestGroup(this, groupId, GROUP_COUNT, settings))
+            .toList();
+  }
+
+  TestGroup getGroup(int groupId) {
+    return groups.get(groupId);
+  }
+
+  TestClient connectToHome() {
+    return new TestClient(this, 0);
+  }
+
+  /** Connects an instance of the resource that lives in the group {@code groupId}. */
+  TestInstance connectInstance(int groupId) {
+    return new TestInstance(this, groupId);
+  }
+
+  long begin() {
+    return connectToHome().begin(TIMEOUT_MS).getReply().getTransactionId();
+  }
+
+  TestClient.Call commit(long transactionId) {
+    return new TestClient(this, TransactionIds.getGroupId(transactionId))
+        .decide(transactionId, null);
+  }
+
+  Reply rollBack(long transactionId) {
+    return connectToHome().decide(transactionId, RollbackCause.REQUESTED).getReply();
+  }
+
+  void send(int groupId, byte[] content) {
+    messages.add(new Message(groupId, content));
+  }
+
+  void dropMessages() {
+    messages.clear();
+  }
+
+  /** Runs turns and delivers messages until nothing more happens at the current time. */
+  void runUntilIdle() {
+    for (boolean hasProgress = true; hasProgress; ) {
+      hasProgress = false;
+      for (TestGroup group : groups) {
+        hasProgress |= group.runTurn();
+      }
+      List<Message> deliverable =
+          messages.stream().filter(each -> !unreachableGroupIds.contains(each.groupId())).toList();
+      messages.removeAll(deliverable);
+      deliverable.forEach(
+          each -> getGroup(each.groupId()).coordinator.handleGroupMessage(each.content()));
+      hasProgress |= !deliverable.isEmpty();
+    }
+  }
+
+  /** Lets {@code durationMs} pass in steps of 10 ms. */
+  void runFor(long durationMs) {
+    for (long endMs = timeMs + durationMs; timeMs < endMs; ) {
+      timeMs = Math.min(endMs, timeMs + 10);
+      runUntilIdle();
+    }
+  }
+}

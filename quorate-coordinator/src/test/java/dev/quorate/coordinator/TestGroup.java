@@ -1,0 +1,80 @@
+package dev.quorate.coordinator;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One group with a perfect log. A test decides when entries commit and when the leader changes. */
+final class TestGroup implements GroupRuntime {
+  final GroupCoordinator coordinator;
+
+  /** While set, no entry commits and no read barrier passes. */
+  boolean isQuorumLost;
+
+  private final TestCluster cluster;
+  private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
+  private final List<Runnable> barriers = new ArrayList<>();
+  private long term;
+  private long appliedIndex;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entry(long timeMs, byte[] payload) {}
+
+  TestGroup(TestCluster cluster, int groupId, int groupCount, CoordinatorSettings settings) {
+    this.cluster = cluster;
+    this.coordinator =
+        new GroupCoordinator(groupId, groupCount, settings, this, new SplittableRandom(groupId));
+    electLeader();
+  }
+
+  /** Starts a new term. The uncommitted entries and the clients' sessions are lost. */
+  void electLeader() {
+    coordinator.stopLeading();
+    uncommitted.clear();
+    barriers.clear();
+    isQuorumLost = false;
+    coordinator.apply(++appliedIndex, ++term, getTimeMs(), new byte[0]);
+    coordinator.startLeading(term);
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Runs one turn and returns whether it did anything. */
+  boolean runTurn() {
+    coordinator.flush();
+    if (isQuorumLost || (uncommitted.isEmpty() && barriers.isEmpty())) {
+      return false;
+    }
+    for (Entry entry = uncommitted.poll(); entry != null; entry = uncommitted.poll()) {
+      coordinator.apply(++appliedIndex, term, entry.timeMs(), entry.payload());
+    }
+    List<Runnable> passed = List.copyOf(barriers);
+    barriers.clear();
+    passed.forEach(Runnable::run);
+    return true;
+  }
+
+  @Override
+  public long getTimeMs() {
+    return cluster.timeMs;
+  }
+
+  @Override
+  public long append(byte[] payload) {
+    uncommitted.add(new Entry(getTimeMs(), payload));
+    return appliedIndex + uncommitted.size();
+  }
+
+  @Override
+  public void runAfterReadBarrier(Runnable action) {
+    barriers.add(action);
+  }
+
+  @Override
+  public void sendToGroup(int groupId, byte[] message) {
+    cluster.send(groupId, message);
+  }
+}
