@@ -34,7 +34,8 @@ acknowledge it, and would lose it at the next power loss. Startup therefore writ
 
 ## Checking the tests
 
-The crash and damage tests passed on their first run, which proved little, so 16 rules were broken one at a time.
+The crash and damage tests passed on their first run, which proved little, so 16 rules were broken one at a time. A single longer run of the three seeded properties, with 20,000 new seeds each,
+found no failure.
 
 | Broken rule | Failing test, among others |
 |---|---|

@@ -47,6 +47,9 @@ public interface GroupStorage {
   /** Returns the latest snapshot, or {@link SnapshotDescriptor#NONE}. */
   SnapshotDescriptor getSnapshot();
 
+  /** Returns the file size of the latest snapshot, or 0 if there is none. */
+  long getSnapshotSizeBytes();
+
   /** Returns whether a {@link #saveSnapshot} call is in progress. */
   boolean isSavingSnapshot();
 

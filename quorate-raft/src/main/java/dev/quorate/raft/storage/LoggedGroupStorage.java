@@ -107,6 +107,11 @@ final class LoggedGroupStorage implements GroupStorage {
   }
 
   @Override
+  public long getSnapshotSizeBytes() {
+    return snapshot.sizeBytes();
+  }
+
+  @Override
   public boolean isSavingSnapshot() {
     return savingSnapshot;
   }

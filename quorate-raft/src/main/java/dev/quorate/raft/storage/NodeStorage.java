@@ -174,8 +174,8 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   /**
-   * Writes the flushed records and releases the directory. Their callbacks do not run. Call it
-   * before the loops and the background executor stop accepting tasks.
+   * Writes the flushed records and releases the directory. Their callbacks do not run. The
+   * executors must not throw until this returns, though a stopped loop may discard tasks.
    */
   @Override
   public void close() throws StorageException {

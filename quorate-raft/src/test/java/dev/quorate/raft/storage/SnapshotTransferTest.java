@@ -49,6 +49,7 @@ class SnapshotTransferTest {
     assertThat(group.takeRecoveredState())
         .isEqualTo(new RecoveredState(ByteString.EMPTY, DESCRIPTOR, List.of(), Optional.empty()));
     assertThat(restarted.loadSnapshot(group)).isEqualTo(content);
+    assertThat(group.getSnapshotSizeBytes()).isEqualTo(incoming.getNextOffset());
   }
 
   @Property(tries = 300, seed = "1")
