@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,24 @@ public final class AdminClient {
     addresses.forEach((id, address) -> nodes.add(findStatus(clusterId, id, address, answers)));
     int groupCount = welcomes.getFirst().getTopology().getGroupsCount();
     return ClusterStatus.summarize(clusterId, groupCount, List.copyOf(nodes));
+  }
+
+  /**
+   * Polls the status until it satisfies {@code condition}, and returns that status.
+   *
+   * @throws IOException if that takes longer than {@code waitTimeout}
+   */
+  public ClusterStatus waitUntil(Predicate<ClusterStatus> condition, Duration waitTimeout)
+      throws IOException {
+    return Retries.retryUntilTimeout(
+        waitTimeout,
+        () -> {
+          ClusterStatus status = getClusterStatus();
+          if (!condition.test(status)) {
+            throw new IOException("The status is " + AdminCodec.formatJson(status.groups()));
+          }
+          return status;
+        });
   }
 
   /** Sends {@code request} to the node at {@code address}, once. */

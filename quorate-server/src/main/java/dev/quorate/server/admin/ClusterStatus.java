@@ -2,6 +2,7 @@ package dev.quorate.server.admin;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.quorate.raft.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -29,10 +30,21 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
     return groups.stream().allMatch(GroupStatus::hasLeader);
   }
 
-  /** Returns whether the cluster is available, every node answered and no replica is recovering. */
+  /** Returns whether every node answered, and every replica votes and follows its leader. */
   public boolean isHealthy() {
     return isAvailable()
         && nodes.stream().allMatch(NodeStatus::isReachable)
-        && groups.stream().allMatch(group -> group.recoveringNodeIds().isEmpty());
+        && groups.stream().allMatch(this::hasAllReplicas);
+  }
+
+  private boolean hasAllReplicas(GroupStatus group) {
+    long votingCount =
+        nodes.stream()
+            .flatMap(node -> node.replicas().stream())
+            .filter(replica -> replica.groupId() == group.groupId())
+            .filter(replica -> replica.leaderNodeId() == group.leaderNodeId())
+            .filter(replica -> replica.role() == Role.LEADER || replica.role() == Role.FOLLOWER)
+            .count();
+    return group.learnerNodeIds().isEmpty() && votingCount == group.voterNodeIds().size();
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.raft.Role;
 import java.util.Comparator;
 import java.util.List;
 
@@ -28,17 +29,17 @@ public record GroupStatus(
         replicas.stream()
             .max(
                 Comparator.comparingLong(ReplicaStatus::term)
-                    .thenComparing(replica -> replica.role() == ReplicaRole.LEADER)
+                    .thenComparing(replica -> replica.role() == Role.LEADER)
                     .thenComparingLong(ReplicaStatus::appliedIndex))
             .orElseThrow();
     return new GroupStatus(
         groupId,
-        source.role() == ReplicaRole.LEADER ? source.nodeId() : 0,
+        source.role() == Role.LEADER ? source.nodeId() : 0,
         source.term(),
         source.voterNodeIds(),
         source.learnerNodeIds(),
         replicas.stream()
-            .filter(replica -> replica.role() == ReplicaRole.RECOVERING)
+            .filter(replica -> replica.role() == Role.RECOVERING)
             .map(ReplicaStatus::nodeId)
             .toList(),
         source.openTransactionCount(),

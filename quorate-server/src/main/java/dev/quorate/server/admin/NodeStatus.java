@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.raft.Role;
 import dev.quorate.server.config.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,6 @@ public record NodeStatus(
   }
 
   public long countLeaders() {
-    return replicas.stream().filter(replica -> replica.role() == ReplicaRole.LEADER).count();
+    return replicas.stream().filter(replica -> replica.role() == Role.LEADER).count();
   }
 }

@@ -1,18 +1,22 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.raft.Role;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of its group.
  *
  * @param leaderNodeId 0 if the replica knows no leader
  * @param openTransactionCount undecided transactions whose home is this group
- * @param unsettledTransactionCount transactions that are decided and await phase two
+ * @param unsettledTransactionCount decided transactions whose outcome a resource group still lacks,
+ *     plus the backlogs of this group's resources
+ * @param haltReason why the role is {@code HALTED}, or null
  */
 public record ReplicaStatus(
     int groupId,
     int nodeId,
-    ReplicaRole role,
+    Role role,
     long term,
     int leaderNodeId,
     long appliedIndex,
@@ -20,4 +24,5 @@ public record ReplicaStatus(
     List<Integer> learnerNodeIds,
     long openTransactionCount,
     long unsettledTransactionCount,
-    List<ResourceStatus> resources) {}
+    List<ResourceStatus> resources,
+    @Nullable String haltReason) {}

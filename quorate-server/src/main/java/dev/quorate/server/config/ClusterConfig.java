@@ -63,20 +63,4 @@ public record ClusterConfig(
         .orElseThrow(
             () -> new IllegalArgumentException("cluster.nodes has no node with id " + nodeId));
   }
-
-  /**
-   * Returns the nodes that host {@code groupId} when the cluster is founded. Groups take nodes in
-   * rotation, so the replica counts of two nodes differ by one at most.
-   */
-  public List<Integer> computeFoundingNodeIds(int groupId) {
-    Settings.require(
-        nodes.size() >= replicasPerGroup,
-        "cluster.replicas_per_group is %d, but cluster.nodes lists only %d nodes"
-            .formatted(replicasPerGroup, nodes.size()));
-    List<Integer> nodeIds = nodes.stream().map(NodeEndpoint::id).sorted().toList();
-    return IntStream.range(0, replicasPerGroup)
-        .mapToObj(replica -> nodeIds.get((groupId * replicasPerGroup + replica) % nodeIds.size()))
-        .sorted()
-        .toList();
-  }
 }

@@ -1,5 +1,9 @@
 package dev.quorate.server.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.raft.RaftSettings;
+import dev.quorate.raft.storage.StorageSettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +16,11 @@ public record NodeConfig(
     int nodeId,
     Path dataDirectory,
     ClusterConfig cluster,
+    @Nullable TlsConfig tls,
     RuntimeConfig runtime,
-    @Nullable TlsConfig tls) {
+    CoordinatorSettings coordinator,
+    RaftSettings raft,
+    StorageSettings storage) {
 
   public NodeConfig {
     Settings.require(
@@ -23,22 +30,46 @@ public record NodeConfig(
 
   /** Returns the configuration with every optional setting at its default. */
   public static NodeConfig create(int nodeId, Path dataDirectory, ClusterConfig cluster) {
-    return new NodeConfig(nodeId, dataDirectory, cluster, RuntimeConfig.DEFAULTS, null);
+    return new NodeConfig(
+        nodeId,
+        dataDirectory,
+        cluster,
+        null,
+        RuntimeConfig.DEFAULTS,
+        CoordinatorSettings.DEFAULTS,
+        RaftSettings.DEFAULTS,
+        StorageSettings.DEFAULTS);
   }
 
-  public NodeConfig withRuntime(RuntimeConfig newRuntime) {
-    return new NodeConfig(nodeId, dataDirectory, cluster, newRuntime, tls);
+  public NodeConfig withTls(@Nullable TlsConfig value) {
+    return new NodeConfig(
+        nodeId, dataDirectory, cluster, value, runtime, coordinator, raft, storage);
   }
 
-  public NodeConfig withTls(@Nullable TlsConfig newTls) {
-    return new NodeConfig(nodeId, dataDirectory, cluster, runtime, newTls);
+  public NodeConfig withRuntime(RuntimeConfig value) {
+    return new NodeConfig(nodeId, dataDirectory, cluster, tls, value, coordinator, raft, storage);
+  }
+
+  public NodeConfig withCoordinator(CoordinatorSettings value) {
+    return new NodeConfig(nodeId, dataDirectory, cluster, tls, runtime, value, raft, storage);
+  }
+
+  public NodeConfig withRaft(RaftSettings value) {
+    return new NodeConfig(
+        nodeId, dataDirectory, cluster, tls, runtime, coordinator, value, storage);
+  }
+
+  public NodeConfig withStorage(StorageSettings value) {
+    return new NodeConfig(nodeId, dataDirectory, cluster, tls, runtime, coordinator, raft, value);
   }
 
   /** Returns the address at which others reach this node. */
+  @JsonIgnore
   public Address getAdvertisedAddress() {
     return cluster.getAddress(nodeId);
   }
 
+  @JsonIgnore
   public Address getListenAddress() {
     Address listenAddress = runtime.listenAddress();
     return listenAddress == null ? getAdvertisedAddress() : listenAddress;
@@ -49,7 +80,10 @@ public record NodeConfig(
         nodeId,
         directory.resolve(dataDirectory),
         cluster,
+        tls == null ? null : tls.resolveAgainst(directory),
         runtime,
-        tls == null ? null : tls.resolveAgainst(directory));
+        coordinator,
+        raft,
+        storage);
   }
 }

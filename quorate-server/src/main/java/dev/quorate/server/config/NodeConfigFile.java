@@ -2,6 +2,9 @@ package dev.quorate.server.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.raft.RaftSettings;
+import dev.quorate.raft.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +14,16 @@ import java.util.Map;
 public final class NodeConfigFile {
   /** The tables whose fields are all optional. */
   private static final ObjectNode DEFAULT_TABLES =
-      StrictToml.convertToTable(Map.of("runtime", RuntimeConfig.DEFAULTS));
+      StrictToml.convertToTable(
+          Map.of(
+              "runtime",
+              RuntimeConfig.DEFAULTS,
+              "coordinator",
+              CoordinatorSettings.DEFAULTS,
+              "raft",
+              RaftSettings.DEFAULTS,
+              "storage",
+              StorageSettings.DEFAULTS));
 
   private NodeConfigFile() {}
 

@@ -20,6 +20,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -36,11 +37,14 @@ final class StrictToml {
   private static final TomlMapper MAPPER =
       TomlMapper.builder()
           .propertyNamingStrategy(SNAKE_CASE)
-          .disable(MapperFeature.AUTO_DETECT_GETTERS, MapperFeature.AUTO_DETECT_IS_GETTERS)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
-          .addModule(new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance))
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(Path.class, ToStringSerializer.instance)
+                  .addSerializer(Duration.class, new DurationText.Serializer())
+                  .addDeserializer(Duration.class, new DurationText.Deserializer()))
           .build();
 
   private StrictToml() {}
@@ -154,6 +158,7 @@ final class StrictToml {
       case "int", "long", "Integer", "Long" -> "an integer";
       case "boolean", "Boolean" -> "true or false";
       case "String", "Path", "Address" -> "a string";
+      case "Duration" -> "a duration such as \"500ms\", \"45s\", \"30m\" or \"2h\"";
       case "List", "ArrayList" -> "an array of tables";
       default -> "a table";
     };

@@ -13,6 +13,9 @@ public interface ChannelCustomizer {
    */
   AttributeKey<Hello.Purpose> PURPOSE = AttributeKey.valueOf(ChannelCustomizer.class, "purpose");
 
+  /** The name in the Hello of an accepted connection. It is set together with {@link #PURPOSE}. */
+  AttributeKey<String> CLIENT_NAME = AttributeKey.valueOf(ChannelCustomizer.class, "clientName");
+
   /**
    * Called for every accepted and every outgoing connection before any of its bytes are handled. A
    * handler added here is next to the socket, below TLS. An accepted channel moves to another event

@@ -1,0 +1,184 @@
+package dev.quorate.server;
+
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.TlsConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster inside this process, for an application's tests. Its nodes are real ones, with sockets
+ * on free loopback ports and logs on disk. It is not thread-safe.
+ */
+public final class EmbeddedCluster implements AutoCloseable {
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
+  private static final int MIN_PORT = 10_000;
+
+  private static final int MAX_PORT = 30_000;
+  private static final int MAX_PORT_ATTEMPTS = 1_000;
+
+  private final Map<Integer, NodeConfig> configs = new TreeMap<>();
+  private final Map<Integer, QuorateServer> runningNodes = new TreeMap<>();
+  private final AdminClient adminClient;
+
+  private EmbeddedCluster(List<NodeConfig> nodes, @Nullable TlsConfig operatorTls)
+      throws IOException {
+    nodes.forEach(node -> configs.put(node.nodeId(), node));
+    List<Address> addresses = nodes.stream().map(NodeConfig::getAdvertisedAddress).toList();
+    adminClient = AdminClient.create(addresses, operatorTls, REQUEST_TIMEOUT);
+  }
+
+  /**
+   * Starts nodes 1 to {@code nodeCount} under the empty {@code directory}, and waits until every
+   * group has a leader. Groups have three replicas, or one if there are fewer nodes.
+   */
+  public static EmbeddedCluster start(Path directory, int nodeCount, int groupCount)
+      throws IOException {
+    return start(directory, nodeCount, groupCount, UnaryOperator.identity(), null);
+  }
+
+  /**
+   * Like {@link #start(Path, int, int)}, with each node's configuration changed by {@code
+   * customizer}. If that adds TLS, {@code operatorTls} must be an operator's credentials.
+   */
+  public static EmbeddedCluster start(
+      Path directory,
+      int nodeCount,
+      int groupCount,
+      UnaryOperator<NodeConfig> customizer,
+      @Nullable TlsConfig operatorTls)
+      throws IOException {
+    int replicaCount = ClusterConfig.DEFAULT_REPLICAS_PER_GROUP;
+    ClusterConfig clusterConfig =
+        ClusterConfig.create(
+            findFreeAddresses(nodeCount), groupCount, nodeCount < replicaCount ? 1 : replicaCount);
+    List<NodeConfig> nodes =
+        clusterConfig.nodes().stream()
+            .map(
+                node ->
+                    NodeConfig.create(
+                        node.id(), directory.resolve("node-" + node.id()), clusterConfig))
+            .map(customizer)
+            .toList();
+    EmbeddedCluster cluster = new EmbeddedCluster(nodes, operatorTls);
+    try {
+      for (NodeConfig node : nodes) {
+        QuorateServer.formatFoundingNode(node, NodeEnvironment.SYSTEM);
+      }
+      for (NodeConfig node : nodes) {
+        cluster.startNode(node);
+      }
+      cluster.waitUntil(ClusterStatus::isHealthy);
+      return cluster;
+    } catch (IOException | RuntimeException e) {
+      cluster.runningNodes.values().forEach(QuorateServer::abort);
+      throw e;
+    }
+  }
+
+  /** Returns {@code count} distinct loopback addresses on which nothing listens now. */
+  public static List<Address> findFreeAddresses(int count) throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    List<Address> addresses = new ArrayList<>();
+    for (int failureCount = 0; addresses.size() < count; ) {
+      int port = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT);
+      Address address = new Address(loopback.getHostAddress(), port);
+      try (ServerSocket _ = new ServerSocket(port, 1, loopback)) {
+        if (!addresses.contains(address)) {
+          addresses.add(address);
+        }
+      } catch (IOException portInUse) {
+        if (++failureCount == MAX_PORT_ATTEMPTS) {
+          throw portInUse;
+        }
+      }
+    }
+    return addresses;
+  }
+
+  /** Returns {@code host:port} of every node, for a client's configuration. */
+  public List<String> getSeeds() {
+    return configs.values().stream().map(node -> node.getAdvertisedAddress().toString()).toList();
+  }
+
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  public NodeConfig getConfig(int nodeId) {
+    return requireNode(configs.get(nodeId), nodeId);
+  }
+
+  /** Starts a stopped node again, on whatever its data directory holds now. */
+  public void startNode(int nodeId) throws IOException {
+    startNode(getConfig(nodeId));
+  }
+
+  /** Starts a new node, or a stopped one with another configuration. */
+  public void startNode(NodeConfig config) throws IOException {
+    runningNodes.put(config.nodeId(), QuorateServer.start(config, NodeEnvironment.SYSTEM));
+    configs.put(config.nodeId(), config);
+  }
+
+  /** Stops a node after it has handed over leadership. */
+  public void stopNode(int nodeId) throws IOException {
+    QuorateServer node = requireNode(runningNodes.remove(nodeId), nodeId);
+    node.close();
+    rethrowFailure(node);
+  }
+
+  /** Stops a node as a crash would. */
+  public void killNode(int nodeId) throws IOException {
+    QuorateServer node = requireNode(runningNodes.remove(nodeId), nodeId);
+    node.abort();
+    rethrowFailure(node);
+  }
+
+  /** Waits up to a minute for a status that satisfies {@code condition}, and returns it. */
+  public ClusterStatus waitUntil(Predicate<ClusterStatus> condition) throws IOException {
+    return adminClient.waitUntil(condition, WAIT_TIMEOUT);
+  }
+
+  /** Stops all nodes, and throws if one of them had stopped after a failure. */
+  @Override
+  public void close() throws IOException {
+    List<QuorateServer> nodes = List.copyOf(runningNodes.values());
+    runningNodes.clear();
+    nodes.forEach(QuorateServer::abort);
+    for (QuorateServer node : nodes) {
+      rethrowFailure(node);
+    }
+  }
+
+  private static void rethrowFailure(QuorateServer stoppedNode) throws IOException {
+    try {
+      stoppedNode.awaitTermination();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static <T> T requireNode(@Nullable T value, int nodeId) {
+    if (value == null) {
+      throw new IllegalArgumentException("Node " + nodeId + " does not exist or is not running");
+    }
+    return value;
+  }
+}

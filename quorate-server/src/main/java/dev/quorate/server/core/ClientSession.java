@@ -1,0 +1,100 @@
+package dev.quorate.server.core;
+
+import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** A client's connection to one group, after the Welcome. It lives on that group's loop. */
+public final class ClientSession implements ClientConnection {
+  private static final int MAX_NAME_LENGTH = 128;
+  private static final Pattern NON_PRINTABLE = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
+
+  private final LoopCore core;
+  private final int groupId;
+  private final LogPosition witnessedPosition;
+  private final String name;
+  private final Predicate<ResourceName> authorization;
+  private final ClientLink link;
+  private boolean isClosed;
+
+  ClientSession(
+      LoopCore core, Hello hello, Predicate<ResourceName> authorization, ClientLink link) {
+    this.core = core;
+    this.groupId = hello.getGroupId();
+    this.witnessedPosition = hello.getWitnessedPosition();
+    this.name = sanitizeName(hello.getClientName());
+    this.authorization = authorization;
+    this.link = link;
+  }
+
+  /** Handles one frame from the client. */
+  public void handleRequests(RequestBatch batch) {
+    if (isClosed) {
+      return;
+    }
+    HostedGroup group = core.findGroup(groupId);
+    if (group == null) {
+      redirect(core.getRouter().createRedirect(groupId));
+    } else {
+      group.getClients().handleRequests(this, batch);
+    }
+  }
+
+  /** Reports that the link has closed. */
+  public void handleClosed() {
+    HostedGroup group = core.findGroup(groupId);
+    if (!isClosed && group != null) {
+      group.getClients().removeSession(this);
+    }
+    isClosed = true;
+  }
+
+  @Override
+  public void send(ReplyBatch replies) {
+    if (!isClosed) {
+      link.send(replies);
+    }
+  }
+
+  @Override
+  public boolean isAuthorized(ResourceName resource) {
+    return authorization.test(resource);
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  LogPosition getWitnessedPosition() {
+    return witnessedPosition;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void setReadingPaused(boolean isPaused) {
+    link.setReadingPaused(isPaused);
+  }
+
+  /** Sends {@code redirect} as the last frame. */
+  void redirect(ReplyBatch redirect) {
+    if (!isClosed) {
+      isClosed = true;
+      link.send(redirect);
+      link.closeAfterFlush();
+    }
+  }
+
+  /** The name goes into logs, where a line break would forge a record. */
+  private static String sanitizeName(String name) {
+    String prefix = name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH));
+    return NON_PRINTABLE.matcher(prefix).replaceAll("?");
+  }
+}

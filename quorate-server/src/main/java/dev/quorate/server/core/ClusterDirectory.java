@@ -1,0 +1,158 @@
+package dev.quorate.server.core;
+
+import dev.quorate.protocol.wire.GroupRoute;
+import dev.quorate.protocol.wire.NodeAddress;
+import dev.quorate.protocol.wire.Topology;
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.wire.Directory;
+import dev.quorate.server.wire.NodeRecord;
+import dev.quorate.server.wire.RouteRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's knowledge of the nodes' addresses and the groups' leaders. Merging is idempotent and
+ * independent of order, so all copies converge however updates are lost or repeated.
+ */
+final class ClusterDirectory {
+  private static final Comparator<RouteRecord> ROUTE_ORDER =
+      Comparator.comparingLong(RouteRecord::getTerm).thenComparingLong(RouteRecord::getSequence);
+
+  private final int nodeId;
+  private final RouteRecord[] routes;
+  private final SortedMap<Integer, NodeRecord> nodes = new TreeMap<>();
+
+  /** The nodes that are not removed, in the form that every outgoing message needs. */
+  private final Int2ObjectMap<NodeEndpoint> endpoints = new Int2ObjectOpenHashMap<>();
+
+  private @Nullable Topology topology;
+
+  /** A configured address overrides a stored one, so that an operator can move every node. */
+  ClusterDirectory(NodeConfig config, List<NodeRecord> storedNodes) {
+    nodeId = config.nodeId();
+    routes = new RouteRecord[config.cluster().groupCount()];
+    Arrays.setAll(routes, groupId -> RouteRecord.newBuilder().setGroupId(groupId).build());
+    storedNodes.forEach(this::putNode);
+    for (NodeEndpoint node : config.cluster().nodes()) {
+      putNode(
+          nodes.getOrDefault(node.id(), NodeRecord.getDefaultInstance()).toBuilder()
+              .setNodeId(node.id())
+              .setHost(node.address().host())
+              .setPort(node.address().port())
+              .build());
+    }
+  }
+
+  /** Returns the latest announcement; its term and leader are 0 if there has been none. */
+  RouteRecord getRoute(int groupId) {
+    return routes[groupId];
+  }
+
+  List<RouteRecord> listRoutes() {
+    return List.of(routes);
+  }
+
+  /** Returns null for an unknown or removed node. */
+  @Nullable NodeEndpoint findEndpoint(int id) {
+    return endpoints.get(id);
+  }
+
+  boolean isRemoved(int id) {
+    return nodes.getOrDefault(id, NodeRecord.getDefaultInstance()).getIsRemoved();
+  }
+
+  /** Returns all records, including those of removed nodes, in order of node id. */
+  List<NodeRecord> listNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  List<Integer> listPeerIds() {
+    return nodes.keySet().stream().filter(id -> id != nodeId && !isRemoved(id)).toList();
+  }
+
+  /** Returns whether {@code route} superseded the known one. */
+  boolean mergeRoute(RouteRecord route) {
+    int groupId = route.getGroupId();
+    if (groupId < 0
+        || groupId >= routes.length
+        || ROUTE_ORDER.compare(route, routes[groupId]) <= 0) {
+      return false;
+    }
+    routes[groupId] = route;
+    topology = null;
+    return true;
+  }
+
+  void mergeNode(NodeRecord received) {
+    NodeRecord known = nodes.get(received.getNodeId());
+    if (known == null) {
+      putNode(received);
+    } else if (received.getIsRemoved()) {
+      putNode(known.toBuilder().setIsRemoved(true).build());
+    } else if (known.getIsRemoved() || received.getVersion() < known.getVersion()) {
+      return;
+    } else if (known.getNodeId() == nodeId) {
+      // This node is the authority on its own address, and supersedes any record that differs.
+      boolean hasSameAddress =
+          received.getHost().equals(known.getHost()) && received.getPort() == known.getPort();
+      putNode(
+          known.toBuilder().setVersion(received.getVersion() + (hasSameAddress ? 0 : 1)).build());
+    } else if (received.getVersion() > known.getVersion()) {
+      putNode(received);
+    }
+  }
+
+  Directory.Builder listAllRecords() {
+    return Directory.newBuilder().addAllNodes(nodes.values()).addAllRoutes(listRoutes());
+  }
+
+  Topology getTopology() {
+    if (topology == null) {
+      Topology.Builder builder = Topology.newBuilder();
+      for (NodeRecord node : nodes.values()) {
+        if (!node.getIsRemoved()) {
+          builder.addNodes(
+              NodeAddress.newBuilder()
+                  .setNodeId(node.getNodeId())
+                  .setHost(node.getHost())
+                  .setPort(node.getPort()));
+        }
+      }
+      for (RouteRecord route : routes) {
+        builder.addGroups(
+            GroupRoute.newBuilder()
+                .addAllReplicaNodeIds(route.getMemberNodeIdsList())
+                .setLeaderNodeId(route.getLeaderNodeId()));
+      }
+      topology = builder.build();
+    }
+    return topology;
+  }
+
+  private void putNode(NodeRecord node) {
+    if (node.equals(nodes.get(node.getNodeId()))) {
+      return;
+    }
+    NodeEndpoint endpoint;
+    try {
+      endpoint = new NodeEndpoint(node.getNodeId(), new Address(node.getHost(), node.getPort()));
+    } catch (IllegalArgumentException invalidRecord) {
+      return;
+    }
+    if (node.getIsRemoved()) {
+      endpoints.remove(endpoint.id());
+    } else {
+      endpoints.put(endpoint.id(), endpoint);
+    }
+    nodes.put(endpoint.id(), node);
+    topology = null;
+  }
+}

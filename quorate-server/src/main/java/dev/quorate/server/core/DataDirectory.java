@@ -1,0 +1,209 @@
+package dev.quorate.server.core;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.raft.Member;
+import dev.quorate.raft.Membership;
+import dev.quorate.raft.ReplicaOptions;
+import dev.quorate.raft.storage.NodeIdentity;
+import dev.quorate.raft.storage.NodeStorage;
+import dev.quorate.raft.storage.disk.Disk;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.wire.NodeMetadata;
+import dev.quorate.server.wire.NodeRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** A node's open storage, and what it records about the cluster. All loops of the node share it. */
+public final class DataDirectory implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+
+  private final NodeStorage storage;
+  private final Executor background;
+  private final Consumer<IOException> failureHandler;
+  private final List<ReplicaOptions> initialReplicas;
+
+  private volatile NodeMetadata metadata;
+  private boolean isClosed;
+
+  private DataDirectory(
+      NodeConfig config,
+      NodeStorage storage,
+      Executor background,
+      Consumer<IOException> failureHandler)
+      throws IOException {
+    this.storage = storage;
+    this.background = background;
+    this.failureHandler = failureHandler;
+    metadata = readMetadata(config, storage);
+    initialReplicas = computeInitialReplicas(config, metadata, List.copyOf(storage.getGroupIds()));
+  }
+
+  /** Formats the directory of a founding node. It refuses a directory that is formatted already. */
+  public static void formatFoundingNode(NodeConfig config, Disk disk, RandomGenerator random)
+      throws IOException {
+    ClusterConfig cluster = config.cluster();
+    if (cluster.nodes().size() < cluster.replicasPerGroup()) {
+      throw new IOException(
+          "cluster.replicas_per_group is %d, but cluster.nodes lists only %d nodes"
+              .formatted(cluster.replicasPerGroup(), cluster.nodes().size()));
+    }
+    NodeStorage.format(
+        disk,
+        config.dataDirectory(),
+        new NodeIdentity(cluster.id(), config.nodeId(), true),
+        random);
+    try (NodeStorage storage = openStorage(config, disk, Runnable::run, failure -> {})) {
+      List<Integer> nodeIds = cluster.nodes().stream().map(NodeEndpoint::id).sorted().toList();
+      storage.writeMetadata(
+          createMetadata(cluster).addAllFoundingNodeIds(nodeIds).build().toByteString());
+    }
+  }
+
+  /**
+   * Opens the directory and recovers its log. An empty directory may have replaced a lost one, so
+   * it is formatted for a node that founds nothing and waits for the groups' leaders.
+   *
+   * @param background runs blocking file operations, any number at a time
+   * @param failureHandler runs on any thread after an I/O error; the node must then stop
+   */
+  public static DataDirectory open(
+      NodeConfig config,
+      Disk disk,
+      RandomGenerator random,
+      Executor background,
+      Consumer<IOException> failureHandler)
+      throws IOException {
+    Path directory = config.dataDirectory();
+    if (!NodeStorage.isFormatted(disk, directory)) {
+      NodeIdentity identity = new NodeIdentity(config.cluster().id(), config.nodeId(), false);
+      NodeStorage.format(disk, directory, identity, random);
+    }
+    NodeStorage storage = openStorage(config, disk, background, failureHandler);
+    try {
+      return new DataDirectory(config, storage, background, failureHandler);
+    } catch (IOException e) {
+      storage.close();
+      throw e;
+    }
+  }
+
+  /** Returns the storage. The caller starts its writer thread, or runs the writer step by step. */
+  public NodeStorage getStorage() {
+    return storage;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    isClosed = true;
+    storage.close();
+  }
+
+  /** Returns the replicas to open at startup: the stored ones, and those that this node founds. */
+  List<ReplicaOptions> listInitialReplicas() {
+    return initialReplicas;
+  }
+
+  List<NodeRecord> listStoredNodes() {
+    return metadata.getNodesList();
+  }
+
+  /** Stores {@code nodes} in the background if they have changed. Only one loop may call it. */
+  void saveNodes(List<NodeRecord> nodes) {
+    NodeMetadata current = metadata;
+    if (!nodes.equals(current.getNodesList())) {
+      metadata = current.toBuilder().clearNodes().addAllNodes(nodes).build();
+      background.execute(this::writeLatestMetadata);
+    }
+  }
+
+  private synchronized void writeLatestMetadata() {
+    try {
+      if (!isClosed) {
+        storage.writeMetadata(metadata.toByteString());
+      }
+    } catch (IOException e) {
+      failureHandler.accept(e);
+    }
+  }
+
+  private static NodeStorage openStorage(
+      NodeConfig config, Disk disk, Executor background, Consumer<IOException> failureHandler)
+      throws IOException {
+    return NodeStorage.open(
+        disk,
+        config.dataDirectory(),
+        config.cluster().id(),
+        config.nodeId(),
+        config.storage(),
+        background,
+        failureHandler::accept);
+  }
+
+  private static NodeMetadata.Builder createMetadata(ClusterConfig cluster) {
+    return NodeMetadata.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setGroupCount(cluster.groupCount())
+        .setReplicasPerGroup(cluster.replicasPerGroup());
+  }
+
+  private static NodeMetadata readMetadata(NodeConfig config, NodeStorage storage)
+      throws IOException {
+    ByteString stored = storage.readMetadata().orElse(ByteString.EMPTY);
+    if (stored.isEmpty()) {
+      return createMetadata(config.cluster()).build();
+    }
+    NodeMetadata metadata = NodeMetadata.parseFrom(stored);
+    if (metadata.getFormatVersion() != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has metadata format %d, but this version reads only format %d"
+              .formatted(config.dataDirectory(), metadata.getFormatVersion(), FORMAT_VERSION));
+    }
+    if (metadata.getGroupCount() != config.cluster().groupCount()) {
+      throw new IOException(
+          "cluster.group_count is %d, but %s belongs to a cluster of %d groups; it cannot change"
+              .formatted(
+                  config.cluster().groupCount(), config.dataDirectory(), metadata.getGroupCount()));
+    }
+    return metadata;
+  }
+
+  private static List<ReplicaOptions> computeInitialReplicas(
+      NodeConfig config, NodeMetadata metadata, List<Integer> storedGroupIds) {
+    List<List<Integer>> founders =
+        IntStream.range(0, metadata.getGroupCount())
+            .mapToObj(groupId -> computeFounders(metadata, groupId))
+            .toList();
+    List<Integer> firstLeaders = LeaderBalancer.computePreferredLeaders(founders);
+    List<ReplicaOptions> replicas = new ArrayList<>();
+    for (int groupId = 0; groupId < founders.size(); groupId++) {
+      List<Integer> nodeIds = founders.get(groupId);
+      if (nodeIds.contains(config.nodeId()) || storedGroupIds.contains(groupId)) {
+        Membership membership =
+            new Membership(
+                nodeIds.stream().map(id -> Member.createFounder(id, ByteString.EMPTY)).toList());
+        replicas.add(
+            new ReplicaOptions(
+                groupId, config.nodeId(), membership, firstLeaders.get(groupId), config.raft()));
+      }
+    }
+    return replicas;
+  }
+
+  /** Groups take nodes in rotation, so the replica counts of two nodes differ by one at most. */
+  private static List<Integer> computeFounders(NodeMetadata metadata, int groupId) {
+    List<Integer> nodeIds = metadata.getFoundingNodeIdsList();
+    int replicaCount = metadata.getReplicasPerGroup();
+    return IntStream.range(0, Math.min(replicaCount, nodeIds.size()))
+        .mapToObj(replica -> nodeIds.get((groupId * replicaCount + replica) % nodeIds.size()))
+        .toList();
+  }
+}

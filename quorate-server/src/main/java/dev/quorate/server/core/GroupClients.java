@@ -1,0 +1,133 @@
+package dev.quorate.server.core;
+
+import dev.quorate.coordinator.GroupCoordinator;
+import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.raft.Replica;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Decides for each request batch of one group whether it is served, held or redirected.
+ *
+ * <p>A leader holds a batch until it has applied the earlier terms, and while its log has no
+ * capacity. The link is paused meanwhile, so at most one batch per connection is held. A session is
+ * served in one term only: the coordinator forgets it when leadership ends.
+ */
+final class GroupClients {
+  private final int nodeId;
+  private final Replica replica;
+  private final GroupCoordinator coordinator;
+  private final MessageRouter router;
+
+  private final Set<ClientSession> servedSessions = new LinkedHashSet<>();
+  private final Queue<HeldBatch> heldBatches = new ArrayDeque<>();
+
+  /** Sessions of an ended term. They wait for the end of the turn, when a leader may be known. */
+  private final Set<ClientSession> orphanedSessions = new LinkedHashSet<>();
+
+  GroupClients(int nodeId, Replica replica, GroupCoordinator coordinator, MessageRouter router) {
+    this.nodeId = nodeId;
+    this.replica = replica;
+    this.coordinator = coordinator;
+    this.router = router;
+  }
+
+  void handleRequests(ClientSession session, RequestBatch batch) {
+    if (replica.getLeaderNodeId() != nodeId || orphanedSessions.contains(session)) {
+      session.redirect(createRedirect());
+    } else if (heldBatches.isEmpty() && canServe()) {
+      serveBatch(session, batch);
+    } else {
+      heldBatches.add(new HeldBatch(session, batch));
+      session.setReadingPaused(true);
+    }
+  }
+
+  void removeSession(ClientSession session) {
+    heldBatches.removeIf(held -> held.session().equals(session));
+    if (servedSessions.remove(session)) {
+      coordinator.handleConnectionClosed(session);
+    }
+  }
+
+  void handleLeadershipEnded() {
+    orphanedSessions.addAll(servedSessions);
+    servedSessions.clear();
+  }
+
+  /** Serves or redirects whatever was waiting for the replica's state to change. */
+  void releaseWaitingSessions() {
+    if (!heldBatches.isEmpty() && replica.getLeaderNodeId() != nodeId) {
+      orphanHeldSessions();
+    }
+    redirectOrphanedSessions();
+    while (!heldBatches.isEmpty() && canServe()) {
+      HeldBatch held = heldBatches.remove();
+      if (!held.session().isClosed()) {
+        held.session().setReadingPaused(false);
+        serveBatch(held.session(), held.batch());
+      }
+    }
+  }
+
+  /** Redirects every session, because the replica is about to be deleted. */
+  void redirectAllSessions() {
+    handleLeadershipEnded();
+    orphanHeldSessions();
+    redirectOrphanedSessions();
+  }
+
+  private boolean canServe() {
+    return replica.isLeading() && replica.hasAppendCapacity();
+  }
+
+  private void serveBatch(ClientSession session, RequestBatch batch) {
+    if (checkWitnessedPositions(session, batch)) {
+      servedSessions.add(session);
+      coordinator.handleRequests(session, batch);
+    } else {
+      removeSession(session);
+      session.redirect(createRedirect());
+    }
+  }
+
+  /** Returns false if the client or its database has seen a later leader or a longer log. */
+  private boolean checkWitnessedPositions(ClientSession session, RequestBatch batch) {
+    LogPosition position = session.getWitnessedPosition();
+    if (!servedSessions.contains(session)
+        && !replica.checkWitnessedPosition(position.getTerm(), position.getIndex())) {
+      return false;
+    }
+    for (OrderReport report : batch.getOrderReportsList()) {
+      if (report.getFencingTerm() != 0
+          && !replica.checkWitnessedPosition(report.getFencingTerm(), 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void orphanHeldSessions() {
+    heldBatches.forEach(held -> orphanedSessions.add(held.session()));
+    heldBatches.clear();
+  }
+
+  private void redirectOrphanedSessions() {
+    if (!orphanedSessions.isEmpty()) {
+      ReplyBatch redirect = createRedirect();
+      orphanedSessions.forEach(session -> session.redirect(redirect));
+      orphanedSessions.clear();
+    }
+  }
+
+  private ReplyBatch createRedirect() {
+    return router.createRedirectTo(replica.getLeaderNodeId());
+  }
+
+  private record HeldBatch(ClientSession session, RequestBatch batch) {}
+}

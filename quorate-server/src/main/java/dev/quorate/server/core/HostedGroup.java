@@ -1,0 +1,190 @@
+package dev.quorate.server.core;
+
+import dev.quorate.coordinator.GroupCoordinator;
+import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.raft.Member;
+import dev.quorate.raft.Replica;
+import dev.quorate.raft.ReplicaHost;
+import dev.quorate.raft.ReplicaOptions;
+import dev.quorate.raft.ReplicaStatus;
+import dev.quorate.raft.Role;
+import dev.quorate.raft.StateMachine;
+import dev.quorate.raft.message.Message;
+import dev.quorate.raft.storage.GroupStorage.SnapshotContent;
+import dev.quorate.raft.storage.LogChannel;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.wire.RouteRecord;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of one group: connects Raft, the coordinator, clients and the router. */
+public final class HostedGroup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostedGroup.class);
+
+  private final int groupId;
+  private final int nodeId;
+  private final LoopRuntime runtime;
+  private final MessageRouter router;
+  private final GroupCoordinator coordinator;
+  private final Replica replica;
+  private final GroupClients clients;
+
+  private Role role = Role.FOLLOWER;
+  private long announcementCount;
+  private boolean isAnnouncementDue;
+
+  HostedGroup(
+      NodeConfig config,
+      ReplicaOptions options,
+      LogChannel log,
+      LoopRuntime runtime,
+      MessageRouter router,
+      RandomGenerator random) {
+    this.groupId = options.groupId();
+    this.nodeId = options.nodeId();
+    this.runtime = runtime;
+    this.router = router;
+    coordinator =
+        new GroupCoordinator(
+            groupId,
+            config.cluster().groupCount(),
+            config.coordinator(),
+            new CoordinatorCalls(),
+            random);
+    RaftCalls raftCalls = new RaftCalls();
+    replica = Replica.open(options, log, raftCalls, raftCalls, random);
+    clients = new GroupClients(nodeId, replica, coordinator, router);
+  }
+
+  public int getGroupId() {
+    return groupId;
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public GroupCoordinator getCoordinator() {
+    return coordinator;
+  }
+
+  GroupClients getClients() {
+    return clients;
+  }
+
+  boolean isObsolete() {
+    return role == Role.OBSOLETE;
+  }
+
+  /** Runs steps 2 to 4 of a {@link Replica}'s turn, and returns whether work remains. */
+  boolean finishTurn() {
+    boolean hasUnappliedEntries = replica.applyCommittedEntries();
+    clients.releaseWaitingSessions();
+    if (replica.isLeading()) {
+      announceRouteIfDue();
+      coordinator.flush();
+    }
+    return replica.flush() || hasUnappliedEntries;
+  }
+
+  private void announceRouteIfDue() {
+    if (isAnnouncementDue) {
+      isAnnouncementDue = false;
+      List<Member> members = replica.getStatus().membership().members();
+      router.announceRoute(
+          RouteRecord.newBuilder()
+              .setGroupId(groupId)
+              .setTerm(replica.getTerm())
+              .setSequence(++announcementCount)
+              .setLeaderNodeId(nodeId)
+              .addAllMemberNodeIds(members.stream().map(Member::nodeId).toList())
+              .build());
+    }
+  }
+
+  /** What the coordinator asks of the node. */
+  private final class CoordinatorCalls implements GroupRuntime {
+    @Override
+    public long getTimeMs() {
+      return replica.getTimeMs();
+    }
+
+    @Override
+    public long append(byte[] payload) {
+      return replica.append(payload);
+    }
+
+    @Override
+    public void runAfterReadBarrier(Runnable action) {
+      replica.runAfterReadBarrier(action);
+    }
+
+    @Override
+    public void sendToGroup(int targetGroupId, byte[] message) {
+      router.sendToLeader(targetGroupId, message);
+    }
+  }
+
+  /** What Raft asks of the node and of the application. */
+  private final class RaftCalls implements ReplicaHost, StateMachine {
+    @Override
+    public long getMonotonicTimeMs() {
+      return runtime.getMonotonicTimeMs();
+    }
+
+    @Override
+    public void send(Message message) {
+      router.sendToNode(message.recipientNodeId(), new PeerMessage.Raft(message));
+    }
+
+    @Override
+    public void handleStatusChange(ReplicaStatus status) {
+      if (status.role() != role) {
+        role = status.role();
+        status
+            .haltReason()
+            .ifPresentOrElse(
+                reason -> LOGGER.error("Group {} on node {} halted: {}", groupId, nodeId, reason),
+                () ->
+                    LOGGER.info(
+                        "Group {} on node {} is {} in term {}",
+                        groupId,
+                        nodeId,
+                        role,
+                        status.term()));
+      }
+      isAnnouncementDue = true;
+    }
+
+    @Override
+    public void apply(long index, long term, long timeMs, byte[] payload) {
+      coordinator.apply(index, term, timeMs, payload);
+    }
+
+    @Override
+    public SnapshotContent captureSnapshot() {
+      return coordinator.captureSnapshot()::writeTo;
+    }
+
+    @Override
+    public Runnable readSnapshot(InputStream input) throws IOException {
+      return coordinator.readSnapshot(input);
+    }
+
+    @Override
+    public void startLeading(long term) {
+      coordinator.startLeading(term);
+      isAnnouncementDue = true;
+    }
+
+    @Override
+    public void stopLeading() {
+      coordinator.stopLeading();
+      clients.handleLeadershipEnded();
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package dev.quorate.server.core;
+
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.raft.Membership;
+import dev.quorate.raft.Replica;
+import dev.quorate.raft.ReplicaOptions;
+import dev.quorate.raft.ReplicaStatus;
+import dev.quorate.raft.Role;
+import dev.quorate.raft.message.Message;
+import dev.quorate.raft.storage.LogChannel;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.wire.Directory;
+import dev.quorate.server.wire.NodeRecord;
+import dev.quorate.server.wire.RouteRecord;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups of one event loop. All calls, including the constructor, are made on that loop.
+ *
+ * <p>A turn is any input ({@link #handleMessage}, {@link ClientSession#handleRequests}, {@link
+ * #tick}, tasks given to {@link LoopRuntime#execute}), then {@link #finishTurn}, then the socket
+ * writes. An exception from any method means that an invariant is violated: the node must stop.
+ */
+public final class LoopCore {
+  public static final int TICK_INTERVAL_MS = 10;
+  private static final int MAINTENANCE_INTERVAL_MS = 250;
+
+  private final NodeConfig config;
+  private final DataDirectory dataDirectory;
+  private final LoopLayout layout;
+  private final int loopIndex;
+  private final LoopRuntime runtime;
+  private final RandomGenerator random;
+  private final LogChannel log;
+  private final ClusterDirectory directory;
+  private final MessageRouter router;
+  private final LeaderBalancer balancer;
+
+  private final List<HostedGroup> groups = new ArrayList<>();
+  private final @Nullable HostedGroup[] groupsById;
+  private final BitSet deletingGroupIds = new BitSet();
+
+  private long nextMaintenanceMs;
+  private boolean isHandingOver;
+
+  /** Opens the replicas of this loop that {@code dataDirectory} holds or is meant to found. */
+  public LoopCore(
+      NodeConfig config,
+      DataDirectory dataDirectory,
+      LoopLayout layout,
+      int loopIndex,
+      LoopRuntime runtime,
+      RandomGenerator random) {
+    this.config = config;
+    this.dataDirectory = dataDirectory;
+    this.layout = layout;
+    this.loopIndex = loopIndex;
+    this.runtime = runtime;
+    this.random = random;
+    log = dataDirectory.getStorage().createChannel(runtime);
+    directory = new ClusterDirectory(config, dataDirectory.listStoredNodes());
+    router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
+    nextMaintenanceMs = runtime.getMonotonicTimeMs();
+    balancer = new LeaderBalancer(config.nodeId(), nextMaintenanceMs);
+    groupsById = new HostedGroup[layout.groupCount()];
+    for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
+      if (layout.getLoopIndex(options.groupId()) == loopIndex) {
+        openGroup(options);
+      }
+    }
+  }
+
+  /** Creates the answer to a Hello that {@link HelloValidator} accepts. */
+  public Welcome createWelcome() {
+    return Welcome.newBuilder()
+        .setClusterId(config.cluster().id())
+        .setNodeId(config.nodeId())
+        .setTopology(directory.getTopology())
+        .build();
+  }
+
+  /** Starts to serve a client whose Hello names a group of this loop. */
+  public ClientSession openClientSession(
+      Hello hello, Predicate<ResourceName> authorization, ClientLink link) {
+    if (layout.getLoopIndex(hello.getGroupId()) != loopIndex) {
+      throw new IllegalArgumentException(
+          "Group " + hello.getGroupId() + " does not belong to loop " + loopIndex);
+    }
+    return new ClientSession(this, hello, authorization, link);
+  }
+
+  /** Handles a message from a peer or another loop, or passes it to the loop that it is for. */
+  public void handleMessage(PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Raft raft -> {
+        if (acceptOrForward(raft.message().groupId(), message)) {
+          handleRaftMessage(raft.message());
+        }
+      }
+      case PeerMessage.ToLeader toLeader -> {
+        if (acceptOrForward(toLeader.groupId(), message)) {
+          handleMessageToLeader(toLeader);
+        }
+      }
+      case PeerMessage.Gossip gossip -> router.handleGossip(gossip);
+    }
+  }
+
+  /** Reports that a peer closed this loop's connection to it, as a crashed process does. */
+  public void handlePeerDisconnected(int peerNodeId) {
+    groups.forEach(group -> group.getReplica().handlePeerDisconnected(peerNodeId));
+  }
+
+  /** Checks the timeouts. Call it every {@link #TICK_INTERVAL_MS}. */
+  public void tick() {
+    for (HostedGroup group : groups) {
+      group.getReplica().tick();
+      if (isHandingOver && group.getReplica().isLeading()) {
+        var _ = group.getReplica().transferLeadership(0);
+      }
+    }
+    long nowMs = runtime.getMonotonicTimeMs();
+    if (nowMs >= nextMaintenanceMs) {
+      nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
+      runMaintenance(nowMs);
+    }
+  }
+
+  /** Applies, appends and sends what the turn produced. Returns whether work remains. */
+  public boolean finishTurn() {
+    boolean hasWork = false;
+    for (int index = groups.size() - 1; index >= 0; index--) {
+      HostedGroup group = groups.get(index);
+      hasWork |= group.finishTurn();
+      if (group.isObsolete()) {
+        deleteGroup(group);
+      }
+    }
+    log.flush();
+    router.flushOutboxes();
+    return hasWork;
+  }
+
+  /**
+   * Gives away every leadership of this loop from now on, ahead of a shutdown.
+   *
+   * @return whether a group remains that this node leads and another voter could take over
+   */
+  public boolean handOverLeadership() {
+    isHandingOver = true;
+    return groups.stream()
+        .map(group -> group.getReplica().getStatus())
+        .flatMap(status -> status.followers().stream())
+        .anyMatch(ReplicaStatus.Follower::isReachable);
+  }
+
+  /** Tells the cluster to forget {@code removedNodeId}, which must no longer host a replica. */
+  public void markNodeRemoved(int removedNodeId) {
+    for (NodeRecord node : directory.listNodes()) {
+      if (node.getNodeId() == removedNodeId) {
+        router.broadcast(
+            Directory.newBuilder().addNodes(node.toBuilder().setIsRemoved(true)).build());
+      }
+    }
+  }
+
+  public boolean isNodeRemoved(int nodeId) {
+    return directory.isRemoved(nodeId);
+  }
+
+  public List<HostedGroup> listGroups() {
+    return List.copyOf(groups);
+  }
+
+  /** Returns null unless this loop hosts a replica of {@code groupId}. */
+  public @Nullable HostedGroup findGroup(int groupId) {
+    return groupsById[groupId];
+  }
+
+  MessageRouter getRouter() {
+    return router;
+  }
+
+  private boolean acceptOrForward(int groupId, PeerMessage message) {
+    if (!layout.containsGroup(groupId)) {
+      return false;
+    }
+    if (layout.getLoopIndex(groupId) == loopIndex) {
+      return true;
+    }
+    router.sendToOwningLoop(groupId, message);
+    return false;
+  }
+
+  private void handleRaftMessage(Message message) {
+    int groupId = message.groupId();
+    if (message.recipientNodeId() != config.nodeId()) {
+      return;
+    }
+    if (groupsById[groupId] == null && message.isInvitation() && !deletingGroupIds.get(groupId)) {
+      openGroup(new ReplicaOptions(groupId, config.nodeId(), Membership.EMPTY, 0, config.raft()));
+    }
+    HostedGroup group = groupsById[groupId];
+    if (group != null) {
+      group.getReplica().step(message);
+    }
+  }
+
+  private void handleMessageToLeader(PeerMessage.ToLeader message) {
+    HostedGroup group = groupsById[message.groupId()];
+    if (group == null || !group.getReplica().isLeading()) {
+      router.correctRoute(message.senderNodeId(), message.groupId());
+    } else if (group.getReplica().hasAppendCapacity()) {
+      group.getCoordinator().handleGroupMessage(message.payload());
+    }
+  }
+
+  private void handleNewLeader(int ledGroupId) {
+    for (HostedGroup group : groups) {
+      if (group.getReplica().isLeading()) {
+        group.getCoordinator().handleLeaderChange(ledGroupId);
+      }
+    }
+  }
+
+  private void runMaintenance(long nowMs) {
+    if (loopIndex == 0) {
+      router.runGossipRound();
+      dataDirectory.saveNodes(directory.listNodes());
+    }
+    if (config.runtime().balanceLeaders() && !isHandingOver && !groups.isEmpty()) {
+      balancer.balanceLeaders(groups, directory.listRoutes(), nowMs);
+    }
+    listGroups().stream().filter(this::isAbandoned).forEach(this::deleteGroup);
+  }
+
+  /**
+   * Returns whether the replica is empty and no leader will ever fill it: it was opened for a stale
+   * invitation, or for a group that this node founded and has left since.
+   */
+  private boolean isAbandoned(HostedGroup group) {
+    Replica replica = group.getReplica();
+    RouteRecord route = directory.getRoute(group.getGroupId());
+    return replica.getLeaderNodeId() == 0
+        && route.getLeaderNodeId() != 0
+        && !route.getMemberNodeIdsList().contains(config.nodeId())
+        && replica.getStatus().role() == Role.RECOVERING
+        && replica.getStatus().lastIndex() == 0;
+  }
+
+  private void openGroup(ReplicaOptions options) {
+    HostedGroup group = new HostedGroup(config, options, log, runtime, router, random);
+    groups.add(group);
+    groupsById[options.groupId()] = group;
+  }
+
+  private void deleteGroup(HostedGroup group) {
+    int groupId = group.getGroupId();
+    groups.remove(group);
+    groupsById[groupId] = null;
+    deletingGroupIds.set(groupId);
+    group.getClients().redirectAllSessions();
+    group.getReplica().delete(() -> deletingGroupIds.clear(groupId));
+  }
+}

@@ -1,0 +1,23 @@
+package dev.quorate.server.core;
+
+import dev.quorate.server.config.NodeEndpoint;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * The event loop under a {@link LoopCore}. No method blocks or calls back before it returns. Only
+ * {@link #execute} is called from other threads; it runs a task as input of a later turn.
+ */
+public interface LoopRuntime extends Executor {
+  /** Returns a clock that never decreases and that advances while the process is paused. */
+  long getMonotonicTimeMs();
+
+  /** Delivers {@code message} to {@link LoopCore#handleMessage} on any loop of a peer, or not. */
+  void sendToNode(NodeEndpoint node, PeerMessage message);
+
+  /**
+   * Delivers {@code messages} to {@link LoopCore#handleMessage} on a loop of this node, which may
+   * be this one. They may be dropped if that loop has fallen far behind.
+   */
+  void sendToLoop(int loopIndex, List<PeerMessage> messages);
+}

@@ -1,0 +1,143 @@
+package dev.quorate.server.core;
+
+import dev.quorate.protocol.wire.Redirect;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.wire.Directory;
+import dev.quorate.server.wire.RouteRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Sends one loop's messages to other loops and nodes, and keeps its {@link ClusterDirectory}
+ * current.
+ *
+ * <p>A new leader announces itself to every node. Gossip repairs what that misses: at each round a
+ * node exchanges its directory with a single peer, so an idle node's traffic does not grow with the
+ * number of nodes.
+ */
+final class MessageRouter {
+  private final int nodeId;
+  private final LoopLayout layout;
+  private final ClusterDirectory directory;
+  private final LoopRuntime runtime;
+  private final IntConsumer leaderChangeHandler;
+
+  /** This turn's messages for each loop. One hand-over per turn wakes the recipient only once. */
+  private final List<List<PeerMessage>> outboxes = new ArrayList<>();
+
+  private int gossipRoundCount;
+
+  MessageRouter(
+      int nodeId,
+      LoopLayout layout,
+      ClusterDirectory directory,
+      LoopRuntime runtime,
+      IntConsumer leaderChangeHandler) {
+    this.nodeId = nodeId;
+    this.layout = layout;
+    this.directory = directory;
+    this.runtime = runtime;
+    this.leaderChangeHandler = leaderChangeHandler;
+    for (int loopIndex = 0; loopIndex < layout.loopCount(); loopIndex++) {
+      outboxes.add(new ArrayList<>());
+    }
+  }
+
+  void sendToNode(int recipientNodeId, PeerMessage message) {
+    NodeEndpoint endpoint = directory.findEndpoint(recipientNodeId);
+    if (endpoint != null && recipientNodeId != nodeId) {
+      runtime.sendToNode(endpoint, message);
+    }
+  }
+
+  /** Drops the message if no leader is known; the sender retransmits when one is announced. */
+  void sendToLeader(int groupId, byte[] payload) {
+    PeerMessage message = new PeerMessage.ToLeader(nodeId, groupId, payload);
+    int leaderNodeId = directory.getRoute(groupId).getLeaderNodeId();
+    if (leaderNodeId == nodeId) {
+      sendToOwningLoop(groupId, message);
+    } else {
+      sendToNode(leaderNodeId, message);
+    }
+  }
+
+  void sendToOwningLoop(int groupId, PeerMessage message) {
+    outboxes.get(layout.getLoopIndex(groupId)).add(message);
+  }
+
+  void flushOutboxes() {
+    for (int loopIndex = 0; loopIndex < outboxes.size(); loopIndex++) {
+      List<PeerMessage> outbox = outboxes.get(loopIndex);
+      if (!outbox.isEmpty()) {
+        runtime.sendToLoop(loopIndex, List.copyOf(outbox));
+        outbox.clear();
+      }
+    }
+  }
+
+  void announceRoute(RouteRecord route) {
+    broadcast(Directory.newBuilder().addRoutes(route).build());
+  }
+
+  /** Sends {@code records} to every loop of this node and to every peer. */
+  void broadcast(Directory records) {
+    PeerMessage gossip = new PeerMessage.Gossip(nodeId, records);
+    outboxes.forEach(outbox -> outbox.add(gossip));
+    directory.listPeerIds().forEach(peerId -> sendToNode(peerId, gossip));
+  }
+
+  /** Tells the sender of a misdirected message who leads {@code groupId}. */
+  void correctRoute(int senderNodeId, int groupId) {
+    RouteRecord route = directory.getRoute(groupId);
+    if (route.getLeaderNodeId() != nodeId) {
+      sendGossip(senderNodeId, Directory.newBuilder().addRoutes(route));
+    }
+  }
+
+  /** Exchanges the directory with the next peer or, in a node's first round, with all. */
+  void runGossipRound() {
+    List<Integer> peerIds = directory.listPeerIds();
+    if (gossipRoundCount++ > 0 && !peerIds.isEmpty()) {
+      peerIds = List.of(peerIds.get(Math.floorMod(nodeId + gossipRoundCount, peerIds.size())));
+    }
+    peerIds.forEach(peerId -> sendGossip(peerId, directory.listAllRecords().setIsComplete(true)));
+  }
+
+  void handleGossip(PeerMessage.Gossip gossip) {
+    Directory received = gossip.directory();
+    received.getNodesList().forEach(directory::mergeNode);
+    for (RouteRecord route : received.getRoutesList()) {
+      if (directory.mergeRoute(route)) {
+        leaderChangeHandler.accept(route.getGroupId());
+      }
+    }
+    if (gossip.senderNodeId() != nodeId) {
+      PeerMessage localCopy = new PeerMessage.Gossip(nodeId, received);
+      outboxes.forEach(outbox -> outbox.add(localCopy));
+      if (received.getIsComplete()
+          && !received.equals(directory.listAllRecords().setIsComplete(true).build())) {
+        sendGossip(gossip.senderNodeId(), directory.listAllRecords());
+      }
+    }
+  }
+
+  /** Creates the answer for a client of a group of which this node has no replica. */
+  ReplyBatch createRedirect(int groupId) {
+    return createRedirectTo(directory.getRoute(groupId).getLeaderNodeId());
+  }
+
+  ReplyBatch createRedirectTo(int leaderNodeId) {
+    return ReplyBatch.newBuilder()
+        .setRedirect(
+            Redirect.newBuilder()
+                .setLeaderNodeId(leaderNodeId == nodeId ? 0 : leaderNodeId)
+                .setTopology(directory.getTopology()))
+        .build();
+  }
+
+  private void sendGossip(int peerId, Directory.Builder records) {
+    sendToNode(peerId, new PeerMessage.Gossip(nodeId, records.build()));
+  }
+}

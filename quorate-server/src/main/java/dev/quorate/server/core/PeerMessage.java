@@ -1,0 +1,30 @@
+package dev.quorate.server.core;
+
+import dev.quorate.raft.message.Message;
+import dev.quorate.raft.message.MessageBody;
+import dev.quorate.server.wire.Directory;
+
+/** A message between nodes, or between the loops of one. It may be lost, repeated or reordered. */
+public sealed interface PeerMessage {
+  int senderNodeId();
+
+  /** Returns whether the message is large and not urgent, so that it should not delay others. */
+  default boolean isBulk() {
+    return this instanceof Raft raft && raft.message().body() instanceof MessageBody.SnapshotChunk;
+  }
+
+  /** From one replica of a group to another. */
+  record Raft(Message message) implements PeerMessage {
+    @Override
+    public int senderNodeId() {
+      return message.senderNodeId();
+    }
+  }
+
+  /** From the coordinator of any group to that of the leader of {@code groupId}. */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody modifies the payload, or compares messages.
+  record ToLeader(int senderNodeId, int groupId, byte[] payload) implements PeerMessage {}
+
+  /** Addresses and leaders, for every loop of the recipient. */
+  record Gossip(int senderNodeId, Directory directory) implements PeerMessage {}
+}

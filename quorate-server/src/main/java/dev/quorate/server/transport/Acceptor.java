@@ -1,0 +1,236 @@
+package dev.quorate.server.transport;
+
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.server.admin.AdminService;
+import dev.quorate.server.config.RuntimeConfig;
+import dev.quorate.server.core.HelloValidator;
+import dev.quorate.server.security.Identity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts connections on the node's one port, and admits each according to its Hello. It has a loop
+ * of its own, so that neither a burst of connections nor an operator's request delays a group.
+ */
+final class Acceptor extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
+  private static final int MAX_HELLO_BYTES = 4 << 10;
+  private static final long HELLO_TIMEOUT_MS = 10_000;
+  private static final long ACCEPT_RETRY_DELAY_MS = 100;
+  private static final int MAX_HANDSHAKE_COUNT = 8_192;
+  private static final int MAX_PEER_CONNECTION_COUNT = 16_384;
+  private static final int MAX_OPERATOR_CONNECTION_COUNT = 256;
+
+  private final NodeContext context;
+  private final EventLoop loop;
+  private final List<GroupLoop> groupLoops;
+  private final AdminService adminService;
+  private final BufferBudget budget;
+  private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
+
+  /** Each purpose has its own limit, so that clients cannot lock out peers and operators. */
+  private final Map<Hello.Purpose, Semaphore> permits = new EnumMap<>(Hello.Purpose.class);
+
+  Acceptor(
+      NodeContext context, EventLoop loop, List<GroupLoop> groupLoops, AdminService adminService) {
+    this.context = context;
+    this.loop = loop;
+    this.groupLoops = groupLoops;
+    this.adminService = adminService;
+    RuntimeConfig limits = context.config().runtime();
+    budget = new BufferBudget((long) limits.maxBufferMib() << 20);
+    permits.put(Hello.Purpose.CLIENT, new Semaphore(limits.maxConnectionCount()));
+    permits.put(Hello.Purpose.PEER, new Semaphore(MAX_PEER_CONNECTION_COUNT));
+    permits.put(Hello.Purpose.ADMIN, new Semaphore(MAX_OPERATOR_CONNECTION_COUNT));
+    permits.put(Hello.Purpose.DISCOVERY, new Semaphore(MAX_HANDSHAKE_COUNT));
+  }
+
+  /** Starts to listen. It blocks, and must not be called on an event loop. */
+  void bind(InetSocketAddress address) throws IOException {
+    ServerChannel server = SocketProvider.createServerChannel();
+    server.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    server.pipeline().addLast(this);
+    loop.getNettyLoop().register(server).syncUninterruptibly();
+    ChannelFuture binding = server.bind(address).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on %s: %s"
+              .formatted(context.config().getListenAddress(), binding.cause().getMessage()),
+          binding.cause());
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext serverContext, Object accepted) {
+    Channel socket = (Channel) accepted;
+    if (!handshakePermits.tryAcquire()) {
+      socket.unsafe().closeForcibly();
+      return;
+    }
+    try {
+      context.sockets().prepareChannel(socket, /* isOutgoing= */ false);
+    } catch (ChannelException alreadyClosed) {
+      handshakePermits.release();
+      socket.unsafe().closeForcibly();
+      return;
+    }
+    FramedChannel channel = new FramedChannel(socket, loop, FrameListener.IGNORE_ALL);
+    channel.setListener(new Handshake(channel));
+    channel.register();
+  }
+
+  /** Out of file descriptors, accepting fails at once, so an immediate retry would spin. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext serverContext, Throwable cause) {
+    LOGGER.warn("Cannot accept a connection: {}", cause.toString());
+    serverContext.channel().config().setAutoRead(false);
+    loop.scheduleOnce(
+        () -> serverContext.channel().config().setAutoRead(true), ACCEPT_RETRY_DELAY_MS);
+  }
+
+  private void handleHello(FramedChannel channel, Hello hello) throws IOException {
+    Optional<Identity> identity = channel.readIdentity();
+    Optional<String> refusal =
+        identity
+            .flatMap(role -> findRoleRefusal(hello, role))
+            .or(() -> HelloValidator.findRefusal(hello, context.config()));
+    Semaphore purposePermits = permits.get(hello.getPurpose());
+    if (refusal.isPresent() || purposePermits == null) {
+      refuse(channel, Welcome.newBuilder().setRefusal(refusal.orElseThrow()));
+    } else if (purposePermits.tryAcquire()) {
+      channel.getChannel().closeFuture().addListener(_ -> purposePermits.release());
+      channel.getChannel().attr(ChannelCustomizer.CLIENT_NAME).set(hello.getClientName());
+      channel.getChannel().attr(ChannelCustomizer.PURPOSE).set(hello.getPurpose());
+      admit(channel, hello, identity);
+    } else {
+      refuse(
+          channel,
+          Welcome.newBuilder()
+              .setRefusal(
+                  "The node has reached its limit of " + hello.getPurpose() + " connections")
+              .setIsRetryable(true));
+    }
+  }
+
+  private static Optional<String> findRoleRefusal(Hello hello, Identity identity) {
+    boolean isPermitted =
+        switch (hello.getPurpose()) {
+          case CLIENT -> identity instanceof Identity.Service;
+          case PEER -> identity instanceof Identity.Node node && node.nodeId() == hello.getNodeId();
+          case ADMIN -> identity instanceof Identity.Operator;
+          case DISCOVERY, PURPOSE_UNSPECIFIED, UNRECOGNIZED -> true;
+        };
+    return isPermitted
+        ? Optional.empty()
+        : Optional.of(
+            "A certificate for %s does not permit this %s connection"
+                .formatted(identity.toUris(), hello.getPurpose()));
+  }
+
+  private void admit(FramedChannel channel, Hello hello, Optional<Identity> identity) {
+    switch (hello.getPurpose()) {
+      case CLIENT -> {
+        Identity.Service service =
+            identity.map(Identity.Service.class::cast).orElse(Identity.Service.UNRESTRICTED);
+        GroupLoop target = groupLoops.get(context.layout().getLoopIndex(hello.getGroupId()));
+        channel.moveToLoop(
+            target.getEventLoop(),
+            () -> {
+              channel.setBudget(budget);
+              channel.setListener(new ClientListener(channel, target, hello, service));
+              channel.sendFrame(target.getCore().createWelcome());
+            });
+      }
+      case PEER -> {
+        GroupLoop target =
+            groupLoops.get(Math.floorMod(hello.getEventLoopIndex(), groupLoops.size()));
+        channel.moveToLoop(target.getEventLoop(), () -> admitPeer(channel, target, hello));
+      }
+      default -> {
+        channel.setReadingPaused(true);
+        GroupLoop source = groupLoops.getFirst();
+        source.execute(
+            () -> {
+              Welcome welcome = source.getCore().createWelcome();
+              loop.execute(() -> admitOnThisLoop(channel, hello, welcome));
+            });
+      }
+    }
+  }
+
+  private static void admitPeer(FramedChannel channel, GroupLoop target, Hello hello) {
+    if (target.getCore().isNodeRemoved(hello.getNodeId())) {
+      String refusal = "Node " + hello.getNodeId() + " was removed from the cluster";
+      refuse(channel, Welcome.newBuilder().setRefusal(refusal));
+    } else {
+      channel.setListener(new PeerListener(channel, target.getCore(), hello.getNodeId()));
+      channel.sendFrame(target.getCore().createWelcome());
+    }
+  }
+
+  private void admitOnThisLoop(FramedChannel channel, Hello hello, Welcome welcome) {
+    channel.sendFrame(welcome);
+    if (hello.getPurpose() == Hello.Purpose.ADMIN) {
+      channel.setBudget(budget);
+      channel.setListener(new AdminListener(channel, loop, adminService));
+      channel.setReadingPaused(false);
+    } else {
+      channel.closeAfterFlush();
+    }
+  }
+
+  private static void refuse(FramedChannel channel, Welcome.Builder refusal) {
+    channel.sendFrame(refusal.build());
+    channel.closeAfterFlush();
+  }
+
+  /** The stage of a connection before its Hello. */
+  private final class Handshake implements FrameListener {
+    private final FramedChannel channel;
+    private final long deadlineMs = EventLoop.getMonotonicTimeMs() + HELLO_TIMEOUT_MS;
+
+    Handshake(FramedChannel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public int getMaxFrameBytes() {
+      return MAX_HELLO_BYTES;
+    }
+
+    @Override
+    public void handleFrame(ByteBuffer frame) throws IOException {
+      channel.setListener(IGNORE_ALL);
+      handshakePermits.release();
+      handleHello(channel, Hello.parseFrom(frame));
+    }
+
+    @Override
+    public void checkTimeouts(long nowMs) {
+      if (nowMs > deadlineMs) {
+        channel.close("no Hello within " + HELLO_TIMEOUT_MS + " ms");
+      }
+    }
+
+    @Override
+    public void handleClosed() {
+      handshakePermits.release();
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.quorate.server.transport;
+
+import dev.quorate.server.admin.AdminCodec;
+import dev.quorate.server.admin.AdminRequest;
+import dev.quorate.server.admin.AdminService;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletionException;
+
+/** Serves an operator's requests, one at a time. */
+final class AdminListener implements FrameListener {
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  private final FramedChannel channel;
+  private final EventLoop loop;
+  private final AdminService service;
+
+  AdminListener(FramedChannel channel, EventLoop loop, AdminService service) {
+    this.channel = channel;
+    this.loop = loop;
+    this.service = service;
+  }
+
+  @Override
+  public int getMaxFrameBytes() {
+    return MAX_REQUEST_BYTES;
+  }
+
+  @Override
+  public void handleFrame(ByteBuffer frame) throws IOException {
+    byte[] json = new byte[frame.remaining()];
+    frame.get(json);
+    AdminRequest request = AdminCodec.decodeRequest(json);
+    channel.setReadingPaused(true);
+    var _ =
+        service
+            .handleRequest(request)
+            .thenApplyAsync(AdminCodec::encodeResult, loop)
+            .exceptionally(failure -> AdminCodec.encodeFailure(unwrapFailure(failure)))
+            .thenAcceptAsync(this::sendResponse, loop);
+  }
+
+  private void sendResponse(byte[] response) {
+    channel.sendFrame(response, response.length);
+    channel.setReadingPaused(false);
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.quorate.server.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * A thread that runs turns: it handles all ready sockets and tasks, lets its owner finish the turn,
+ * and then writes once to each socket that has output.
+ *
+ * <p>Netty logs an exception from a task and continues. Here it would mean a violated invariant, so
+ * the loop instead stops before it sends anything more, and reports the failure.
+ */
+final class EventLoop implements Executor {
+  static final int TIMEOUT_CHECK_INTERVAL_MS = 250;
+
+  private static final long WAIT_FOR_INPUT = 0;
+  private static final long DO_NOT_WAIT = -1;
+  private static final int SCRATCH_BYTES = 256 << 10;
+
+  private final Thread thread;
+  private final ManualIoEventLoop nettyLoop;
+  private final Consumer<Throwable> failureHandler;
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private final Set<FramedChannel> channels = new LinkedHashSet<>();
+  private final List<FramedChannel> unflushedChannels = new ArrayList<>();
+  private final byte[] scratch = new byte[SCRATCH_BYTES];
+
+  private BooleanSupplier turnFinisher = () -> false;
+  private volatile boolean isStopping;
+
+  EventLoop(String threadName, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    thread = new FastThreadLocalThread(this::runTurns, threadName);
+    nettyLoop = new ManualIoEventLoop(thread, SocketProvider.createIoHandlerFactory());
+  }
+
+  static long getMonotonicTimeMs() {
+    return NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  void start() {
+    execute(() -> scheduleRepeatedly(this::checkTimeouts, TIMEOUT_CHECK_INTERVAL_MS));
+    thread.start();
+  }
+
+  /** Closes every channel of the loop and waits for the thread. Any other thread may call it. */
+  void stop() {
+    isStopping = true;
+    if (thread.getState() == Thread.State.NEW) {
+      // Only the loop's own thread can release its selector.
+      thread.start();
+    }
+    nettyLoop.wakeup();
+    termination.join();
+  }
+
+  /** Runs {@code task} as input of a later turn, unless the loop stops. Any thread may call it. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      nettyLoop.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException e) {
+      if (!isStopping) {
+        throw e;
+      }
+    }
+  }
+
+  void scheduleRepeatedly(Runnable task, long intervalMs) {
+    var _ = nettyLoop.scheduleWithFixedDelay(() -> runGuarded(task), 0, intervalMs, MILLISECONDS);
+  }
+
+  void scheduleOnce(Runnable task, long delayMs) {
+    var _ = nettyLoop.schedule(() -> runGuarded(task), delayMs, MILLISECONDS);
+  }
+
+  /** Runs {@code task} now, unless the loop is stopping, and stops the loop if it throws. */
+  void runGuarded(Runnable task) {
+    if (!isStopping) {
+      try {
+        task.run();
+      } catch (RuntimeException | Error failure) {
+        isStopping = true;
+        failureHandler.accept(failure);
+      }
+    }
+  }
+
+  /** Sets what runs between input and output. It returns whether work remains for another turn. */
+  void setTurnFinisher(BooleanSupplier finisher) {
+    turnFinisher = finisher;
+  }
+
+  ManualIoEventLoop getNettyLoop() {
+    return nettyLoop;
+  }
+
+  /** Returns an array of at least {@code sizeBytes} that is valid until the next call. */
+  byte[] borrowScratch(int sizeBytes) {
+    return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
+  }
+
+  void addChannel(FramedChannel channel) {
+    channels.add(channel);
+  }
+
+  void removeChannel(FramedChannel channel) {
+    channels.remove(channel);
+  }
+
+  void flushAtEndOfTurn(FramedChannel channel) {
+    unflushedChannels.add(channel);
+  }
+
+  private void runTurns() {
+    try {
+      runGuarded(
+          () -> {
+            boolean hasWork = false;
+            while (!isStopping) {
+              nettyLoop.run(hasWork ? DO_NOT_WAIT : WAIT_FOR_INPUT);
+              if (!isStopping) {
+                hasWork = turnFinisher.getAsBoolean();
+                flushChannels();
+              }
+            }
+          });
+      var _ = nettyLoop.shutdownGracefully(0, 0, MILLISECONDS);
+      while (!nettyLoop.isTerminated()) {
+        nettyLoop.runNow();
+      }
+    } finally {
+      termination.complete(true);
+    }
+  }
+
+  private void flushChannels() {
+    for (int index = 0; index < unflushedChannels.size(); index++) {
+      unflushedChannels.get(index).flushOutput();
+    }
+    unflushedChannels.clear();
+  }
+
+  private void checkTimeouts() {
+    long nowMs = getMonotonicTimeMs();
+    List.copyOf(channels).forEach(channel -> channel.checkTimeouts(nowMs));
+  }
+}

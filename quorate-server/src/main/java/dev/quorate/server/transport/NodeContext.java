@@ -1,0 +1,13 @@
+package dev.quorate.server.transport;
+
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.core.LoopLayout;
+import java.util.concurrent.Executor;
+
+/**
+ * What all loops of a node share.
+ *
+ * @param backgroundExecutor runs anything that blocks
+ */
+record NodeContext(
+    NodeConfig config, LoopLayout layout, SocketProvider sockets, Executor backgroundExecutor) {}

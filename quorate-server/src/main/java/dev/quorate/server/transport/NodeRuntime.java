@@ -1,0 +1,115 @@
+package dev.quorate.server.transport;
+
+import dev.quorate.server.admin.AdminService;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.TlsConfig;
+import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.LoopDispatcher;
+import dev.quorate.server.core.LoopLayout;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The threads and sockets of one node. */
+public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
+  private static final long TLS_RELOAD_INTERVAL_MS = 2_000;
+
+  private final NodeContext context;
+  private final InetSocketAddress listenAddress;
+  private final @Nullable ReloadingCredentials credentials;
+  private final ExecutorService handshakeExecutor;
+  private final EventLoop acceptorLoop;
+  private final List<GroupLoop> groupLoops = new ArrayList<>();
+
+  /**
+   * Checks the listen address and the TLS files, and starts idle event loops.
+   *
+   * @param failureHandler runs on a loop that has stopped because an invariant is violated
+   */
+  public NodeRuntime(
+      NodeConfig config,
+      ChannelCustomizer customizer,
+      Executor background,
+      Consumer<Throwable> failureHandler)
+      throws IOException {
+    listenAddress = resolveListenAddress(config);
+    TlsConfig tls = config.tls();
+    credentials = tls == null ? null : new ReloadingCredentials(tls, config.nodeId());
+
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    int groupCount = config.cluster().groupCount();
+    int loopCount = config.runtime().computeEventLoopCount(groupCount, processorCount);
+    String threadPrefix = "quorate-" + config.nodeId() + "-";
+    handshakeExecutor =
+        Executors.newFixedThreadPool(
+            Math.ceilDiv(processorCount, 2),
+            Thread.ofPlatform().name(threadPrefix + "tls-", 0).daemon().factory());
+    SocketProvider sockets =
+        new SocketProvider(loopCount + 1, customizer, credentials, handshakeExecutor);
+    context = new NodeContext(config, new LoopLayout(groupCount, loopCount), sockets, background);
+
+    acceptorLoop = new EventLoop(threadPrefix + "acceptor", failureHandler);
+    acceptorLoop.start();
+    for (int index = 0; index < loopCount; index++) {
+      EventLoop loop = new EventLoop(threadPrefix + "loop-" + index, failureHandler);
+      groupLoops.add(new GroupLoop(context, index, loop, groupLoops::get));
+    }
+  }
+
+  /** Opens the groups of {@code dataDirectory} and starts to accept connections. */
+  public void start(DataDirectory dataDirectory) throws IOException {
+    // Every loop has its first task queued before any loop can send it another.
+    groupLoops.forEach(loop -> loop.execute(() -> loop.openCore(dataDirectory)));
+    AdminService adminService = new AdminService(context.config(), this);
+    new Acceptor(context, acceptorLoop, groupLoops, adminService).bind(listenAddress);
+    groupLoops.forEach(loop -> loop.getEventLoop().start());
+    ReloadingCredentials reloading = credentials;
+    if (reloading != null) {
+      Runnable reload = () -> context.backgroundExecutor().execute(reloading::reloadFiles);
+      acceptorLoop.execute(() -> acceptorLoop.scheduleRepeatedly(reload, TLS_RELOAD_INTERVAL_MS));
+    }
+  }
+
+  @Override
+  public LoopLayout getLayout() {
+    return context.layout();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> callOnLoop(int loopIndex, Function<LoopCore, T> function) {
+    GroupLoop loop = groupLoops.get(loopIndex);
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(() -> result.complete(function.apply(loop.getCore())));
+    return result;
+  }
+
+  /** Closes every connection and waits for the loops. It must not be called on one of them. */
+  @Override
+  public void close() {
+    acceptorLoop.stop();
+    groupLoops.forEach(loop -> loop.getEventLoop().stop());
+    handshakeExecutor.shutdownNow();
+  }
+
+  private static InetSocketAddress resolveListenAddress(NodeConfig config) throws IOException {
+    InetSocketAddress address = config.getListenAddress().resolve();
+    String failurePrefix = "Cannot listen on " + config.getListenAddress();
+    if (address.isUnresolved()) {
+      throw new IOException(failurePrefix + ": the host name is unknown");
+    }
+    if (config.tls() == null && !address.getAddress().isLoopbackAddress()) {
+      throw new IOException(
+          failurePrefix + ": without a [tls] table, a node listens on a loopback address only");
+    }
+    return address;
+  }
+}

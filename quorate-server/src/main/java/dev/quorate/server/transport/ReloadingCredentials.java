@@ -1,0 +1,57 @@
+package dev.quorate.server.transport;
+
+import dev.quorate.server.config.TlsConfig;
+import dev.quorate.server.security.Identity;
+import dev.quorate.server.security.TlsCredentials;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's TLS credentials, which follow their files so that rotation needs no restart. */
+final class ReloadingCredentials {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingCredentials.class);
+
+  private final TlsConfig files;
+  private final int nodeId;
+  private volatile TlsCredentials current;
+  private @Nullable String lastFailure;
+
+  ReloadingCredentials(TlsConfig files, int nodeId) throws IOException {
+    this.files = files;
+    this.nodeId = nodeId;
+    current = loadCredentials(files, nodeId);
+  }
+
+  TlsCredentials getCurrent() {
+    return current;
+  }
+
+  /** Reads the files again, which blocks. While they are unusable, the old credentials stay. */
+  synchronized void reloadFiles() {
+    try {
+      TlsCredentials loaded = loadCredentials(files, nodeId);
+      lastFailure = null;
+      if (!loaded.hasSameCertificates(current)) {
+        current = loaded;
+        LOGGER.info("New connections use the changed TLS files");
+      }
+    } catch (IOException e) {
+      if (!Objects.equals(e.getMessage(), lastFailure)) {
+        lastFailure = e.getMessage();
+        LOGGER.warn("The TLS files were not reloaded: {}", lastFailure);
+      }
+    }
+  }
+
+  private static TlsCredentials loadCredentials(TlsConfig files, int nodeId) throws IOException {
+    TlsCredentials credentials = TlsCredentials.load(files);
+    if (!credentials.getIdentity().equals(new Identity.Node(nodeId))) {
+      throw new IOException(
+          "%s is for %s, but this is node %d"
+              .formatted(files.certificateFile(), credentials.getIdentity().toUris(), nodeId));
+    }
+    return credentials;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.quorate.server.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and configures a node's sockets, with epoll where it is available. */
+final class SocketProvider {
+  private static final int PAGE_BYTES = 8 << 10;
+
+  /** Pools grow by 1 MiB per loop, whatever the number of processors or connections. */
+  private static final int CHUNK_ORDER = 7;
+
+  private static final int CACHED_BUFFER_COUNT = 64;
+
+  private final ByteBufAllocator allocator;
+  private final ChannelCustomizer customizer;
+  private final @Nullable ReloadingCredentials credentials;
+  private final Executor handshakeExecutor;
+
+  /**
+   * @param handshakeExecutor runs the cryptography of TLS handshakes, which would otherwise stall
+   *     an event loop when hundreds of clients move to a new leader
+   */
+  SocketProvider(
+      int loopCount,
+      ChannelCustomizer customizer,
+      @Nullable ReloadingCredentials credentials,
+      Executor handshakeExecutor) {
+    this.allocator =
+        new PooledByteBufAllocator(
+            /* preferDirect= */ true,
+            loopCount,
+            loopCount,
+            PAGE_BYTES,
+            CHUNK_ORDER,
+            CACHED_BUFFER_COUNT,
+            CACHED_BUFFER_COUNT,
+            /* useCacheForAllThreads= */ false);
+    this.customizer = customizer;
+    this.credentials = credentials;
+    this.handshakeExecutor = handshakeExecutor;
+  }
+
+  static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  static ServerChannel createServerChannel() {
+    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  static Channel createOutgoingChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  /** Sets the options of an unregistered channel, and adds the handlers below the framing. */
+  void prepareChannel(Channel channel, boolean isOutgoing) {
+    channel.config().setAllocator(allocator);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    customizer.customizeChannel(channel);
+    if (credentials != null) {
+      SSLEngine engine = credentials.getCurrent().createEngine();
+      engine.setUseClientMode(isOutgoing);
+      SslHandler tls = new SslHandler(engine, handshakeExecutor);
+      tls.setCloseNotifyFlushTimeoutMillis(1);
+      channel.pipeline().addLast(tls);
+    }
+  }
+}
