@@ -1,5 +1,7 @@
 package dev.quorate.raft;
 
+import dev.quorate.raft.message.ClockOffset;
+import dev.quorate.raft.message.LocalTime;
 import dev.quorate.raft.message.LogPosition;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.message.MessageBody.MembershipQuery;
@@ -132,7 +134,7 @@ final class Election {
       // Avoids a split vote. Only once, because the sender may be unable to win.
       preVoterIds.clear();
     }
-    sendResponse(message, request, isGranted);
+    context.sendMessage(message.senderNodeId(), createResponse(message, request, isGranted));
   }
 
   /** Answers a request whose term is not above this replica's. */
@@ -140,13 +142,14 @@ final class Election {
     int votedNodeId = hardState.getVotedNodeId();
     if ((votedNodeId != 0 && votedNodeId != message.senderNodeId())
         || !isEligible(message, request)) {
-      sendResponse(message, request, false);
+      context.sendMessage(message.senderNodeId(), createResponse(message, request, false));
       return;
     }
     if (votedNodeId == 0) {
       hardState.recordVote(message.senderNodeId());
       recordLeaderContact(message.senderNodeId());
     }
+    VoteResponse grant = createResponse(message, request, true);
     long incarnation = hardState.getIncarnation();
     context
         .storage()
@@ -154,21 +157,25 @@ final class Election {
             () -> {
               if (hardState.getTerm() == message.term()
                   && hardState.getIncarnation() == incarnation) {
-                sendResponse(message, request, true);
+                context.sendMessage(message.senderNodeId(), grant);
               }
             });
   }
 
+  /**
+   * Counts a vote only if this run of the replica requested it. A candidate asks before its term
+   * and log are durable, so after a restart it may campaign in the same term with a shorter log.
+   */
   void handleVoteResponse(Message message, VoteResponse response) {
     IntSet granterIds = getGranterIds(response.kind());
     if (response.isGranted()
         && !granterIds.isEmpty()
         && response.requestTerm() == hardState.getTerm()
-        && response.requestPosition().equals(log.getLastPosition())
+        && context.groupClock().isForThisClock(response.clockOffset())
         && log.getMembership().isVoter(message.senderNodeId(), message.senderIncarnation())) {
       granterIds.add(message.senderNodeId());
       if (response.kind() == VoteKind.ELECTION) {
-        context.groupClock().observeTime(response.clockTerm(), response.timeMs());
+        context.groupClock().mergeVoterOffset(response.clockOffset());
       }
     }
   }
@@ -207,25 +214,19 @@ final class Election {
     }
     lastRequestMs = clock.getNowMs();
     LogPosition lastPosition = log.getLastPosition();
+    LocalTime sendTime = context.groupClock().getLocalTime();
     for (Member voter : log.getMembership().getVoters()) {
       if (!granterIds.contains(voter.nodeId())) {
         context.sendMessage(
-            voter.nodeId(), new VoteRequest(kind, lastPosition, voter.voterIncarnation()));
+            voter.nodeId(),
+            new VoteRequest(kind, lastPosition, voter.voterIncarnation(), sendTime));
       }
     }
   }
 
-  private void sendResponse(Message message, VoteRequest request, boolean isGranted) {
-    GroupClock groupClock = context.groupClock();
-    context.sendMessage(
-        message.senderNodeId(),
-        new VoteResponse(
-            request.kind(),
-            isGranted,
-            message.term(),
-            request.lastPosition(),
-            groupClock.getSourceTerm(),
-            groupClock.getTimeMs()));
+  private VoteResponse createResponse(Message message, VoteRequest request, boolean isGranted) {
+    ClockOffset clockOffset = context.groupClock().measureOffset(request.sendTime());
+    return new VoteResponse(request.kind(), isGranted, message.term(), clockOffset);
   }
 
   private IntSet getGranterIds(VoteKind kind) {

@@ -65,7 +65,7 @@ final class Follower {
 
   void handleAppendRequest(AppendRequest request) {
     round = Math.max(round, request.round());
-    context.groupClock().observeTime(context.getTerm(), request.timeMs());
+    context.groupClock().adoptLeaderOffset(request.clockOffset());
     LogPosition previous = request.previous();
     if (log.containsEntry(previous.index(), previous.term())) {
       appendEntries(request);
@@ -97,7 +97,9 @@ final class Follower {
     }
     if (hasProgress || context.clock().getNowMs() >= responseDeadlineMs) {
       responseDeadlineMs = Long.MAX_VALUE;
-      context.sendMessage(leaderNodeId, new AppendResponse(round, acknowledgedIndex));
+      context.sendMessage(
+          leaderNodeId,
+          new AppendResponse(round, acknowledgedIndex, context.groupClock().getLocalTime()));
     }
   }
 

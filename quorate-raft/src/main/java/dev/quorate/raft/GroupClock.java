@@ -1,47 +1,75 @@
 package dev.quorate.raft;
 
+import dev.quorate.raft.message.ClockOffset;
+import dev.quorate.raft.message.LocalTime;
+
 /**
  * This replica's estimate of the group time, which stamps log entries.
  *
- * <p>Group time advances with real time while a replica runs that can extrapolate it. When none
- * can, an unknown time has passed, and the next leader jumps past every deadline in the log.
+ * <p>An estimate is an upper bound of a leader's clock, so group time never advances less than real
+ * time across a leader change. When no voter has an estimate, an unknown time has passed, and the
+ * next leader jumps past every deadline in the log.
  */
 final class GroupClock {
   /** Far longer than any timeout of the application. */
   static final long JUMP_MS = 1L << 32;
 
   private final ReplicaHost host;
+  private final long clockId;
   private long offsetMs;
+
+  /** The latest term whose leader's clock the estimate bounds, or 0 if there is no estimate. */
   private long sourceTerm;
 
-  GroupClock(ReplicaHost host) {
+  GroupClock(ReplicaHost host, long clockId) {
     this.host = host;
+    this.clockId = clockId;
   }
 
-  /** Returns the latest term whose leader's clock the estimate covers, or 0 if there is none. */
-  long getSourceTerm() {
-    return sourceTerm;
-  }
-
-  /** Returns the estimate, or 0 if there is none. */
   long getTimeMs() {
-    return sourceTerm == 0 ? 0 : host.getMonotonicTimeMs() + offsetMs;
+    return host.getMonotonicTimeMs() + offsetMs;
   }
 
-  /** Merges a reading that derives from the clock of the leader of {@code term}, unless it is 0. */
-  void observeTime(long term, long timeMs) {
-    if (term == 0) {
-      return;
+  LocalTime getLocalTime() {
+    return new LocalTime(clockId, host.getMonotonicTimeMs());
+  }
+
+  /** Returns whether {@code offset} answers a message that was sent since this replica started. */
+  boolean isForThisClock(ClockOffset offset) {
+    return offset.clockId() == clockId;
+  }
+
+  /** Bounds a peer's offset: the group time was at most the present one when it read its clock. */
+  ClockOffset measureOffset(LocalTime peerTime) {
+    // One more millisecond covers the rounding of both readings.
+    return new ClockOffset(peerTime.clockId(), sourceTerm, getTimeMs() + 1 - peerTime.timeMs());
+  }
+
+  /** Replaces the estimate with the current leader's, so that clock drift does not accumulate. */
+  void adoptLeaderOffset(ClockOffset offset) {
+    if (isForThisClock(offset) && offset.term() > 0) {
+      offsetMs = offset.offsetMs();
+      sourceTerm = offset.term();
     }
-    long observedOffsetMs = timeMs - host.getMonotonicTimeMs();
-    offsetMs = sourceTerm == 0 ? observedOffsetMs : Math.max(offsetMs, observedOffsetMs);
-    sourceTerm = Math.max(sourceTerm, term);
   }
 
-  /** Makes this the clock of the leader of {@code term}, after its voters' readings are merged. */
+  /** Raises the estimate to a voter's, unless that derives from an earlier leader. */
+  void mergeVoterOffset(ClockOffset offset) {
+    if (offset.term() > 0 && offset.term() >= sourceTerm) {
+      raiseOffset(offset.term(), offset.offsetMs());
+    }
+  }
+
+  /** Makes this the clock of the leader of {@code term}, after its voters' offsets are merged. */
   void startTerm(long term, RaftLog log) {
     // An estimate from before the last entry's term may have missed a jump.
     boolean isContinuous = sourceTerm >= log.getLastPosition().term();
-    observeTime(term, log.getTimeMs(log.getLastIndex()) + (isContinuous ? 0 : JUMP_MS));
+    long minimumTimeMs = log.getTimeMs(log.getLastIndex()) + (isContinuous ? 0 : JUMP_MS);
+    raiseOffset(term, minimumTimeMs - host.getMonotonicTimeMs());
+  }
+
+  private void raiseOffset(long term, long minimumOffsetMs) {
+    offsetMs = sourceTerm == 0 ? minimumOffsetMs : Math.max(offsetMs, minimumOffsetMs);
+    sourceTerm = term;
   }
 }

@@ -90,6 +90,7 @@ final class Leader {
     if (replicator != null
         && replicator.recordResponse(message.senderIncarnation(), response.round())) {
       replicator.recordMatch(response.matchIndex());
+      replicator.recordClockReading(response.sendTime());
       rememberAcknowledgement(replicator);
     }
   }

@@ -115,7 +115,8 @@ final class MessageDispatcher {
   /** Returns null if the sender is not the leader. A replaced one is told the current term. */
   private @Nullable Follower findFollower(Message message) {
     if (message.term() < context.getTerm()) {
-      context.sendMessage(message.senderNodeId(), new AppendResponse(0, 0));
+      context.sendMessage(
+          message.senderNodeId(), new AppendResponse(0, 0, context.groupClock().getLocalTime()));
       return null;
     }
     if (roles.hasOtherLeader(message.senderNodeId())) {

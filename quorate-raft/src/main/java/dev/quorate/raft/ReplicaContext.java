@@ -46,8 +46,9 @@ record ReplicaContext(
       hardState.startNewIncarnation(random);
     }
     TimeoutClock clock = new TimeoutClock(host, options.settings().heartbeatIntervalMs());
+    GroupClock groupClock = new GroupClock(host, random.nextLong());
     return new ReplicaContext(
-        options, host, random, channel, storage, log, hardState, clock, new GroupClock(host));
+        options, host, random, channel, storage, log, hardState, clock, groupClock);
   }
 
   int getGroupId() {

@@ -1,6 +1,8 @@
 package dev.quorate.raft;
 
 import dev.quorate.raft.message.Acknowledgement;
+import dev.quorate.raft.message.ClockOffset;
+import dev.quorate.raft.message.LocalTime;
 import dev.quorate.raft.message.MessageBody.AppendRejection;
 import dev.quorate.raft.message.MessageBody.AppendRequest;
 import dev.quorate.raft.message.MessageBody.SnapshotResponse;
@@ -52,6 +54,7 @@ final class Replicator {
 
   private long lastSendMs = TimeoutClock.NEVER;
   private long lastResponseMs = TimeoutClock.NEVER;
+  private ClockOffset clockOffset = ClockOffset.NONE;
   private List<Acknowledgement> unsentAcknowledgements = List.of();
 
   Replicator(ReplicaContext context, Applier applier, int nodeId) {
@@ -152,6 +155,15 @@ final class Replicator {
     }
   }
 
+  /** Keeps the tightest bound, but lets it rise slowly to follow a clock that drifts. */
+  void recordClockReading(LocalTime sendTime) {
+    ClockOffset sample = context.groupClock().measureOffset(sendTime);
+    long limitMs =
+        sample.clockId() == clockOffset.clockId() ? clockOffset.offsetMs() + 1 : Long.MAX_VALUE;
+    clockOffset =
+        new ClockOffset(sample.clockId(), sample.term(), Math.min(sample.offsetMs(), limitMs));
+  }
+
   void handleRejection(AppendRejection rejection) {
     if (rejection.round() <= rewindRound || mode == Mode.SNAPSHOT) {
       return;
@@ -201,7 +213,7 @@ final class Replicator {
         nodeId,
         new AppendRequest(
             round,
-            context.groupClock().getTimeMs(),
+            clockOffset,
             log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex())),
             entries,
             log.getCommitIndex(),

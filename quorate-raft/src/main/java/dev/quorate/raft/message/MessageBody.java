@@ -19,38 +19,30 @@ public sealed interface MessageBody {
    *
    * @param voterIncarnation the incarnation that the candidate's membership lists for the recipient
    */
-  record VoteRequest(VoteKind kind, LogPosition lastPosition, long voterIncarnation)
+  record VoteRequest(
+      VoteKind kind, LogPosition lastPosition, long voterIncarnation, LocalTime sendTime)
       implements MessageBody {}
 
   /**
    * Answers a {@link VoteRequest}.
    *
    * @param requestTerm the term of the request
-   * @param requestPosition the position in the request. A candidate sends before its log is
-   *     durable, so after a restart it may have a log for which the vote was not granted.
-   * @param clockTerm the term of the leader from which {@code timeMs} is extrapolated; 0 if none
-   * @param timeMs the voter's estimate of the group time
+   * @param clockOffset the voter's estimate of the group time for the candidate's clock
    */
-  record VoteResponse(
-      VoteKind kind,
-      boolean isGranted,
-      long requestTerm,
-      LogPosition requestPosition,
-      long clockTerm,
-      long timeMs)
+  record VoteResponse(VoteKind kind, boolean isGranted, long requestTerm, ClockOffset clockOffset)
       implements MessageBody {}
 
   /**
    * Replicates entries, or is a heartbeat if it has none.
    *
    * @param round increases with each turn of the leader; responses echo it
-   * @param timeMs the leader's group time
+   * @param clockOffset the group time for the recipient's clock, once it has responded
    * @param replicatedIndex every member has the entries up to here, so they can leave memory
    * @param acknowledgements those of all members about twice a second, and otherwise empty
    */
   record AppendRequest(
       long round,
-      long timeMs,
+      ClockOffset clockOffset,
       LogPosition previous,
       List<LogEntry> entries,
       long commitIndex,
@@ -63,7 +55,7 @@ public sealed interface MessageBody {
    *
    * @param matchIndex the last index that matches the leader's log and is durable
    */
-  record AppendResponse(long round, long matchIndex) implements MessageBody {}
+  record AppendResponse(long round, long matchIndex, LocalTime sendTime) implements MessageBody {}
 
   /**
    * Reports that the follower lacks the previous entry of the request of {@code round}.

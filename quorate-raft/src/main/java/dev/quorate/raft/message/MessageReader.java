@@ -54,17 +54,13 @@ final class MessageReader {
 
   private MessageBody readBody() throws MalformedMessageException {
     return switch (readTag(BODY_TYPES)) {
-      case VOTE_REQUEST -> new VoteRequest(readTag(VOTE_KINDS), readPosition(), input.getLong());
+      case VOTE_REQUEST ->
+          new VoteRequest(readTag(VOTE_KINDS), readPosition(), input.getLong(), readLocalTime());
       case VOTE_RESPONSE ->
           new VoteResponse(
-              readTag(VOTE_KINDS),
-              readTag(BOOLEANS),
-              readCounter(),
-              readPosition(),
-              readCounter(),
-              readCounter());
+              readTag(VOTE_KINDS), readTag(BOOLEANS), readCounter(), readClockOffset());
       case APPEND_REQUEST -> readAppendRequest();
-      case APPEND_RESPONSE -> new AppendResponse(readCounter(), readCounter());
+      case APPEND_RESPONSE -> new AppendResponse(readCounter(), readCounter(), readLocalTime());
       case APPEND_REJECTION -> new AppendRejection(readCounter(), readCounter());
       case SNAPSHOT_CHUNK ->
           new SnapshotChunk(
@@ -83,7 +79,7 @@ final class MessageReader {
 
   private AppendRequest readAppendRequest() throws MalformedMessageException {
     long round = readCounter();
-    long timeMs = readCounter();
+    ClockOffset clockOffset = readClockOffset();
     LogPosition previous = readPosition();
     int entryCount = readLength();
     List<LogEntry> entries = new ArrayList<>();
@@ -97,7 +93,7 @@ final class MessageReader {
       acknowledgements.add(readAcknowledgement());
     }
     return new AppendRequest(
-        round, timeMs, previous, entries, commitIndex, replicatedIndex, acknowledgements);
+        round, clockOffset, previous, entries, commitIndex, replicatedIndex, acknowledgements);
   }
 
   private LogEntry readEntry(long index) throws MalformedMessageException {
@@ -112,6 +108,14 @@ final class MessageReader {
   private Acknowledgement readAcknowledgement() throws MalformedMessageException {
     return new Acknowledgement(
         input.getInt(), input.getLong(), readCounter(), readCounter(), readCounter());
+  }
+
+  private LocalTime readLocalTime() {
+    return new LocalTime(input.getLong(), input.getLong());
+  }
+
+  private ClockOffset readClockOffset() throws MalformedMessageException {
+    return new ClockOffset(input.getLong(), readCounter(), input.getLong());
   }
 
   private LogPosition readPosition() throws MalformedMessageException {

@@ -46,15 +46,14 @@ final class MessageWriter {
         writeEnum(request.kind());
         writePosition(request.lastPosition());
         writeLong(request.voterIncarnation());
+        writeLocalTime(request.sendTime());
       }
       case VoteResponse response -> {
         writeEnum(BodyType.VOTE_RESPONSE);
         writeEnum(response.kind());
         writeByte(response.isGranted() ? 1 : 0);
         writeLong(response.requestTerm());
-        writePosition(response.requestPosition());
-        writeLong(response.clockTerm());
-        writeLong(response.timeMs());
+        writeClockOffset(response.clockOffset());
       }
       case AppendRequest request -> {
         writeEnum(BodyType.APPEND_REQUEST);
@@ -64,6 +63,7 @@ final class MessageWriter {
         writeEnum(BodyType.APPEND_RESPONSE);
         writeLong(response.round());
         writeLong(response.matchIndex());
+        writeLocalTime(response.sendTime());
       }
       case AppendRejection rejection -> {
         writeEnum(BodyType.APPEND_REJECTION);
@@ -104,7 +104,7 @@ final class MessageWriter {
 
   private void writeAppendRequest(AppendRequest request) {
     writeLong(request.round());
-    writeLong(request.timeMs());
+    writeClockOffset(request.clockOffset());
     writePosition(request.previous());
     writeInt(request.entries().size());
     for (LogEntry entry : request.entries()) {
@@ -132,6 +132,17 @@ final class MessageWriter {
     writeLong(acknowledgement.term());
     writeLong(acknowledgement.index());
     writeLong(acknowledgement.committedIndex());
+  }
+
+  private void writeLocalTime(LocalTime time) {
+    writeLong(time.clockId());
+    writeLong(time.timeMs());
+  }
+
+  private void writeClockOffset(ClockOffset offset) {
+    writeLong(offset.clockId());
+    writeLong(offset.term());
+    writeLong(offset.offsetMs());
   }
 
   private void writePosition(LogPosition position) {

@@ -33,16 +33,18 @@ import net.jqwik.api.constraints.Size;
 class MessageCodecTest {
   private static final LogPosition POSITION = new LogPosition(11, 12);
   private static final Acknowledgement ACKNOWLEDGEMENT = new Acknowledgement(21, 22, 23, 24, 25);
+  private static final LocalTime LOCAL_TIME = new LocalTime(-51, -52);
+  private static final ClockOffset CLOCK_OFFSET = new ClockOffset(-61, 62, -63);
   private static final ByteString BYTES = ByteString.copyFromUtf8("bytes");
 
   // Every field has another value, so the round trip detects swapped fields.
   private static final List<MessageBody> BODIES =
       List.of(
-          new VoteRequest(VoteKind.ELECTION, POSITION, 31),
-          new VoteResponse(VoteKind.PRE_VOTE, true, 31, POSITION, 32, 33),
+          new VoteRequest(VoteKind.ELECTION, POSITION, 31, LOCAL_TIME),
+          new VoteResponse(VoteKind.PRE_VOTE, true, 31, CLOCK_OFFSET),
           new AppendRequest(
               31,
-              32,
+              CLOCK_OFFSET,
               POSITION,
               List.of(
                   new LogEntry(13, 41, 42, 1, new byte[] {1, 2, 3}),
@@ -50,7 +52,7 @@ class MessageCodecTest {
               33,
               34,
               List.of(ACKNOWLEDGEMENT)),
-          new AppendResponse(31, 32),
+          new AppendResponse(31, 32, LOCAL_TIME),
           new AppendRejection(31, 32),
           new SnapshotChunk(31, new SnapshotDescriptor(32, 33, 34, BYTES), 35, BYTES.substring(1)),
           new SnapshotResponse(31, 32, true),

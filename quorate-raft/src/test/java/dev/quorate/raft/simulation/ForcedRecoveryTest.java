@@ -18,7 +18,7 @@ class ForcedRecoveryTest {
   void witnessedIndexHaltsGroupUntilForcedRecovery(@ForAll long seed) {
     SimulatedCluster cluster = startGroupWithBackups(seed);
     LogPosition lost = cluster.commitEntries(20);
-    restoreAllNodes(cluster);
+    restoreNodes(cluster, getFounders(cluster));
 
     assertThat(presentPosition(cluster, lost)).isFalse();
     waitUntilAllHalt(cluster);
@@ -42,7 +42,7 @@ class ForcedRecoveryTest {
       cluster.runFor(200);
     }
     long lostTerm = cluster.commitEntries(1).term();
-    restoreAllNodes(cluster);
+    restoreNodes(cluster, getFounders(cluster));
 
     assertThat(presentPosition(cluster, new LogPosition(lostTerm, 0))).isFalse();
     waitUntilAllHalt(cluster);
@@ -73,12 +73,7 @@ class ForcedRecoveryTest {
     SimulatedCluster cluster = startGroupWithBackups(seed);
     cluster.commitEntries(20);
     cluster.runFor(1_000);
-    cluster.getInvariants().expectLoss();
-    getFounders(cluster).forEach(SimulatedNode::kill);
-    for (int nodeId = 2; nodeId <= 3; nodeId++) {
-      cluster.getNode(nodeId).replaceFilesWithBackup();
-      cluster.getNode(nodeId).start();
-    }
+    restoreNodes(cluster, getFounders(cluster).subList(1, 3));
     cluster.commitEntries(30);
 
     cluster.getNode(1).start();
@@ -131,13 +126,13 @@ class ForcedRecoveryTest {
     return cluster.getNodes().subList(0, 3);
   }
 
-  /** Leaves no replica that remembers the lost entries, so the group elects a leader. */
-  private static void restoreAllNodes(SimulatedCluster cluster) {
+  /** Starts only {@code nodes}, once no message in flight can reveal that they are outdated. */
+  private static void restoreNodes(SimulatedCluster cluster, List<SimulatedNode> nodes) {
     cluster.getInvariants().expectLoss();
     getFounders(cluster).forEach(SimulatedNode::kill);
     cluster.runFor(100);
-    getFounders(cluster).forEach(SimulatedNode::replaceFilesWithBackup);
-    getFounders(cluster).forEach(SimulatedNode::start);
+    nodes.forEach(SimulatedNode::replaceFilesWithBackup);
+    nodes.forEach(SimulatedNode::start);
   }
 
   private static boolean presentPosition(SimulatedCluster cluster, LogPosition position) {

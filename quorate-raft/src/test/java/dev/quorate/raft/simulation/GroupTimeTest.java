@@ -17,7 +17,7 @@ class GroupTimeTest {
 
     cluster.getNode(1).pauseFor(10_000);
 
-    assertThat(measureOffsetMs(cluster) - offsetMs).isBetween(-5L, 0L);
+    assertThat(measureOffsetMs(cluster) - offsetMs).isBetween(0L, 5L);
   }
 
   @Property(seed = "2")
@@ -34,7 +34,7 @@ class GroupTimeTest {
     cluster.getNode(2).start();
 
     assertThat(cluster.waitForLeader().getId()).isEqualTo(2);
-    assertThat(measureOffsetMs(cluster) - offsetMs).isBetween(-5L, 0L);
+    assertThat(measureOffsetMs(cluster) - offsetMs).isBetween(0L, 5L);
   }
 
   @Property(seed = "3")

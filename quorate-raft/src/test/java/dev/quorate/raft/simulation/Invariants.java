@@ -21,7 +21,7 @@ final class Invariants {
   private final Map<Long, Integer> leaderByTerm = new HashMap<>();
   private final Map<LogPosition, Long> appendTimesMs = new HashMap<>();
   private ClockLag lastClockLag;
-  private long maxMessageDelayMs;
+
   private boolean isLossExpected;
 
   Invariants(RaftSettings settings) {
@@ -45,10 +45,6 @@ final class Invariants {
   /** Stops comparing replicas, for a scenario that destroys committed entries on purpose. */
   void expectLoss() {
     isLossExpected = true;
-  }
-
-  void recordMessageDelay(long delayMs) {
-    maxMessageDelayMs = Math.max(maxMessageDelayMs, delayMs);
   }
 
   void recordAppend(LogPosition position, long simulatedTimeMs) {
@@ -136,7 +132,7 @@ final class Invariants {
     }
   }
 
-  /** Each election may lose the delay of an append and of a vote, and no more. */
+  /** Between any two entries, the group time advances at least as much as the simulated time. */
   private void checkGroupTime(long index, AppliedEntry entry) {
     if (!history.isEmpty() && entry.timeMs() < history.getLast().timeMs()) {
       failInvariant("GroupTimeNeverDecreases", "%s follows %s", entry, history.getLast());
@@ -146,9 +142,7 @@ final class Invariants {
       return;
     }
     ClockLag lag = new ClockLag(entry.term(), appendTimeMs - entry.timeMs());
-    if (lastClockLag != null
-        && lag.lagMs() - lastClockLag.lagMs()
-            > 2 * maxMessageDelayMs * (lag.term() - lastClockLag.term())) {
+    if (lastClockLag != null && lag.lagMs() > lastClockLag.lagMs()) {
       failInvariant("GroupTimeKeepsPace", "%s follows %s", lag, lastClockLag);
     }
     lastClockLag = lag;

@@ -92,9 +92,8 @@ final class SimulatedCluster {
   }
 
   void sendMessage(Message message) {
-    long sendTimeMs = scheduler.getNowMs();
-    network.sendMessage(
-        message, copy -> getNode(copy.recipientNodeId()).receiveMessage(copy, sendTimeMs));
+
+    network.sendMessage(message, copy -> getNode(copy.recipientNodeId()).receiveMessage(copy));
   }
 
   void isolateNode(int nodeId) {

@@ -119,9 +119,9 @@ final class SimulatedNode {
     }
   }
 
-  void receiveMessage(Message message, long sendTimeMs) {
+  void receiveMessage(Message message) {
     if (process != null) {
-      process.receiveMessage(message, sendTimeMs);
+      process.receiveMessage(message);
     }
   }
 

@@ -101,10 +101,9 @@ final class SimulatedProcess implements ReplicaHost {
     scheduleTurn();
   }
 
-  void receiveMessage(Message message, long sendTimeMs) {
+  void receiveMessage(Message message) {
     submit(
         () -> {
-          cluster.getInvariants().recordMessageDelay(scheduler.getNowMs() - sendTimeMs);
           if (replica == null && !isDeleting && message.isInvitation()) {
             openReplica();
           }
