@@ -2,7 +2,6 @@ package dev.quorate.raft;
 
 import dev.quorate.raft.storage.GroupStorage;
 import dev.quorate.raft.storage.LogEntry;
-import dev.quorate.raft.storage.OutgoingSnapshot;
 import dev.quorate.raft.storage.SnapshotDescriptor;
 
 /** Feeds committed entries to the state machine, and saves and loads its snapshots. */
@@ -15,7 +14,6 @@ final class Applier {
   private final StateMachine stateMachine;
   private long appliedIndex;
   private long bytesSinceSnapshot;
-  private long snapshotSizeBytes;
   private int pendingLoadCount;
 
   Applier(ReplicaContext context, StateMachine stateMachine) {
@@ -31,10 +29,6 @@ final class Applier {
 
   long getAppliedIndex() {
     return appliedIndex;
-  }
-
-  long getSnapshotSizeBytes() {
-    return snapshotSizeBytes;
   }
 
   boolean isLoadingSnapshot() {
@@ -56,7 +50,8 @@ final class Applier {
     }
     bytesSinceSnapshot += appliedBytes;
     // A large state is saved less often, so snapshots never write more than the log does.
-    if (bytesSinceSnapshot >= Math.max(settings.snapshotThresholdBytes(), snapshotSizeBytes)) {
+    if (bytesSinceSnapshot
+        >= Math.max(settings.snapshotThresholdBytes(), storage.getSnapshotSizeBytes())) {
       saveSnapshot();
     }
   }
@@ -91,7 +86,7 @@ final class Applier {
         snapshot,
         stateMachine.captureSnapshot(),
         log.getEntries(appliedIndex + 1, Long.MAX_VALUE),
-        this::measureSnapshot);
+        () -> {});
   }
 
   /** Replaces the state with storage's current {@code snapshot}. Nothing is applied meanwhile. */
@@ -104,16 +99,7 @@ final class Applier {
             installer.run();
             appliedIndex = snapshot.index();
             bytesSinceSnapshot = 0;
-            measureSnapshot();
           }
         });
-  }
-
-  private void measureSnapshot() {
-    if (storage.getSnapshot().index() > 0) {
-      try (OutgoingSnapshot snapshot = storage.openOutgoingSnapshot()) {
-        snapshotSizeBytes = snapshot.getSizeBytes();
-      }
-    }
   }
 }

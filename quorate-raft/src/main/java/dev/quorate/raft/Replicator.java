@@ -232,7 +232,7 @@ final class Replicator {
     long pinnedBytes = log.countBytes(matchIndex, applier.getAppliedIndex());
     boolean hasCaughtUp = mode == Mode.CATCH_UP && pinnedBytes <= settings.maxRetainedBytes() / 2;
     if (hasCaughtUp
-        || pinnedBytes > settings.maxCatchUpBytes() + 2 * applier.getSnapshotSizeBytes()
+        || pinnedBytes > settings.maxCatchUpBytes() + 2 * context.storage().getSnapshotSizeBytes()
         || clock.getElapsedMs(lastResponseMs)
             > PIN_TIMEOUT_FACTOR * settings.getProgressTimeoutMs()) {
       endSnapshotTransfer(Mode.PIPELINE);
