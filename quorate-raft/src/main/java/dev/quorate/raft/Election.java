@@ -94,7 +94,8 @@ final class Election {
   void suspectLeader() {
     leaderContactMs = TimeoutClock.NEVER;
     suspicionEndMs = clock.getNowMs() + settings.heartbeatIntervalMs() / 2;
-    long delayMs = context.random().nextInt(settings.heartbeatIntervalMs() / 2 + 1);
+    long delayMs =
+        getLoadingDelayMs() + context.random().nextInt(settings.heartbeatIntervalMs() / 2 + 1);
     deadlineMs = Math.min(deadlineMs, clock.getNowMs() + delayMs);
   }
 
@@ -233,14 +234,18 @@ final class Election {
     return kind == VoteKind.PRE_VOTE ? preVoterIds : voterIds;
   }
 
+  /** A replica that is loading a snapshot could not serve yet, so it lets the others go first. */
+  private long getLoadingDelayMs() {
+    return applier.isLoadingSnapshot() ? settings.electionTimeoutMs() : 0;
+  }
+
   private void resetDeadline() {
     int timeoutMs = settings.electionTimeoutMs();
-    // A replica that is loading a snapshot could not serve yet, so it lets the others go first.
-    long extraDelayMs = applier.isLoadingSnapshot() ? timeoutMs : 0;
+
     deadlineMs =
         clock.getNowMs()
             + timeoutMs
-            + extraDelayMs
+            + getLoadingDelayMs()
             + context.random().nextInt(timeoutMs * 2 / 5 + 1);
   }
 }

@@ -99,7 +99,11 @@ final class Follower {
       responseDeadlineMs = Long.MAX_VALUE;
       context.sendMessage(
           leaderNodeId,
-          new AppendResponse(round, acknowledgedIndex, context.groupClock().getLocalTime()));
+          new AppendResponse(
+              round,
+              acknowledgedIndex,
+              applier.getAppliedIndex(),
+              context.groupClock().getLocalTime()));
     }
   }
 

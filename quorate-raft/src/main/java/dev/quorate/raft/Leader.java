@@ -89,8 +89,7 @@ final class Leader {
     Replicator replicator = replicators.findReplicator(message.senderNodeId());
     if (replicator != null
         && replicator.recordResponse(message.senderIncarnation(), response.round())) {
-      replicator.recordMatch(response.matchIndex());
-      replicator.recordClockReading(response.sendTime());
+      replicator.handleResponse(response);
       rememberAcknowledgement(replicator);
     }
   }
@@ -152,9 +151,8 @@ final class Leader {
     if (clock.getNowMs() >= nextPublicationMs) {
       publishAcknowledgements();
     }
-    if (log.getCommitIndex() > log.getDurableIndex()
-        && log.getWriteDelayMs(clock.getNowMs()) > context.getSettings().getProgressTimeoutMs()) {
-      // The followers' disks work and this one does not, so it would soon refuse appends.
+    if (applier.isLoadingSnapshot() || isDiskStalled()) {
+      // This replica cannot serve, or soon will not, and another may be able to.
       transfer.startTransfer(0);
     }
     long replicatedIndex =
@@ -176,6 +174,11 @@ final class Leader {
       isServing = false;
       stateMachine.stopLeading();
     }
+  }
+
+  private boolean isDiskStalled() {
+    return log.getCommitIndex() > log.getDurableIndex()
+        && log.getWriteDelayMs(clock.getNowMs()) > context.getSettings().getProgressTimeoutMs();
   }
 
   private void publishAcknowledgements() {

@@ -5,15 +5,16 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transfers leadership. The leader keeps serving until the target is close behind, then sends it
- * the rest of the log and a {@link TimeoutNow} in one turn and steps down, so the group is
- * unavailable for one election round trip only.
+ * Transfers leadership. The leader keeps serving until the target's disk and state machine are
+ * close behind, then sends it the rest of the log and a {@link TimeoutNow} in one turn and steps
+ * down, so the group is unavailable for one election round trip only.
  */
 final class LeadershipTransfer {
   private final ReplicaContext context;
   private final ReplicatorSet replicators;
   private @Nullable Replicator target;
-  private long requiredIndex;
+  private long requiredMatchIndex;
+  private long requiredAppliedIndex;
   private long startMs;
 
   LeadershipTransfer(ReplicaContext context, ReplicatorSet replicators) {
@@ -33,9 +34,12 @@ final class LeadershipTransfer {
     target =
         replicators.getReachableVoters().stream()
             .filter(voter -> nodeId == 0 || voter.getNodeId() == nodeId)
-            .max(Comparator.comparingLong(Replicator::getMatchIndex))
+            .max(
+                Comparator.comparingLong(
+                    voter -> Math.min(voter.getMatchIndex(), voter.getAppliedIndex())))
             .orElse(null);
-    requiredIndex = context.log().getLastIndex();
+    requiredMatchIndex = context.log().getLastIndex();
+    requiredAppliedIndex = context.log().getCommitIndex();
     startMs = context.clock().getNowMs();
     return target != null;
   }
@@ -45,7 +49,10 @@ final class LeadershipTransfer {
     if (target == null) {
       return false;
     }
-    if (target.isVoter() && target.getMatchIndex() >= requiredIndex && target.hasSentAllEntries()) {
+    if (target.isVoter()
+        && target.getMatchIndex() >= requiredMatchIndex
+        && target.getAppliedIndex() >= requiredAppliedIndex
+        && target.hasSentAllEntries()) {
       context.sendMessage(target.getNodeId(), new TimeoutNow(context.log().getLastPosition()));
       return true;
     }

@@ -116,7 +116,7 @@ final class MessageDispatcher {
   private @Nullable Follower findFollower(Message message) {
     if (message.term() < context.getTerm()) {
       context.sendMessage(
-          message.senderNodeId(), new AppendResponse(0, 0, context.groupClock().getLocalTime()));
+          message.senderNodeId(), new AppendResponse(0, 0, 0, context.groupClock().getLocalTime()));
       return null;
     }
     if (roles.hasOtherLeader(message.senderNodeId())) {

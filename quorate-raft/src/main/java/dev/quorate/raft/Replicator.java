@@ -5,6 +5,7 @@ import dev.quorate.raft.message.ClockOffset;
 import dev.quorate.raft.message.LocalTime;
 import dev.quorate.raft.message.MessageBody.AppendRejection;
 import dev.quorate.raft.message.MessageBody.AppendRequest;
+import dev.quorate.raft.message.MessageBody.AppendResponse;
 import dev.quorate.raft.message.MessageBody.SnapshotResponse;
 import dev.quorate.raft.storage.LogEntry;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Replicator {
   private Mode mode = Mode.PIPELINE;
   private long incarnation = Member.NO_INCARNATION;
   private long matchIndex;
+  private long appliedIndex;
   private long nextIndex;
 
   /** Entries after this index and before {@link #nextIndex} are in flight. */
@@ -79,6 +81,10 @@ final class Replicator {
 
   long getMatchIndex() {
     return matchIndex;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
   }
 
   long getRespondedRound() {
@@ -141,27 +147,10 @@ final class Replicator {
     return true;
   }
 
-  void recordMatch(long index) {
-    if (index > log.getLastIndex()) {
-      throw new IllegalStateException(
-          "node %d acknowledged index %d after last index %d"
-              .formatted(nodeId, index, log.getLastIndex()));
-    }
-    matchIndex = Math.max(matchIndex, index);
-    windowBaseIndex = Math.max(windowBaseIndex, matchIndex);
-    nextIndex = Math.max(nextIndex, matchIndex + 1);
-    if (mode == Mode.SNAPSHOT && matchIndex >= log.getBaseIndex()) {
-      endSnapshotTransfer(Mode.CATCH_UP);
-    }
-  }
-
-  /** Keeps the tightest bound, but lets it rise slowly to follow a clock that drifts. */
-  void recordClockReading(LocalTime sendTime) {
-    ClockOffset sample = context.groupClock().measureOffset(sendTime);
-    long limitMs =
-        sample.clockId() == clockOffset.clockId() ? clockOffset.offsetMs() + 1 : Long.MAX_VALUE;
-    clockOffset =
-        new ClockOffset(sample.clockId(), sample.term(), Math.min(sample.offsetMs(), limitMs));
+  void handleResponse(AppendResponse response) {
+    appliedIndex = response.appliedIndex();
+    recordMatch(response.matchIndex());
+    recordClockReading(response.sendTime());
   }
 
   void handleRejection(AppendRejection rejection) {
@@ -206,6 +195,29 @@ final class Replicator {
 
   void close() {
     snapshotSender.close();
+  }
+
+  private void recordMatch(long index) {
+    if (index > log.getLastIndex()) {
+      throw new IllegalStateException(
+          "node %d acknowledged index %d after last index %d"
+              .formatted(nodeId, index, log.getLastIndex()));
+    }
+    matchIndex = Math.max(matchIndex, index);
+    windowBaseIndex = Math.max(windowBaseIndex, matchIndex);
+    nextIndex = Math.max(nextIndex, matchIndex + 1);
+    if (mode == Mode.SNAPSHOT && matchIndex >= log.getBaseIndex()) {
+      endSnapshotTransfer(Mode.CATCH_UP);
+    }
+  }
+
+  /** Keeps the tightest bound, but lets it rise slowly to follow a clock that drifts. */
+  private void recordClockReading(LocalTime sendTime) {
+    ClockOffset sample = context.groupClock().measureOffset(sendTime);
+    long limitMs =
+        sample.clockId() == clockOffset.clockId() ? clockOffset.offsetMs() + 1 : Long.MAX_VALUE;
+    clockOffset =
+        new ClockOffset(sample.clockId(), sample.term(), Math.min(sample.offsetMs(), limitMs));
   }
 
   private void sendRequest(long round, List<LogEntry> entries, long replicatedIndex) {

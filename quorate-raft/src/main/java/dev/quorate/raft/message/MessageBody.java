@@ -55,7 +55,8 @@ public sealed interface MessageBody {
    *
    * @param matchIndex the last index that matches the leader's log and is durable
    */
-  record AppendResponse(long round, long matchIndex, LocalTime sendTime) implements MessageBody {}
+  record AppendResponse(long round, long matchIndex, long appliedIndex, LocalTime sendTime)
+      implements MessageBody {}
 
   /**
    * Reports that the follower lacks the previous entry of the request of {@code round}.

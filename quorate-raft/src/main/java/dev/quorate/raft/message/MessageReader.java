@@ -60,7 +60,8 @@ final class MessageReader {
           new VoteResponse(
               readTag(VOTE_KINDS), readTag(BOOLEANS), readCounter(), readClockOffset());
       case APPEND_REQUEST -> readAppendRequest();
-      case APPEND_RESPONSE -> new AppendResponse(readCounter(), readCounter(), readLocalTime());
+      case APPEND_RESPONSE ->
+          new AppendResponse(readCounter(), readCounter(), readCounter(), readLocalTime());
       case APPEND_REJECTION -> new AppendRejection(readCounter(), readCounter());
       case SNAPSHOT_CHUNK ->
           new SnapshotChunk(

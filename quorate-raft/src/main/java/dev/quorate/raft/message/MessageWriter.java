@@ -63,6 +63,7 @@ final class MessageWriter {
         writeEnum(BodyType.APPEND_RESPONSE);
         writeLong(response.round());
         writeLong(response.matchIndex());
+        writeLong(response.appliedIndex());
         writeLocalTime(response.sendTime());
       }
       case AppendRejection rejection -> {

@@ -52,7 +52,7 @@ class MessageCodecTest {
               33,
               34,
               List.of(ACKNOWLEDGEMENT)),
-          new AppendResponse(31, 32, LOCAL_TIME),
+          new AppendResponse(31, 32, 33, LOCAL_TIME),
           new AppendRejection(31, 32),
           new SnapshotChunk(31, new SnapshotDescriptor(32, 33, 34, BYTES), 35, BYTES.substring(1)),
           new SnapshotResponse(31, 32, true),

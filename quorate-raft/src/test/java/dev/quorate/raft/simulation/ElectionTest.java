@@ -123,6 +123,39 @@ class ElectionTest {
     assertThat(cluster.waitForConvergence().term()).isEqualTo(term);
   }
 
+  @Property(seed = "11")
+  void leadershipIsNotTransferredToReplicaThatLoadsSnapshot(@ForAll long seed) {
+    SimulatedCluster cluster = startGroupWithNode3Loading(seed);
+
+    assertThat(cluster.getNode(1).getReplica().transferLeadership(3)).isTrue();
+    cluster.runFor(2_000);
+
+    assertThat(cluster.getNode(1).isLeading()).isTrue();
+  }
+
+  @Property(seed = "12")
+  void leaderThatLoadsSnapshotTransfersLeadership(@ForAll long seed) {
+    SimulatedCluster cluster = startGroupWithNode3Loading(seed);
+    // Only node 3 can win the election, because its log is the longer one.
+    cluster.getNetwork().blockLink(1, 2);
+    cluster.commitEntries(1);
+
+    cluster.getNode(1).losePower();
+
+    assertThat(cluster.waitUntil("node 2 leads", cluster.getNode(2)::isLeading)).isLessThan(800);
+  }
+
+  private static SimulatedCluster startGroupWithNode3Loading(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    cluster.commitEntries(60);
+    cluster.runFor(100);
+    cluster.getNode(3).kill();
+    cluster.getNode(3).setMinBackgroundDelayMs(10_000);
+    cluster.getNode(3).start();
+    cluster.runFor(100);
+    return cluster;
+  }
+
   private static SimulatedCluster startLoadedGroup(long seed) {
     SimulatedCluster cluster =
         SimulatedCluster.startGroup(

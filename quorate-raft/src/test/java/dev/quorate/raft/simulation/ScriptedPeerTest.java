@@ -54,9 +54,9 @@ class ScriptedPeerTest {
   void entryOfEarlierTermCommitsOnlyWithOneOfCurrentTerm() {
     grantVote(VoteKind.ELECTION, PEER_INCARNATION, clockId);
 
-    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index(), PEER_TIME));
+    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index(), 0, PEER_TIME));
     assertThat(node.getStatus().commitIndex()).isEqualTo(uncommitted.index() - 1);
-    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index() + 1, PEER_TIME));
+    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index() + 1, 0, PEER_TIME));
     assertThat(node.getStatus().commitIndex()).isEqualTo(uncommitted.index() + 1);
   }
 
@@ -66,7 +66,7 @@ class ScriptedPeerTest {
 
     node.getReplica().addMember(4, ByteString.EMPTY);
     assertThat(node.getStatus().membership().members()).hasSize(3);
-    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index() + 1, PEER_TIME));
+    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index() + 1, 0, PEER_TIME));
     node.getReplica().addMember(4, ByteString.EMPTY);
     assertThat(node.getStatus().membership().members()).hasSize(4);
   }
@@ -85,8 +85,8 @@ class ScriptedPeerTest {
   void delayedResponseOfLostIncarnationDoesNotCount() {
     grantVote(VoteKind.ELECTION, PEER_INCARNATION, clockId);
 
-    deliverMessage(OTHER_INCARNATION, new AppendResponse(2, 0, PEER_TIME));
-    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index() + 1, PEER_TIME));
+    deliverMessage(OTHER_INCARNATION, new AppendResponse(2, 0, 0, PEER_TIME));
+    deliverMessage(PEER_INCARNATION, new AppendResponse(1, uncommitted.index() + 1, 0, PEER_TIME));
 
     assertThat(node.getStatus().commitIndex()).isEqualTo(uncommitted.index() - 1);
   }

@@ -33,6 +33,7 @@ final class SimulatedNode {
   private final Disk visibleDisk;
   private SimulatedProcess process;
   private SimulatedDisk.Backup backup;
+  private int minBackgroundDelayMs = 1;
   private int minFsyncDelayMs;
   private int maxFsyncDelayMs = 1;
 
@@ -134,8 +135,12 @@ final class SimulatedNode {
     return random.nextInt(minFsyncDelayMs, maxFsyncDelayMs + 1);
   }
 
+  void setMinBackgroundDelayMs(int delayMs) {
+    minBackgroundDelayMs = delayMs;
+  }
+
   int drawBackgroundDelayMs() {
-    return 1 + random.nextInt(2 + drawFsyncDelayMs() / 8);
+    return minBackgroundDelayMs + random.nextInt(2 + drawFsyncDelayMs() / 8);
   }
 
   boolean hasBackup() {
