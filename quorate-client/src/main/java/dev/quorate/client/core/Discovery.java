@@ -18,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
 final class Discovery {
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A seed that loses power after it accepts a connection never closes it. */
+  private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(3_000);
+
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final CompletableFuture<ClusterView> result = new CompletableFuture<>();
@@ -57,10 +60,21 @@ final class Discovery {
     Hello hello = createHello(config, Hello.Purpose.DISCOVERY).build();
     for (ServerAddress seed : config.seeds()) {
       failures.putIfAbsent(seed, "no reply");
-      connections.computeIfAbsent(
-          seed, address -> environment.connect(address, hello, new SeedListener(address)));
+      connections.computeIfAbsent(seed, address -> startAttempt(address, hello));
     }
     environment.schedule(RETRY_INTERVAL_NANOS, this::connectToSeeds);
+  }
+
+  private Connection startAttempt(ServerAddress seed, Hello hello) {
+    Connection connection = environment.connect(seed, hello, new SeedListener(seed));
+    environment.schedule(
+        ATTEMPT_TIMEOUT_NANOS,
+        () -> {
+          if (connections.remove(seed, connection)) {
+            connection.close();
+          }
+        });
+    return connection;
   }
 
   private void fail(ErrorCode code, String message) {

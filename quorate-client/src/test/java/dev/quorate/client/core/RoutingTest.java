@@ -127,6 +127,15 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
+  void connectReplacesUnansweredAttempt() {
+    var connecting = ClientCore.connectAsync(MockCluster.createConfig().build(), cluster, 0);
+    cluster.runFor(0);
+    cluster.listOpenConnections().get(0).isHalfOpen = true;
+
+    assertThat(getResult(connecting).getClusterId()).isEqualTo("cluster");
+  }
+
+  @Test
   void connectReportsPermanentRefusal() {
     cluster.welcome.setRefusal("unsupported protocol version");
     assertThat(getConnectFailure()).hasMessageContaining("unsupported protocol version");
