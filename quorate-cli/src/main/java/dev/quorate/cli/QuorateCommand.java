@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       StatusCommand.class,
       SchemaCommand.class,
+      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {

@@ -1,0 +1,54 @@
+package dev.quorate.testkit.simulation;
+
+import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The parameters of one run. Each run enables a random subset of the fault kinds, because one
+ * frequent kind can hide the interleavings that another needs.
+ *
+ * @param rowCount rows per database
+ * @param reservationShare the share of changes that are debits and credits
+ * @param meanFaultGapMs the mean time between the starts of two faults
+ */
+record Scenario(
+    SimulatedCluster.Size clusterSize,
+    int databaseCount,
+    int instancesPerDatabase,
+    int rowCount,
+    double reservationShare,
+    int ratePerS,
+    int durationMs,
+    long networkLatencyNanos,
+    int meanFaultGapMs,
+    Set<FaultKind> faultKinds) {
+
+  static Scenario draw(Scheduler scheduler) {
+    int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 3, 4, 5));
+    Set<FaultKind> faultKinds = EnumSet.of(scheduler.drawElement(List.of(FaultKind.values())));
+    double enabledShare = scheduler.drawElement(List.of(0.15, 0.4, 0.9));
+    for (FaultKind kind : FaultKind.values()) {
+      if (scheduler.drawChance(enabledShare)) {
+        faultKinds.add(kind);
+      }
+    }
+    return new Scenario(
+        new SimulatedCluster.Size(
+            nodeCount,
+            nodeCount == 5 && scheduler.drawChance(0.7) ? 5 : 3,
+            scheduler.drawElement(List.of(1, 2, 2, 3)),
+            scheduler.drawElement(List.of(1, 1, 2))),
+        scheduler.drawElement(List.of(1, 2, 2, 3)),
+        scheduler.drawElement(List.of(1, 2, 2)),
+        scheduler.drawElement(List.of(3, 10, 30)),
+        scheduler.drawElement(List.of(0.0, 0.5, 0.9)),
+        scheduler.drawElement(List.of(10, 25, 60)),
+        scheduler.drawElement(List.of(2_000, 4_000, 6_000)),
+        scheduler.drawDelayNanos(0.05, 5),
+        scheduler.drawElement(List.of(150, 400, 1_000)),
+        faultKinds);
+  }
+}

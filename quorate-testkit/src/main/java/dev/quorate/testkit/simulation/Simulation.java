@@ -1,0 +1,101 @@
+package dev.quorate.testkit.simulation;
+
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.testkit.simulation.cluster.ReplicaAudit;
+import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
+import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.runtime.Network;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import dev.quorate.testkit.simulation.service.FinalAudit;
+import dev.quorate.testkit.simulation.service.ModelDatabase;
+import dev.quorate.testkit.simulation.service.ServiceInstance;
+import dev.quorate.testkit.simulation.service.Services;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run: load under faults, then a fault-free phase in which everything must settle. */
+public final class Simulation {
+  /** Host ids: the nodes from 1, one joining node, and then the service instances. */
+  private static final int FIRST_INSTANCE_HOST_ID = 10;
+
+  private final Scheduler scheduler;
+  private final History history;
+  private final Scenario scenario;
+  private final SimulatedCluster cluster;
+  private final Services services;
+  private final FaultInjector faults;
+
+  private Simulation(long seed, @Nullable Consumer<String> trace) {
+    scheduler = new Scheduler(seed);
+    history = new History(scheduler, trace);
+    scenario = Scenario.draw(scheduler);
+    int hostCount =
+        FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * scenario.instancesPerDatabase();
+    Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
+    cluster = new SimulatedCluster(scheduler, network, history, scenario.clusterSize());
+    services = new Services(scheduler, history, createInstances(), scenario.reservationShare());
+    faults = new FaultInjector(scheduler, history, network, cluster, services);
+  }
+
+  /** Runs one seed on the calling thread. {@code trace} receives a line for each observation. */
+  public static SimulationResult runSeed(long seed, @Nullable Consumer<String> trace) {
+    Simulation simulation = new Simulation(seed, trace);
+    Optional<Throwable> failure = Optional.empty();
+    try {
+      simulation.runLoad();
+      simulation.runFaultFreePhase();
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = Optional.of(e);
+    }
+    return new SimulationResult(
+        seed,
+        simulation.scheduler.getDigest(),
+        simulation.scheduler.getEventCount(),
+        TimeUnit.NANOSECONDS.toMillis(simulation.scheduler.getTimeNanos()),
+        simulation.faults.getFaultCount(),
+        simulation.history.listTransactionIds().size(),
+        simulation.history.countCommits(),
+        failure);
+  }
+
+  private List<ServiceInstance> createInstances() {
+    List<ServiceInstance> instances = new ArrayList<>();
+    for (int index = 0; index < scenario.databaseCount(); index++) {
+      ModelDatabase database =
+          new ModelDatabase(new ResourceName("database-" + index), scenario.rowCount(), history);
+      for (int count = 0; count < scenario.instancesPerDatabase(); count++) {
+        int hostId = FIRST_INSTANCE_HOST_ID + instances.size();
+        instances.add(new ServiceInstance(hostId, database, scheduler, cluster));
+      }
+    }
+    return instances;
+  }
+
+  private void runLoad() {
+    history.recordNote(scenario.toString());
+    cluster.startFoundingNodes();
+    if (scenario.faultKinds().contains(FaultKind.MOVE_REPLICA)) {
+      cluster.startJoiningNode();
+    }
+    services.startLoad(scenario.ratePerS());
+    faults.start(List.copyOf(scenario.faultKinds()), scenario.meanFaultGapMs());
+    scheduler.runFor(scenario.durationMs());
+  }
+
+  private void runFaultFreePhase() {
+    history.recordNote("start of the fault-free phase");
+    services.stopLoad();
+    faults.stop();
+    FinalAudit audit = new FinalAudit(services);
+    ReplicaAudit replicas = new ReplicaAudit(cluster);
+    audit.waitUntilEmpty("EveryGroupRecovers", cluster::listDegradedGroupIds);
+    audit.waitUntilSettled();
+    audit.waitUntilEmpty("NoStateRemains", replicas::listBusyReplicas);
+    audit.checkRows();
+    replicas.checkReplicas();
+  }
+}

@@ -1,0 +1,203 @@
+package dev.quorate.testkit.simulation.cluster;
+
+import dev.quorate.client.core.Connection;
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.server.core.ClientLink;
+import dev.quorate.server.core.ClientSession;
+import dev.quorate.server.core.HelloValidator;
+import dev.quorate.testkit.simulation.invariant.Observation;
+import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
+import dev.quorate.testkit.simulation.runtime.Stream;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A TCP connection from a client to a node. Either end can vanish without the other knowing. */
+final class SimulatedConnection implements Connection {
+  private final int id;
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess clientProcess;
+  private final SimulatedNode node;
+  private final Hello hello;
+  private final Listener listener;
+  private final Stream upstream;
+  private final Stream downstream;
+  private final Runnable clientExitAction = this::close;
+  private @Nullable NodeEnd nodeEnd;
+  private boolean isClosed;
+
+  SimulatedConnection(
+      int id,
+      SimulatedCluster cluster,
+      SimulatedProcess clientProcess,
+      SimulatedNode node,
+      Hello hello,
+      Listener listener) {
+    this.id = id;
+    this.cluster = cluster;
+    this.clientProcess = clientProcess;
+    this.node = node;
+    this.hello = hello;
+    this.listener = listener;
+    upstream = cluster.getNetwork().createStream(clientProcess.getHostId(), node.getId());
+    downstream = cluster.getNetwork().createStream(node.getId(), clientProcess.getHostId());
+    clientProcess.addExitAction(clientExitAction);
+    upstream.send(this::accept);
+  }
+
+  boolean isOpen() {
+    return !isClosed && clientProcess.isAlive();
+  }
+
+  /** Ends the connection as a middlebox would: each end learns of it after the data in flight. */
+  void reset() {
+    upstream.send(this::closeNodeEnd);
+    sendReset();
+  }
+
+  @Override
+  public void send(RequestBatch requests) {
+    upstream.send(
+        () -> {
+          if (nodeEnd != null && nodeEnd.loop.getProcess().isAlive()) {
+            nodeEnd.receive(requests);
+          } else if (node.hasPower()) {
+            sendReset();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      clientProcess.removeExitAction(clientExitAction);
+      upstream.send(this::closeNodeEnd);
+    }
+  }
+
+  private void accept() {
+    SimulatedLoop loop = node.findLoop(hello.getGroupId());
+    if (loop != null) {
+      nodeEnd = new NodeEnd(loop);
+      loop.handleInput(nodeEnd::welcome);
+    } else if (node.hasPower()) {
+      sendReset();
+    }
+  }
+
+  private void closeNodeEnd() {
+    if (nodeEnd != null) {
+      nodeEnd.loop.handleInput(nodeEnd::handleClosed);
+    }
+  }
+
+  private void sendReset() {
+    sendToClient(
+        () -> {
+          close();
+          listener.handleClosed("connection reset");
+        });
+  }
+
+  private void sendToClient(Runnable delivery) {
+    downstream.send(
+        () -> {
+          if (!isClosed && !clientProcess.isAlive()) {
+            // The host lost power. It resets the connection once it is up again.
+            cluster
+                .getScheduler()
+                .schedule(cluster.getScheduler().drawDelayNanos(100, 5_000), this::close);
+          }
+          clientProcess.runWhenRunning(
+              () -> {
+                if (!isClosed) {
+                  delivery.run();
+                }
+              });
+        });
+  }
+
+  private final class NodeEnd implements ClientLink {
+    private final SimulatedLoop loop;
+    private final Runnable nodeExitAction = SimulatedConnection.this::sendReset;
+    private final Queue<RequestBatch> unreadBatches = new ArrayDeque<>();
+    private @Nullable ClientSession session;
+    private boolean isReadingPaused;
+    private boolean isEndClosed;
+
+    NodeEnd(SimulatedLoop loop) {
+      this.loop = loop;
+      loop.getProcess().addExitAction(nodeExitAction);
+    }
+
+    void welcome() {
+      HelloValidator.findRefusal(hello, node.getConfig())
+          .ifPresent(
+              refusal -> {
+                throw new IllegalStateException("The node refuses " + hello + ": " + refusal);
+              });
+      Welcome welcome = loop.getCore().createWelcome();
+      loop.writeAtEndOfTurn(() -> sendToClient(() -> listener.handleWelcome(welcome)));
+      if (hello.getPurpose() == Hello.Purpose.CLIENT) {
+        session = loop.getCore().openClientSession(hello, resource -> true, this);
+      } else {
+        closeAfterFlush();
+      }
+    }
+
+    void receive(RequestBatch requests) {
+      cluster
+          .getHistory()
+          .record(new Observation.RequestsArrived(id, hello.getGroupId(), requests));
+      unreadBatches.add(requests);
+      loop.handleInput(this::readBatches);
+    }
+
+    void handleClosed() {
+      isEndClosed = true;
+      loop.getProcess().removeExitAction(nodeExitAction);
+      if (session != null) {
+        session.handleClosed();
+        session = null;
+      }
+    }
+
+    @Override
+    public void send(ReplyBatch replies) {
+      if (!isEndClosed) {
+        loop.writeAtEndOfTurn(
+            () -> {
+              cluster
+                  .getHistory()
+                  .record(new Observation.RepliesSent(id, hello.getGroupId(), replies));
+              sendToClient(() -> listener.handleReplies(replies));
+            });
+      }
+    }
+
+    @Override
+    public void setReadingPaused(boolean isPaused) {
+      isReadingPaused = isPaused;
+      if (!isPaused) {
+        loop.execute(this::readBatches);
+      }
+    }
+
+    @Override
+    public void closeAfterFlush() {
+      isEndClosed = true;
+      loop.writeAtEndOfTurn(SimulatedConnection.this::sendReset);
+      loop.execute(this::handleClosed);
+    }
+
+    private void readBatches() {
+      while (session != null && !isEndClosed && !isReadingPaused && !unreadBatches.isEmpty()) {
+        session.handleRequests(unreadBatches.remove());
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.quorate.testkit.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.LoopRuntime;
+import dev.quorate.server.core.PeerMessage;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop of a node. A turn collects input for a random time, and what it sends leaves at its
+ * end, as in the server.
+ */
+final class SimulatedLoop implements LoopRuntime {
+  private static final long MAX_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SimulatedProcess process;
+  private final List<SimulatedLoop> loopsOfNode;
+  private final Runnable afterTurn;
+  private final Map<Integer, List<PeerMessage>> peerFrames = new LinkedHashMap<>();
+  private final List<Runnable> clientWrites = new ArrayList<>();
+  private @Nullable LoopCore core;
+  private boolean isTurnOpen;
+
+  SimulatedLoop(
+      SimulatedCluster cluster,
+      SimulatedProcess process,
+      List<SimulatedLoop> loopsOfNode,
+      Runnable afterTurn) {
+    this.cluster = cluster;
+    this.process = process;
+    this.loopsOfNode = loopsOfNode;
+    this.afterTurn = afterTurn;
+    scheduler = cluster.getScheduler();
+  }
+
+  void start(LoopCore openedCore) {
+    core = openedCore;
+    process.schedule(scheduler.getRandom().nextLong(MAX_TURN_NANOS), this::tick);
+  }
+
+  LoopCore getCore() {
+    return requireNonNull(core);
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Runs {@code input} in the current turn, or after the process resumes. */
+  void handleInput(Runnable input) {
+    process.runWhenRunning(
+        () -> {
+          input.run();
+          openTurn();
+        });
+  }
+
+  void writeAtEndOfTurn(Runnable write) {
+    clientWrites.add(write);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    scheduler.schedule(0, () -> handleInput(task));
+  }
+
+  @Override
+  public long getMonotonicTimeMs() {
+    return TimeUnit.NANOSECONDS.toMillis(process.getClockNanos());
+  }
+
+  @Override
+  public void sendToNode(NodeEndpoint node, PeerMessage message) {
+    peerFrames.computeIfAbsent(node.id(), absent -> new ArrayList<>()).add(message);
+  }
+
+  @Override
+  public void sendToLoop(int loopIndex, List<PeerMessage> messages) {
+    SimulatedLoop target = loopsOfNode.get(loopIndex);
+    target.execute(() -> messages.forEach(target.getCore()::handleMessage));
+  }
+
+  private void tick() {
+    process.schedule(TimeUnit.MILLISECONDS.toNanos(LoopCore.TICK_INTERVAL_MS), this::tick);
+    getCore().tick();
+    if (!isTurnOpen) {
+      finishTurn();
+    }
+  }
+
+  private void openTurn() {
+    if (!isTurnOpen) {
+      isTurnOpen = true;
+      process.schedule(scheduler.getRandom().nextLong(MAX_TURN_NANOS), this::finishTurn);
+    }
+  }
+
+  private void finishTurn() {
+    isTurnOpen = false;
+    if (getCore().finishTurn()) {
+      openTurn();
+    }
+    peerFrames.forEach(
+        (nodeId, messages) -> cluster.sendPeerFrame(process.getHostId(), nodeId, messages));
+    peerFrames.clear();
+    clientWrites.forEach(Runnable::run);
+    clientWrites.clear();
+    afterTurn.run();
+  }
+}

@@ -1,0 +1,219 @@
+package dev.quorate.testkit.simulation.cluster;
+
+import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.raft.RaftSettings;
+import dev.quorate.raft.Replica;
+import dev.quorate.raft.storage.NodeStorage;
+import dev.quorate.raft.storage.StorageException;
+import dev.quorate.raft.storage.StorageSettings;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.core.HostedGroup;
+import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.LoopLayout;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One coordinator node. A supervisor restarts it when it stops for an I/O error. */
+public final class SimulatedNode {
+  private static final Path DATA_DIRECTORY = Path.of("/data");
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final NodeConfig config;
+  private final LoopLayout layout;
+  private final NodeDisk disk;
+  private SimulatedProcess process;
+  private List<SimulatedLoop> loops = List.of();
+  private boolean hasPower = true;
+  private boolean isWriteScheduled;
+
+  SimulatedNode(SimulatedCluster cluster, int nodeId, ClusterConfig view, int eventLoopCount) {
+    this.cluster = cluster;
+    scheduler = cluster.getScheduler();
+    config =
+        NodeConfig.create(nodeId, DATA_DIRECTORY, view)
+            .withStorage(StorageSettings.SMALL)
+            .withRaft(drawRaftSettings())
+            .withCoordinator(drawCoordinatorSettings());
+    layout = new LoopLayout(view.groupCount(), Math.min(eventLoopCount, view.groupCount()));
+    disk = new NodeDisk(scheduler);
+    process = new SimulatedProcess(scheduler, nodeId);
+    process.kill();
+  }
+
+  public int getId() {
+    return config.nodeId();
+  }
+
+  public NodeDisk getDisk() {
+    return disk;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns the node's replicas; none while it is down. */
+  public List<HostedGroup> listGroups() {
+    return loops.stream().flatMap(loop -> loop.getCore().listGroups().stream()).toList();
+  }
+
+  /** Starts a process unless one is alive. */
+  public void start() {
+    if (process.isAlive()) {
+      return;
+    }
+    hasPower = true;
+    isWriteScheduled = false;
+    SimulatedProcess started = new SimulatedProcess(scheduler, getId());
+    process = started;
+    try {
+      startLoops(
+          DataDirectory.open(
+              config,
+              disk.getDisk(),
+              scheduler.getRandom(),
+              task -> started.schedule(disk.drawLatencyNanos(), task),
+              failure -> handleDiskFailure(started, failure)));
+    } catch (IOException e) {
+      handleDiskFailure(started, e);
+    }
+  }
+
+  public void crash(boolean isPowerLoss) {
+    if (process.isAlive() && !isPowerLoss) {
+      process.kill();
+      cluster.closePeerConnections(getId());
+    }
+    process.losePower();
+    loops = List.of();
+    hasPower &= !isPowerLoss;
+    disk.handleProcessEnd(isPowerLoss);
+  }
+
+  NodeConfig getConfig() {
+    return config;
+  }
+
+  boolean hasPower() {
+    return hasPower;
+  }
+
+  void formatAsFounder() {
+    try {
+      DataDirectory.formatFoundingNode(config, disk.getDisk(), scheduler.getRandom());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the loop that owns {@code groupId}, or null while the node is down. */
+  @Nullable SimulatedLoop findLoop(int groupId) {
+    return loops.isEmpty() ? null : loops.get(layout.getLoopIndex(groupId));
+  }
+
+  Optional<Replica> findReplica(int groupId) {
+    return findGroup(groupId).map(HostedGroup::getReplica);
+  }
+
+  void runOnGroup(int groupId, Consumer<HostedGroup> request) {
+    if (process.isRunning() && findLoop(groupId) instanceof SimulatedLoop loop) {
+      loop.handleInput(() -> findGroup(groupId).ifPresent(request));
+    }
+  }
+
+  void handlePeerDisconnected(int peerId) {
+    loops.forEach(loop -> loop.handleInput(() -> loop.getCore().handlePeerDisconnected(peerId)));
+  }
+
+  private Optional<HostedGroup> findGroup(int groupId) {
+    return Optional.ofNullable(findLoop(groupId)).map(loop -> loop.getCore().findGroup(groupId));
+  }
+
+  private void startLoops(DataDirectory directory) {
+    List<SimulatedLoop> started = new ArrayList<>();
+    for (int loopIndex = 0; loopIndex < layout.loopCount(); loopIndex++) {
+      SimulatedLoop loop =
+          new SimulatedLoop(cluster, process, started, () -> scheduleWrite(directory.getStorage()));
+      started.add(loop);
+      loop.start(new LoopCore(config, directory, layout, loopIndex, loop, scheduler.getRandom()));
+    }
+    loops = started;
+  }
+
+  /** Stands in for the log writer thread. */
+  private void scheduleWrite(NodeStorage storage) {
+    if (!isWriteScheduled && storage.hasPendingWrites()) {
+      isWriteScheduled = true;
+      process.schedule(
+          disk.drawLatencyNanos(),
+          () -> {
+            isWriteScheduled = false;
+            long batchCount = storage.getStatistics().batchCount();
+            storage.runWriterStep();
+            if (storage.getStatistics().batchCount() > batchCount) {
+              disk.countWrittenBatch();
+            }
+            scheduleWrite(storage);
+          });
+    }
+  }
+
+  private void handleDiskFailure(SimulatedProcess failed, IOException failure) {
+    if (!disk.isFailureExpected()) {
+      // An event of its own, so that no handler in the code under test catches it.
+      scheduler.schedule(
+          0,
+          () -> {
+            throw new UncheckedIOException("Node " + getId() + " failed without a fault", failure);
+          });
+    }
+    cluster.getHistory().recordNote("node " + getId() + " stops: " + failure.getMessage());
+    boolean isDamaged =
+        failure instanceof StorageException storageFailure
+            && storageFailure.getKind() == StorageException.Kind.DAMAGED;
+    // The failing operation is still on the stack, and the loops may run a little longer.
+    scheduler.schedule(
+        loops.isEmpty() ? 0 : scheduler.drawDelayNanos(0.01, 20),
+        () -> {
+          if (failed.isAlive()) {
+            crash(scheduler.drawChance(0.5));
+            if (isDamaged) {
+              disk.wipe(); // As the error message tells the operator.
+            }
+            scheduler.schedule(scheduler.drawDelayNanos(20, 500), this::start);
+          }
+        });
+  }
+
+  /** Small limits make snapshots, catch-up by snapshot and flow control frequent. */
+  private RaftSettings drawRaftSettings() {
+    RaftSettings defaults = RaftSettings.DEFAULTS;
+    return new RaftSettings(
+        defaults.heartbeatIntervalMs(),
+        defaults.electionTimeoutMs(),
+        scheduler.drawElement(List.of(512, defaults.maxBatchBytes())),
+        scheduler.drawElement(List.of(8_192, defaults.maxInFlightBytes())),
+        scheduler.drawElement(List.of(2_048L, defaults.maxUnappliedBytes())),
+        scheduler.drawElement(List.of(1_024L, 16_384L, defaults.maxRetainedBytes())),
+        defaults.maxCatchUpBytes(),
+        scheduler.drawElement(List.of(4_096L, 32_768L, defaults.snapshotThresholdBytes())));
+  }
+
+  private CoordinatorSettings drawCoordinatorSettings() {
+    CoordinatorSettings defaults = CoordinatorSettings.DEFAULTS;
+    return scheduler.drawChance(0.15)
+        ? new CoordinatorSettings(defaults.outcomeRetention(), 20, 15)
+        : defaults;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.quorate.testkit.simulation.invariant;
+
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every observation of a run to all invariants, and to the trace if there is one. */
+public final class History {
+  private final Scheduler scheduler;
+  private final @Nullable Consumer<String> trace;
+  private final OutcomesAgree outcomes = new OutcomesAgree();
+  private final List<Invariant> invariants =
+      List.of(
+          outcomes,
+          new CommitIsComplete(),
+          new CommitPrecedesDeadline(),
+          new LocksExclude(this),
+          new RowsMatchReplay(outcomes),
+          new RaftLogsAgree(),
+          new ReplacedLeaderConfirmsNothing());
+
+  public History(Scheduler scheduler, @Nullable Consumer<String> trace) {
+    this.scheduler = scheduler;
+    this.trace = trace;
+  }
+
+  /** Throws {@link InvariantViolation} if {@code observation} contradicts an invariant. */
+  public void record(Observation observation) {
+    long nowNanos = scheduler.getTimeNanos();
+    if (trace != null) {
+      trace.accept(
+          "%10.3f %s".formatted(nowNanos / 1e6, observation).replaceAll("\\s*\n\\s*", " "));
+    }
+    for (Invariant invariant : invariants) {
+      invariant.check(observation, nowNanos);
+    }
+  }
+
+  public void recordNote(String text) {
+    record(new Observation.Note(text));
+  }
+
+  /** Returns the ids of all transactions whose begin was answered. */
+  public List<Long> listTransactionIds() {
+    return outcomes.listTransactionIds();
+  }
+
+  public int countCommits() {
+    return (int) listTransactionIds().stream().filter(outcomes::isCommitted).count();
+  }
+}

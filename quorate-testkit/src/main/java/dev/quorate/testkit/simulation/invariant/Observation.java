@@ -1,0 +1,49 @@
+package dev.quorate.testkit.simulation.invariant;
+
+import dev.quorate.client.Outcome;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.raft.message.Message;
+import java.util.List;
+
+/** An event that is visible outside a node: to a service, in a database or on the network. */
+public sealed interface Observation {
+  /** An injected fault, its end, or a phase of the run. */
+  record Note(String text) implements Observation {}
+
+  record Began(long transactionId, int timeoutMs) implements Observation {}
+
+  /** {@code requiredBranchCount} branches must have succeeded if the transaction commits. */
+  record CommitRequested(long transactionId, int requiredBranchCount) implements Observation {}
+
+  /** A branch for which the initiator waits has committed locally or was read-only. */
+  record RequiredBranchSucceeded(long transactionId) implements Observation {}
+
+  /** A reply, an order or a lock hand-over that is correct only for this outcome. */
+  record OutcomeShown(long transactionId, boolean isCommitted, String source)
+      implements Observation {}
+
+  record OutcomeQueried(long transactionId, Outcome outcome, long requestNanos)
+      implements Observation {}
+
+  record LocallyCommitted(long transactionId, List<Change> changes) implements Observation {}
+
+  /** Phase two has removed the transaction's undo records from the database. */
+  record Settled(long transactionId, ResourceName database) implements Observation {}
+
+  /** The transaction's deferred credits on the row have become ordinary writes. */
+  record CreditsApplied(long transactionId, Row row) implements Observation {}
+
+  record FoundUnlocked(Row row, long requestNanos) implements Observation {}
+
+  /** The committed value of a row after the run has settled. */
+  record FinalValue(Row row, long value) implements Observation {}
+
+  record RequestsArrived(int connectionId, int groupId, RequestBatch requests)
+      implements Observation {}
+
+  record RepliesSent(int connectionId, int groupId, ReplyBatch replies) implements Observation {}
+
+  record RaftMessageSent(Message message) implements Observation {}
+}

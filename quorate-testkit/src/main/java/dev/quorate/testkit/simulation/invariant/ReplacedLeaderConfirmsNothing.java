@@ -1,0 +1,62 @@
+package dev.quorate.testkit.simulation.invariant;
+
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A leader begins, grants, orders and reads nothing for a request that arrives after a leader of a
+ * later term has answered any client, and its orders carry its term (R8).
+ */
+final class ReplacedLeaderConfirmsNothing implements Invariant {
+  private record RequestKey(int connectionId, long requestId) {}
+
+  private final Map<Integer, Long> latestTermsByGroupId = new HashMap<>();
+  private final Map<RequestKey, Long> termsAtArrival = new HashMap<>();
+
+  @Override
+  public void check(Observation observation, long nowNanos) {
+    if (observation instanceof Observation.RequestsArrived arrived) {
+      RequestBatch requests = arrived.requests();
+      requests.getBeginsList().forEach(request -> addRequest(arrived, request.getRequestId()));
+      requests.getAcquiresList().forEach(request -> addRequest(arrived, request.getRequestId()));
+      requests.getPollsList().forEach(request -> addRequest(arrived, request.getRequestId()));
+      requests.getLockChecksList().forEach(request -> addRequest(arrived, request.getRequestId()));
+      requests
+          .getOutcomeQueriesList()
+          .forEach(request -> addRequest(arrived, request.getRequestId()));
+    } else if (observation instanceof Observation.RepliesSent sent
+        && sent.replies().hasPosition()) {
+      ReplyBatch replies = sent.replies();
+      latestTermsByGroupId.merge(sent.groupId(), replies.getPosition().getTerm(), Math::max);
+      replies.getSucceededRequestIdsList().forEach(id -> checkReply(sent, id, Status.OK));
+      for (Reply reply : replies.getRepliesList()) {
+        checkReply(sent, reply.getRequestId(), reply.getStatus());
+        if (reply.hasOrders() && reply.getOrders().getTerm() != replies.getPosition().getTerm()) {
+          throw createViolation("orders lack their leader's term as fencing token: %s", sent);
+        }
+      }
+    }
+  }
+
+  private void addRequest(Observation.RequestsArrived arrived, long requestId) {
+    termsAtArrival.put(
+        new RequestKey(arrived.connectionId(), requestId),
+        latestTermsByGroupId.getOrDefault(arrived.groupId(), 0L));
+  }
+
+  private void checkReply(Observation.RepliesSent sent, long requestId, Status status) {
+    Long termAtArrival = termsAtArrival.remove(new RequestKey(sent.connectionId(), requestId));
+    long term = sent.replies().getPosition().getTerm();
+    if (termAtArrival != null
+        && term < termAtArrival
+        && (status == Status.OK || status == Status.UNDECIDED || status == Status.EXPIRED)) {
+      throw createViolation(
+          "group %d answered request %d with %s in term %d, but it arrived in term %d",
+          sent.groupId(), requestId, status, term, termAtArrival);
+    }
+  }
+}

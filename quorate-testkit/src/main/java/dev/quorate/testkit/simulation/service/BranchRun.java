@@ -1,0 +1,161 @@
+package dev.quorate.testkit.simulation.service;
+
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.testkit.simulation.invariant.Change;
+import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.invariant.Observation;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One branch in a service instance: acquire, local commit and vote, each of which can fail. */
+final class BranchRun {
+  /** What the service responds to its caller. */
+  record Response(boolean isSucceeded, boolean isRollbackOnly) {}
+
+  private final ServiceInstance.Session session;
+  private final Scheduler scheduler;
+  private final History history;
+  private final TransactionContext context;
+  private final Branch branch;
+  private final List<Change> changes;
+  private final boolean isRequired;
+  private final Consumer<Response> responder;
+  private boolean isMember;
+
+  BranchRun(
+      ServiceInstance.Session session,
+      Scheduler scheduler,
+      History history,
+      long transactionId,
+      List<Change> changes,
+      boolean isRequired,
+      Consumer<Response> responder) {
+    this.session = session;
+    this.scheduler = scheduler;
+    this.history = history;
+    this.changes = changes;
+    this.isRequired = isRequired;
+    this.responder = responder;
+    context = TransactionContext.forTransaction(transactionId);
+    branch = session.resource().openBranch(context);
+  }
+
+  boolean isMember() {
+    return isMember;
+  }
+
+  void start() {
+    if (scheduler.drawChance(0.01)) {
+      end(BranchVote.FAILED);
+    } else if (scheduler.drawChance(0.3)) {
+      // As a JDBC branch with several statements: some keys first, the others without queueing.
+      List<Change> first = changes.subList(0, scheduler.getRandom().nextInt(changes.size() + 1));
+      acquire(first, this::tryAcquireAll);
+    } else if (scheduler.drawChance(0.1)) {
+      tryAcquireAll();
+    } else {
+      acquire(changes, this::runLocalTransaction);
+    }
+  }
+
+  private void acquire(List<Change> subset, Runnable nextStep) {
+    Duration lockWait = Duration.ofMillis(scheduler.drawElement(List.of(20, 300, 2_000)));
+    session
+        .process()
+        .runOnCompletion(
+            branch.acquireAsync(listKeys(subset, true), listKeys(subset, false), lockWait),
+            (ignored, failure) -> {
+              if (failure != null) {
+                end(BranchVote.FAILED);
+              } else {
+                isMember = true;
+                nextStep.run();
+              }
+            });
+  }
+
+  private void tryAcquireAll() {
+    session
+        .process()
+        .runOnCompletion(
+            branch.tryAcquireAsync(listKeys(changes, true), listKeys(changes, false)),
+            (isGranted, failure) -> {
+              if (failure != null) {
+                end(BranchVote.FAILED);
+              } else if (isGranted) {
+                isMember = true;
+                runLocalTransaction();
+              } else {
+                acquire(changes, this::runLocalTransaction);
+              }
+            });
+  }
+
+  private void runLocalTransaction() {
+    if (scheduler.drawChance(0.05)) {
+      // The caller proceeds, so its commit request has to wait for the vote.
+      responder.accept(new Response(true, false));
+    }
+    long delayNanos = scheduler.drawDelayNanos(0.1, scheduler.drawChance(0.05) ? 3_000 : 5);
+    if (scheduler.drawChance(0.02)) {
+      // The database may execute the commit after the connection to it has failed.
+      if (scheduler.drawChance(0.7)) {
+        scheduler.schedule(scheduler.drawDelayNanos(0.1, 500), this::commitLocally);
+      }
+      session.process().schedule(delayNanos, this::reportUnknownCommit);
+    } else {
+      session.process().schedule(delayNanos, () -> end(decideVote()));
+    }
+  }
+
+  private BranchVote decideVote() {
+    if (scheduler.drawChance(0.04)) {
+      recordSuccess();
+      return BranchVote.READ_ONLY;
+    }
+    if (scheduler.drawChance(0.02) || !commitLocally()) {
+      return BranchVote.FAILED;
+    }
+    return changes.stream().anyMatch(change -> change.kind() == Change.Kind.CREDIT)
+        ? BranchVote.PREPARED_DEFERRED
+        : BranchVote.PREPARED;
+  }
+
+  private boolean commitLocally() {
+    boolean isCommitted =
+        session.database().commitBranch(branch.getTransactionId(), branch.getBranchId(), changes);
+    if (isCommitted) {
+      recordSuccess();
+    }
+    return isCommitted;
+  }
+
+  private void recordSuccess() {
+    if (isRequired) {
+      history.record(new Observation.RequiredBranchSucceeded(branch.getTransactionId()));
+    }
+  }
+
+  private void reportUnknownCommit() {
+    branch.reportUnknownCommit();
+    responder.accept(new Response(false, context.isRollbackOnly()));
+  }
+
+  private void end(BranchVote vote) {
+    branch.vote(vote);
+    session.votedBranches().add(branch);
+    responder.accept(new Response(vote != BranchVote.FAILED, context.isRollbackOnly()));
+  }
+
+  private static List<LockKey> listKeys(List<Change> subset, boolean isExclusive) {
+    return subset.stream()
+        .filter(change -> change.isExclusive() == isExclusive)
+        .map(change -> change.row().toLockKey())
+        .toList();
+  }
+}

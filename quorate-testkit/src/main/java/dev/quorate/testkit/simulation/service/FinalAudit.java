@@ -1,0 +1,164 @@
+package dev.quorate.testkit.simulation.service;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.Outcome;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.invariant.InvariantViolation;
+import dev.quorate.testkit.simulation.invariant.Observation;
+import dev.quorate.testkit.simulation.invariant.Row;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The checks of the fault-free phase. They use only the client API and the databases. */
+public final class FinalAudit {
+  /** Far beyond every timeout and backoff of the system, so that only a lost message exceeds it. */
+  private static final long TIMEOUT_MS = 60_000;
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Services services;
+  private final Scheduler scheduler;
+  private final History history;
+  private final Set<Long> queriedIds = new LinkedHashSet<>();
+  private final Set<Long> undecidedIds = new LinkedHashSet<>();
+
+  public FinalAudit(Services services) {
+    this.services = services;
+    scheduler = services.getScheduler();
+    history = services.getHistory();
+  }
+
+  /** Runs until {@code findRemainder} returns an empty list, or reports a violation. */
+  public void waitUntilEmpty(String invariantName, Supplier<List<?>> findRemainder) {
+    if (!scheduler.runUntil(() -> findRemainder.get().isEmpty(), TIMEOUT_MS)) {
+      throw new InvariantViolation(
+          invariantName, "after " + TIMEOUT_MS + " ms without faults: " + findRemainder.get());
+    }
+  }
+
+  /** Waits until every transaction is decided and applied, and no row is locked. */
+  public void waitUntilSettled() {
+    waitUntilEmpty("ClientsConnect", this::listDisconnectedHostIds);
+    waitUntilEmpty("EveryTransactionIsDecided", this::queryUndecidedIds);
+    waitUntilEmpty("NoUndoRecordRemains", this::listUnsettledIds);
+    for (ModelDatabase database : services.listDatabases()) {
+      Set<ModelDatabase> lockedDatabases = new LinkedHashSet<>(List.of(database));
+      probeLocks(database, () -> lockedDatabases.remove(database));
+      waitUntilEmpty(
+          "NoLockRemains", () -> lockedDatabases.stream().map(ModelDatabase::getName).toList());
+    }
+    waitUntilEmpty("BarriersOfEndedBranchesAreDeleted", this::listUncollectedBarriers);
+  }
+
+  /** Checks the rows. Transactions whose begin was delayed until now are awaited first. */
+  public void checkRows() {
+    waitUntilEmpty(
+        "EveryTransactionSettles",
+        () -> queryUndecidedIds().isEmpty() ? listUnsettledIds() : queryUndecidedIds());
+    for (ModelDatabase database : services.listDatabases()) {
+      for (Row row : database.listRows()) {
+        history.record(new Observation.FinalValue(row, database.getValue(row)));
+      }
+    }
+  }
+
+  private List<Integer> listDisconnectedHostIds() {
+    return services.getInstances().stream()
+        .filter(instance -> instance.findSession() == null)
+        .map(instance -> instance.getProcess().getHostId())
+        .toList();
+  }
+
+  private List<Long> queryUndecidedIds() {
+    for (long transactionId : history.listTransactionIds()) {
+      if (queriedIds.add(transactionId)) {
+        undecidedIds.add(transactionId);
+        queryUntilDecided(transactionId);
+      }
+    }
+    return List.copyOf(undecidedIds);
+  }
+
+  private void queryUntilDecided(long transactionId) {
+    services.queryOutcome(
+        requireNonNull(services.getInstances().getFirst().findSession()),
+        transactionId,
+        outcome -> {
+          if (outcome == null || outcome == Outcome.UNDECIDED) {
+            scheduler.schedule(RETRY_DELAY_NANOS, () -> queryUntilDecided(transactionId));
+          } else {
+            undecidedIds.remove(transactionId);
+          }
+        });
+  }
+
+  private List<Long> listUnsettledIds() {
+    return services.listDatabases().stream()
+        .flatMap(database -> database.listUnsettledTransactionIds().stream())
+        .toList();
+  }
+
+  /** Repeats a transaction that takes the write lock of every row, until one commits. */
+  private void probeLocks(ModelDatabase database, Runnable onCommitted) {
+    ServiceInstance.Session session =
+        listSessions().stream()
+            .filter(candidate -> candidate.database().equals(database))
+            .findFirst()
+            .orElseThrow();
+    List<LockKey> keys = database.listRows().stream().map(Row::toLockKey).toList();
+    CompletableFuture<Void> probe =
+        session
+            .client()
+            .beginAsync(Duration.ofSeconds(1))
+            .thenCompose(
+                transaction -> {
+                  Branch branch = session.resource().openBranch(transaction.getContext());
+                  return branch
+                      .acquireAsync(keys, List.of())
+                      .whenComplete(
+                          (ignored, failure) ->
+                              branch.vote(
+                                  failure == null ? BranchVote.READ_ONLY : BranchVote.FAILED))
+                      .thenCompose(ignored -> transaction.commitAsync());
+                });
+    session
+        .process()
+        .runOnCompletion(
+            probe,
+            (ignored, failure) ->
+                scheduler.schedule(
+                    failure == null ? 0 : RETRY_DELAY_NANOS,
+                    failure == null ? onCommitted : () -> probeLocks(database, onCommitted)));
+  }
+
+  private List<Long> listUncollectedBarriers() {
+    return listSessions().stream()
+        .flatMap(
+            session ->
+                session.votedBranches().stream()
+                    .filter(
+                        branch ->
+                            session
+                                .database()
+                                .hasUncollectedBarrier(
+                                    branch.getTransactionId(), branch.getBranchId())))
+        .map(Branch::getTransactionId)
+        .toList();
+  }
+
+  private List<ServiceInstance.Session> listSessions() {
+    return services.getInstances().stream()
+        .map(instance -> requireNonNull(instance.findSession()))
+        .toList();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.quorate.testkit.simulation.service;
+
+import dev.quorate.client.Branch;
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.client.core.ClientCore;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One service instance of a model database. A restart gives it a new process and client. */
+public final class ServiceInstance {
+  private static final double BLOCKED_ORDER_PROBABILITY = 0.03;
+  private static final double SLOW_BATCH_PROBABILITY = 0.01;
+
+  /** A process whose client has connected. */
+  record Session(
+      SimulatedProcess process,
+      QuorateClient client,
+      Resource resource,
+      ModelDatabase database,
+      List<Branch> votedBranches) {}
+
+  private final int hostId;
+  private final ModelDatabase database;
+  private final Scheduler scheduler;
+  private final Connector connector;
+  private SimulatedProcess process;
+  private @Nullable Session session;
+  private boolean isFaultFree;
+
+  public ServiceInstance(
+      int hostId, ModelDatabase database, Scheduler scheduler, Connector connector) {
+    this.hostId = hostId;
+    this.database = database;
+    this.scheduler = scheduler;
+    this.connector = connector;
+    process = startProcess();
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public void restart() {
+    process = startProcess();
+  }
+
+  /** Stops blocking and delaying phase-two orders. */
+  void stopFaults() {
+    isFaultFree = true;
+  }
+
+  ModelDatabase getDatabase() {
+    return database;
+  }
+
+  /** Returns null while the instance is dead or has not connected yet. */
+  @Nullable Session findSession() {
+    return session != null && session.process().isAlive() ? session : null;
+  }
+
+  private SimulatedProcess startProcess() {
+    SimulatedProcess started = new SimulatedProcess(scheduler, hostId);
+    ClientConfig config =
+        ClientConfig.builder()
+            .setSeeds(connector.listSeeds())
+            .setConnectTimeout(Duration.ofHours(1))
+            .setRequestTimeout(Duration.ofMillis(scheduler.drawElement(List.of(400, 2_000, 5_000))))
+            .build();
+    var environment = new SimulatedEnvironment(started, scheduler.getRandom(), connector);
+    started.runOnCompletion(
+        ClientCore.connectAsync(config, environment, hostId),
+        (client, failure) -> {
+          if (failure != null) {
+            throw new IllegalStateException("The client of host " + hostId + " failed", failure);
+          }
+          Resource resource =
+              client.openResource(database.getName(), batch -> applyBatch(started, batch));
+          resource.witnessTerm(database.getTerm());
+          session = new Session(started, client, resource, database, new ArrayList<>());
+        });
+    return started;
+  }
+
+  private CompletableFuture<PhaseTwoReport> applyBatch(
+      SimulatedProcess owner, PhaseTwoBatch batch) {
+    CompletableFuture<PhaseTwoReport> result = new CompletableFuture<>();
+    boolean isSlow = drawFault(SLOW_BATCH_PROBABILITY);
+    owner.schedule(
+        scheduler.drawDelayNanos(0.1, isSlow ? 4_000 : 5),
+        () -> {
+          PhaseTwoReport report =
+              database.applyBatch(batch, transactionId -> drawFault(BLOCKED_ORDER_PROBABILITY));
+          owner.schedule(TimeUnit.MICROSECONDS.toNanos(200), () -> result.complete(report));
+        });
+    return result;
+  }
+
+  private boolean drawFault(double probability) {
+    return !isFaultFree && scheduler.drawChance(probability);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.quorate.testkit.simulation.service;
+
+import dev.quorate.client.Outcome;
+import dev.quorate.testkit.simulation.invariant.Change;
+import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.invariant.Observation;
+import dev.quorate.testkit.simulation.invariant.Row;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All service instances of a run, and the random load that they offer. */
+public final class Services {
+  private static final int MAX_CHANGE_COUNT = 3;
+  private static final int MAX_DELTA = 30;
+
+  private final Scheduler scheduler;
+  private final History history;
+  private final List<ServiceInstance> instances;
+  private final double reservationShare;
+  private boolean isLoadRunning;
+
+  public Services(
+      Scheduler scheduler,
+      History history,
+      List<ServiceInstance> instances,
+      double reservationShare) {
+    this.scheduler = scheduler;
+    this.history = history;
+    this.instances = instances;
+    this.reservationShare = reservationShare;
+  }
+
+  public List<ServiceInstance> getInstances() {
+    return instances;
+  }
+
+  public List<ModelDatabase> listDatabases() {
+    return instances.stream().map(ServiceInstance::getDatabase).distinct().toList();
+  }
+
+  /** Starts Poisson arrivals of transactions, with lock checks and outcome queries among them. */
+  public void startLoad(int ratePerS) {
+    isLoadRunning = true;
+    scheduleArrival(ratePerS);
+  }
+
+  /** Stops the arrivals and the phase-two faults. Transactions in progress continue. */
+  public void stopLoad() {
+    isLoadRunning = false;
+    instances.forEach(ServiceInstance::stopFaults);
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  History getHistory() {
+    return history;
+  }
+
+  /** Starts a branch in a random instance. Returns null, and never responds, if that is down. */
+  @Nullable BranchRun callBranch(
+      long transactionId, boolean isRequired, Consumer<BranchRun.Response> responder) {
+    ServiceInstance.Session callee = scheduler.drawElement(instances).findSession();
+    if (callee == null) {
+      return null;
+    }
+    List<Change> changes = drawChanges(callee.database());
+    BranchRun branch =
+        new BranchRun(callee, scheduler, history, transactionId, changes, isRequired, responder);
+    callee.process().schedule(scheduler.drawDelayNanos(0.05, 2), branch::start);
+    return branch;
+  }
+
+  /** Records the answer and passes it to {@code callback}, with null if the query failed. */
+  void queryOutcome(
+      ServiceInstance.Session session, long transactionId, Consumer<@Nullable Outcome> callback) {
+    long requestNanos = scheduler.getTimeNanos();
+    session
+        .process()
+        .runOnCompletion(
+            session.client().queryOutcomeAsync(transactionId),
+            (outcome, failure) -> {
+              if (failure == null) {
+                history.record(
+                    new Observation.OutcomeQueried(transactionId, outcome, requestNanos));
+                if (outcome != Outcome.UNDECIDED) {
+                  boolean isCommitted = outcome == Outcome.COMMITTED;
+                  history.record(
+                      new Observation.OutcomeShown(transactionId, isCommitted, "a query"));
+                }
+              }
+              callback.accept(outcome);
+            });
+  }
+
+  private void scheduleArrival(int ratePerS) {
+    scheduler.schedule(
+        (long) (1e9 * scheduler.getRandom().nextExponential() / ratePerS),
+        () -> {
+          if (isLoadRunning) {
+            if (scheduler.drawElement(instances).findSession()
+                instanceof ServiceInstance.Session session) {
+              session.process().execute(() -> startOperations(session));
+            }
+            scheduleArrival(ratePerS);
+          }
+        });
+  }
+
+  private void startOperations(ServiceInstance.Session session) {
+    TransactionRun.start(this, session);
+    if (scheduler.drawChance(0.2)) {
+      checkLock(session, scheduler.drawElement(session.database().listRows()));
+    }
+    if (scheduler.drawChance(0.2)) {
+      List<Long> ids = history.listTransactionIds();
+      if (!ids.isEmpty()) {
+        List<Long> recentIds = ids.subList(Math.max(0, ids.size() - 10), ids.size());
+        queryOutcome(session, scheduler.drawElement(recentIds), outcome -> {});
+      }
+    }
+  }
+
+  private void checkLock(ServiceInstance.Session session, Row row) {
+    long requestNanos = scheduler.getTimeNanos();
+    session
+        .process()
+        .runOnCompletion(
+            session.resource().areUnlockedAsync(List.of(row.toLockKey())),
+            (isUnlocked, failure) -> {
+              if (failure == null && isUnlocked) {
+                history.record(new Observation.FoundUnlocked(row, requestNanos));
+              }
+            });
+  }
+
+  private List<Change> drawChanges(ModelDatabase database) {
+    List<Row> rows = new ArrayList<>(database.listRows());
+    Collections.shuffle(rows, scheduler.getRandom());
+    int changeCount = scheduler.getRandom().nextInt(MAX_CHANGE_COUNT) + 1;
+    return rows.stream().limit(changeCount).map(this::drawChange).toList();
+  }
+
+  private Change drawChange(Row row) {
+    if (!scheduler.drawChance(reservationShare)) {
+      return new Change(Change.Kind.SET, row, scheduler.getRandom().nextInt(1_000));
+    }
+    Change.Kind kind = scheduler.drawChance(0.6) ? Change.Kind.DEBIT : Change.Kind.CREDIT;
+    return new Change(kind, row, scheduler.getRandom().nextInt(MAX_DELTA) + 1);
+  }
+}

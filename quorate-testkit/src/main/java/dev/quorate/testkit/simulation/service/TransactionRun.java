@@ -1,0 +1,145 @@
+package dev.quorate.testkit.simulation.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
+import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.invariant.Observation;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The initiator of one transaction. Besides the usual course, it abandons the transaction, lets a
+ * branch race its decision, or swallows a branch's failure and asks for commit.
+ */
+final class TransactionRun {
+  private static final List<Integer> TIMEOUTS_MS = List.of(60, 300, 1_000, 1_000, 2_500, 2_500);
+
+  private final Services services;
+  private final ServiceInstance.Session session;
+  private final Scheduler scheduler;
+  private final History history;
+  private final GlobalTransaction transaction;
+  private final int timeoutMs;
+  private final int branchCount;
+  private int startedBranchCount;
+
+  private TransactionRun(
+      Services services,
+      ServiceInstance.Session session,
+      GlobalTransaction transaction,
+      int timeoutMs) {
+    this.services = services;
+    this.session = session;
+    this.transaction = transaction;
+    this.timeoutMs = timeoutMs;
+    scheduler = services.getScheduler();
+    history = services.getHistory();
+    branchCount = scheduler.getRandom().nextInt(1, 5);
+  }
+
+  static void start(Services services, ServiceInstance.Session session) {
+    int timeoutMs = services.getScheduler().drawElement(TIMEOUTS_MS);
+    session
+        .process()
+        .runOnCompletion(
+            session.client().beginAsync(Duration.ofMillis(timeoutMs)),
+            (transaction, failure) -> {
+              if (failure == null) {
+                services.getHistory().record(new Observation.Began(transaction.getId(), timeoutMs));
+                new TransactionRun(services, session, transaction, timeoutMs).scheduleNextStep();
+              }
+            });
+  }
+
+  private void scheduleNextStep() {
+    if (!scheduler.drawChance(0.01)) {
+      long thinkTimeNanos =
+          scheduler.drawChance(0.06)
+              ? scheduler.getRandom().nextLong(MILLISECONDS.toNanos(timeoutMs + 400L))
+              : scheduler.drawDelayNanos(0.01, 10);
+      session
+          .process()
+          .schedule(
+              thinkTimeNanos, startedBranchCount < branchCount ? this::callBranch : this::decide);
+    }
+  }
+
+  private void callBranch() {
+    startedBranchCount++;
+    BranchCall call = new BranchCall();
+    call.branch =
+        services.callBranch(
+            transaction.getId(),
+            /* isRequired= */ true,
+            response -> session.process().execute(() -> call.complete(response)));
+    session
+        .process()
+        .schedule(
+            scheduler.drawDelayNanos(100, 3_000),
+            () -> call.complete(new BranchRun.Response(false, false)));
+  }
+
+  private void decide() {
+    if (scheduler.drawChance(0.08)) {
+      services.callBranch(transaction.getId(), /* isRequired= */ false, response -> {});
+    }
+    if (scheduler.drawChance(0.1)) {
+      rollBack();
+      return;
+    }
+    history.record(new Observation.CommitRequested(transaction.getId(), branchCount));
+    session
+        .process()
+        .runOnCompletion(
+            transaction.commitAsync(), (ignored, failure) -> recordReply(true, failure));
+    if (scheduler.drawChance(0.03)) {
+      session.process().schedule(scheduler.drawDelayNanos(0.01, 100), this::rollBack);
+    }
+  }
+
+  private void rollBack() {
+    session
+        .process()
+        .runOnCompletion(
+            transaction.rollbackAsync(), (ignored, failure) -> recordReply(false, failure));
+  }
+
+  private void recordReply(boolean isCommitRequest, @Nullable Throwable failure) {
+    ErrorCode code = failure == null ? null : ((QuorateException) failure).getCode();
+    if (code == ErrorCode.OUTCOME_UNKNOWN) {
+      services.queryOutcome(session, transaction.getId(), outcome -> {});
+    } else {
+      boolean isCommitted = code == null ? isCommitRequest : code == ErrorCode.ALREADY_COMMITTED;
+      history.record(new Observation.OutcomeShown(transaction.getId(), isCommitted, "a reply"));
+    }
+  }
+
+  /** A call to another service, which ends with its first response or its timeout. */
+  private final class BranchCall {
+    private @Nullable BranchRun branch;
+    private boolean isComplete;
+
+    void complete(BranchRun.Response response) {
+      if (isComplete) {
+        return;
+      }
+      isComplete = true;
+      // R2 covers a swallowed failure of a member, or one that the response reports.
+      if (response.isSucceeded()) {
+        scheduleNextStep();
+      } else if (branch != null && branch.isMember() && scheduler.drawChance(0.5)) {
+        scheduleNextStep();
+      } else if (response.isRollbackOnly() && scheduler.drawChance(0.5)) {
+        transaction.getContext().markRollbackOnly();
+        scheduleNextStep();
+      } else {
+        rollBack();
+      }
+    }
+  }
+}
