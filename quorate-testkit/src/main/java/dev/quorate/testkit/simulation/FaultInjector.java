@@ -31,7 +31,7 @@ final class FaultInjector {
   private final Network network;
   private final SimulatedCluster cluster;
   private final Services services;
-  private final ReplicaMover replicaMover;
+  private final Operator operator;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private boolean isStopped;
   private boolean isDataLossPending;
@@ -49,7 +49,8 @@ final class FaultInjector {
     this.network = network;
     this.cluster = cluster;
     this.services = services;
-    replicaMover = new ReplicaMover(scheduler, cluster);
+    operator = new Operator(scheduler, cluster);
+    operator.startResolvingConflicts();
   }
 
   int getFaultCount() {
@@ -65,6 +66,27 @@ final class FaultInjector {
             start(kinds, meanGapMs);
           }
         });
+  }
+
+  /** Fails a leader's node until {@link #stop}, while the services keep reaching all others. */
+  void failOneLeader() {
+    SimulatedNode node =
+        cluster
+            .findLeader(scheduler.getRandom().nextInt(cluster.getGroupCount()))
+            .orElse(cluster.getNodes().getFirst());
+    FaultKind kind =
+        scheduler.drawElement(
+            List.of(FaultKind.CRASH_NODE, FaultKind.PAUSE_NODE, FaultKind.ISOLATE_NODE));
+    faultCount++;
+    history.recordNote("start of %s (node %d) as the only fault".formatted(kind, node.getId()));
+    switch (kind) {
+      case PAUSE_NODE -> pendingRepairs.add(pauseProcess(node.getProcess()));
+      case ISOLATE_NODE -> pendingRepairs.add(isolateNode(node.getId()));
+      default -> {
+        node.crash(scheduler.drawChance(0.5));
+        pendingRepairs.add(node::start);
+      }
+    }
   }
 
   /** Ends all faults. A replica move that has started runs to its end. */
@@ -94,6 +116,8 @@ final class FaultInjector {
           case BLOCK_LINK ->
               blockLinks(host -> host == node.getId(), host -> host == anyNode.getId());
           case RESET_CONNECTIONS -> resetConnections();
+          case STALL_CONNECTIONS -> cluster.stallConnections(0.3);
+          case RESTART_NODE -> stopNode(node);
           case PAUSE_NODE -> pauseProcess(node.getProcess());
           case CRASH_NODE -> crashNodes(List.of(node));
           case CRASH_ALL_NODES -> crashNodes(cluster.getNodes());
@@ -188,6 +212,11 @@ final class FaultInjector {
     return () -> {};
   }
 
+  private Runnable stopNode(SimulatedNode node) {
+    node.stopGracefully();
+    return () -> restartNode(node, () -> {});
+  }
+
   private static Runnable failDisk(SimulatedNode node, Runnable fault) {
     fault.run();
     return () -> restartNode(node, () -> {});
@@ -226,7 +255,7 @@ final class FaultInjector {
   }
 
   private Runnable moveReplica(int groupId) {
-    replicaMover.startMove(groupId);
+    operator.startMove(groupId);
     return () -> {};
   }
 

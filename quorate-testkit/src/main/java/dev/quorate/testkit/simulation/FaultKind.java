@@ -11,6 +11,10 @@ enum FaultKind {
   /** Only the link from one node to another fails. */
   BLOCK_LINK,
   RESET_CONNECTIONS,
+  /** Single client connections deliver nothing for a while, and then all that they held. */
+  STALL_CONNECTIONS,
+  /** The node hands over its leaderships and exits, as on SIGTERM. */
+  RESTART_NODE,
   PAUSE_NODE,
   /** A kill or a power loss, which drops unsynced writes. */
   CRASH_NODE,

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param rowCount rows per database
  * @param reservationShare the share of changes that are debits and credits
  * @param meanFaultGapMs the mean time between the starts of two faults
+ * @param isFailoverTrial replaces the random faults with one failed leader, and checks availability
  */
 record Scenario(
     SimulatedCluster.Size clusterSize,
@@ -24,7 +25,8 @@ record Scenario(
     int durationMs,
     long networkLatencyNanos,
     int meanFaultGapMs,
-    Set<FaultKind> faultKinds) {
+    Set<FaultKind> faultKinds,
+    boolean isFailoverTrial) {
 
   static Scenario draw(Scheduler scheduler) {
     int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 3, 4, 5));
@@ -49,6 +51,7 @@ record Scenario(
         scheduler.drawElement(List.of(2_000, 4_000, 6_000)),
         scheduler.drawDelayNanos(0.05, 5),
         scheduler.drawElement(List.of(150, 400, 1_000)),
-        faultKinds);
+        faultKinds,
+        scheduler.drawChance(0.1));
   }
 }

@@ -1,9 +1,11 @@
 package dev.quorate.testkit.simulation;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Runs consecutive seeds in parallel. Runs share nothing, so the threads change no result. */
 public final class SeedRunner {
@@ -23,9 +25,11 @@ public final class SeedRunner {
           }
         };
     try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
-      for (int index = 0; index < threadCount; index++) {
-        threads.execute(worker);
-      }
+      // Joining rethrows an error that ends a worker, whose seeds would otherwise seem to pass.
+      Stream.generate(() -> CompletableFuture.runAsync(worker, threads))
+          .limit(threadCount)
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 }

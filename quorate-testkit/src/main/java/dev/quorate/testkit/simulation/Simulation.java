@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation;
 
+import dev.quorate.client.ClientConfig;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.testkit.simulation.cluster.ReplicaAudit;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
@@ -10,6 +11,7 @@ import dev.quorate.testkit.simulation.service.FinalAudit;
 import dev.quorate.testkit.simulation.service.ModelDatabase;
 import dev.quorate.testkit.simulation.service.ServiceInstance;
 import dev.quorate.testkit.simulation.service.Services;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   /** Host ids: the nodes from 1, one joining node, and then the service instances. */
   private static final int FIRST_INSTANCE_HOST_ID = 10;
+
+  private static final int WARM_UP_MS = 500;
+  private static final int FAILOVER_TRIAL_MS = 3_000;
 
   private final Scheduler scheduler;
   private final History history;
@@ -36,7 +41,9 @@ public final class Simulation {
     int hostCount =
         FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * scenario.instancesPerDatabase();
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
-    cluster = new SimulatedCluster(scheduler, network, history, scenario.clusterSize());
+    cluster =
+        new SimulatedCluster(
+            scheduler, network, history, scenario.clusterSize(), !scenario.isFailoverTrial());
     services = new Services(scheduler, history, createInstances(), scenario.reservationShare());
     faults = new FaultInjector(scheduler, history, network, cluster, services);
   }
@@ -69,10 +76,21 @@ public final class Simulation {
           new ModelDatabase(new ResourceName("database-" + index), scenario.rowCount(), history);
       for (int count = 0; count < scenario.instancesPerDatabase(); count++) {
         int hostId = FIRST_INSTANCE_HOST_ID + instances.size();
-        instances.add(new ServiceInstance(hostId, database, scheduler, cluster));
+        instances.add(
+            new ServiceInstance(hostId, database, scheduler, cluster, drawClientConfig()));
       }
     }
     return instances;
+  }
+
+  private ClientConfig drawClientConfig() {
+    ClientConfig.Builder config =
+        ClientConfig.builder().setSeeds(cluster.listSeeds()).setConnectTimeout(Duration.ofHours(1));
+    if (!scenario.isFailoverTrial()) {
+      config.setRequestTimeout(
+          Duration.ofMillis(scheduler.drawElement(List.of(400, 2_000, 5_000))));
+    }
+    return config.build();
   }
 
   private void runLoad() {
@@ -82,8 +100,16 @@ public final class Simulation {
       cluster.startJoiningNode();
     }
     services.startLoad(scenario.ratePerS());
-    faults.start(List.copyOf(scenario.faultKinds()), scenario.meanFaultGapMs());
-    scheduler.runFor(scenario.durationMs());
+    if (scenario.isFailoverTrial()) {
+      scheduler.runFor(WARM_UP_MS);
+      services.startAvailabilityProbes();
+      scheduler.runFor(scheduler.getRandom().nextInt(WARM_UP_MS));
+      faults.failOneLeader();
+      scheduler.runFor(FAILOVER_TRIAL_MS);
+    } else {
+      faults.start(List.copyOf(scenario.faultKinds()), scenario.meanFaultGapMs());
+      scheduler.runFor(scenario.durationMs());
+    }
   }
 
   private void runFaultFreePhase() {

@@ -18,6 +18,7 @@ import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.Network;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
+import dev.quorate.testkit.simulation.runtime.Stream;
 import dev.quorate.testkit.simulation.service.Connector;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ public final class SimulatedCluster implements Connector {
   private final History history;
   private final ClusterConfig config;
   private final int eventLoopCount;
+  private final boolean mayShedLoad;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private int lastConnectionId;
@@ -45,7 +47,9 @@ public final class SimulatedCluster implements Connector {
   /** The size of a cluster when it is founded. */
   public record Size(int nodeCount, int replicaCount, int groupCount, int eventLoopCount) {}
 
-  public SimulatedCluster(Scheduler scheduler, Network network, History history, Size size) {
+  public SimulatedCluster(
+      Scheduler scheduler, Network network, History history, Size size, boolean mayShedLoad) {
+    this.mayShedLoad = mayShedLoad;
     this.scheduler = scheduler;
     this.network = network;
     this.history = history;
@@ -72,7 +76,6 @@ public final class SimulatedCluster implements Connector {
     return config.groupCount();
   }
 
-  @Override
   public List<String> listSeeds() {
     return config.nodes().stream().map(node -> HOST + ":" + node.id()).toList();
   }
@@ -99,6 +102,16 @@ public final class SimulatedCluster implements Connector {
     }
   }
 
+  /** Stalls each client connection with {@code probability}, until the result is run. */
+  public Runnable stallConnections(double probability) {
+    List<Stream> streams =
+        connections.stream()
+            .filter(connection -> connection.isOpen() && scheduler.drawChance(probability))
+            .map(SimulatedConnection::stall)
+            .toList();
+    return () -> streams.forEach(stream -> stream.setStalled(false));
+  }
+
   /**
    * Returns the node that leads {@code groupId} in the highest term, if any node thinks it does.
    */
@@ -120,6 +133,11 @@ public final class SimulatedCluster implements Connector {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  /** Returns whether a node may have limits so low that the load reaches them. */
+  boolean mayShedLoad() {
+    return mayShedLoad;
   }
 
   Network getNetwork() {

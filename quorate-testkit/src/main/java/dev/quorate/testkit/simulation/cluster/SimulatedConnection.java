@@ -58,6 +58,13 @@ final class SimulatedConnection implements Connection {
     sendReset();
   }
 
+  /** Stalls one direction, and returns it. */
+  Stream stall() {
+    Stream stream = cluster.getScheduler().drawChance(0.7) ? upstream : downstream;
+    stream.setStalled(true);
+    return stream;
+  }
+
   @Override
   public void send(RequestBatch requests) {
     upstream.send(

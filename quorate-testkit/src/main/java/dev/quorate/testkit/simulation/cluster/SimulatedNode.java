@@ -90,6 +90,12 @@ public final class SimulatedNode {
     }
   }
 
+  /** Starts to hand over all leaderships, and exits a little later. */
+  public void stopGracefully() {
+    loops.forEach(loop -> loop.handleInput(loop.getCore()::handOverLeadership));
+    process.schedule(scheduler.drawDelayNanos(1, 200), () -> crash(/* isPowerLoss= */ false));
+  }
+
   public void crash(boolean isPowerLoss) {
     if (process.isAlive() && !isPowerLoss) {
       process.kill();
@@ -212,7 +218,7 @@ public final class SimulatedNode {
 
   private CoordinatorSettings drawCoordinatorSettings() {
     CoordinatorSettings defaults = CoordinatorSettings.DEFAULTS;
-    return scheduler.drawChance(0.15)
+    return cluster.mayShedLoad() && scheduler.drawChance(0.15)
         ? new CoordinatorSettings(defaults.outcomeRetention(), 20, 15)
         : defaults;
   }

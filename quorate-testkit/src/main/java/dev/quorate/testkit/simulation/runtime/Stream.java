@@ -12,12 +12,17 @@ public final class Stream {
   private final int sourceHostId;
   private final int destinationHostId;
   private final Queue<Segment> segments = new ArrayDeque<>();
+  private boolean isStalled;
 
   Stream(Scheduler scheduler, Network network, int sourceHostId, int destinationHostId) {
     this.scheduler = scheduler;
     this.network = network;
     this.sourceHostId = sourceHostId;
     this.destinationHostId = destinationHostId;
+  }
+
+  public void setStalled(boolean isStalled) {
+    this.isStalled = isStalled;
   }
 
   public void send(Runnable arrival) {
@@ -29,7 +34,7 @@ public final class Stream {
   }
 
   private void deliverNext() {
-    if (network.drawLoss(sourceHostId, destinationHostId)) {
+    if (isStalled || network.drawLoss(sourceHostId, destinationHostId)) {
       scheduler.schedule(scheduler.drawDelayNanos(20, 400), this::deliverNext);
       return;
     }

@@ -4,11 +4,9 @@ import dev.quorate.client.ServerAddress;
 import dev.quorate.client.core.Connection;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
-import java.util.List;
 
 /** A service's way to the simulated cluster. */
 public interface Connector {
-  List<String> listSeeds();
 
   Connection connect(
       SimulatedProcess process, ServerAddress address, Hello hello, Connection.Listener listener);

@@ -1,7 +1,5 @@
 package dev.quorate.testkit.simulation.service;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.Outcome;
@@ -91,7 +89,7 @@ public final class FinalAudit {
 
   private void queryUntilDecided(long transactionId) {
     services.queryOutcome(
-        requireNonNull(services.getInstances().getFirst().findSession()),
+        services.listSessions().getFirst(),
         transactionId,
         outcome -> {
           if (outcome == null || outcome == Outcome.UNDECIDED) {
@@ -111,7 +109,7 @@ public final class FinalAudit {
   /** Repeats a transaction that takes the write lock of every row, until one commits. */
   private void probeLocks(ModelDatabase database, Runnable onCommitted) {
     ServiceInstance.Session session =
-        listSessions().stream()
+        services.listSessions().stream()
             .filter(candidate -> candidate.database().equals(database))
             .findFirst()
             .orElseThrow();
@@ -142,7 +140,7 @@ public final class FinalAudit {
   }
 
   private List<Long> listUncollectedBarriers() {
-    return listSessions().stream()
+    return services.listSessions().stream()
         .flatMap(
             session ->
                 session.votedBranches().stream()
@@ -153,12 +151,6 @@ public final class FinalAudit {
                                 .hasUncollectedBarrier(
                                     branch.getTransactionId(), branch.getBranchId())))
         .map(Branch::getTransactionId)
-        .toList();
-  }
-
-  private List<ServiceInstance.Session> listSessions() {
-    return services.getInstances().stream()
-        .map(instance -> requireNonNull(instance.findSession()))
         .toList();
   }
 }

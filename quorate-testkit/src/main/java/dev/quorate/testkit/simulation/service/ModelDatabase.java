@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -119,8 +120,9 @@ public final class ModelDatabase {
     return true;
   }
 
-  /** Applies the orders of the transactions that {@code isBlocked} does not select. */
-  PhaseTwoReport applyBatch(PhaseTwoBatch batch, LongPredicate isBlocked) {
+  /** Applies the orders, except those for which a supplier draws a lock timeout or a conflict. */
+  PhaseTwoReport applyBatch(
+      PhaseTwoBatch batch, BooleanSupplier isBlocked, BooleanSupplier isConflicting) {
     if (outageCount > 0) {
       return new PhaseTwoReport.Failed("The database is unreachable");
     }
@@ -131,16 +133,27 @@ public final class ModelDatabase {
     Set<Long> blockedIds = new LinkedHashSet<>();
     LongPredicate isApplicable =
         id -> {
-          if (isBlocked.test(id)) {
+          if (isBlocked.getAsBoolean()) {
             blockedIds.add(id);
           }
           return !blockedIds.contains(id);
         };
+    List<PhaseTwoReport.Conflict> conflicts = new ArrayList<>();
+    LongPredicate passesVerification =
+        id -> {
+          boolean hasConflict =
+              recordsByTransactionId.containsKey(id) && isConflicting.getAsBoolean();
+          if (hasConflict) {
+            conflicts.add(new PhaseTwoReport.Conflict(id, "injected conflict"));
+          }
+          return !hasConflict;
+        };
+    LongPredicate isVerified = isApplicable.and(passesVerification);
     List<Long> missingRecordIds = new ArrayList<>();
     batch.cleanupTransactionIds().stream().filter(isApplicable::test).forEach(this::cleanUp);
-    batch.confirmTransactionIds().stream().filter(isApplicable::test).forEach(this::confirm);
+    batch.confirmTransactionIds().stream().filter(isVerified::test).forEach(this::confirm);
     for (PhaseTwoBatch.Undo undo : batch.undos()) {
-      if (isApplicable.test(undo.transactionId())
+      if (isVerified.test(undo.transactionId())
           && undo(undo) < undo.preparedBranchCount()
           && batch.isFirstDelivery()) {
         missingRecordIds.add(undo.transactionId());
@@ -153,7 +166,7 @@ public final class ModelDatabase {
         endedBranches.add(branch);
       }
     }
-    return new PhaseTwoReport.Applied(List.copyOf(blockedIds), List.of(), missingRecordIds);
+    return new PhaseTwoReport.Applied(List.copyOf(blockedIds), conflicts, missingRecordIds);
   }
 
   private void cleanUp(long transactionId) {

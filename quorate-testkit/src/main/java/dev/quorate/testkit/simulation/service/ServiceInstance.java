@@ -9,7 +9,6 @@ import dev.quorate.client.Resource;
 import dev.quorate.client.core.ClientCore;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One service instance of a model database. A restart gives it a new process and client. */
 public final class ServiceInstance {
   private static final double BLOCKED_ORDER_PROBABILITY = 0.03;
+  private static final double CONFLICT_PROBABILITY = 0.02;
   private static final double SLOW_BATCH_PROBABILITY = 0.01;
 
   /** A process whose client has connected. */
@@ -33,12 +33,18 @@ public final class ServiceInstance {
   private final ModelDatabase database;
   private final Scheduler scheduler;
   private final Connector connector;
+  private final ClientConfig config;
   private SimulatedProcess process;
   private @Nullable Session session;
   private boolean isFaultFree;
 
   public ServiceInstance(
-      int hostId, ModelDatabase database, Scheduler scheduler, Connector connector) {
+      int hostId,
+      ModelDatabase database,
+      Scheduler scheduler,
+      Connector connector,
+      ClientConfig config) {
+    this.config = config;
     this.hostId = hostId;
     this.database = database;
     this.scheduler = scheduler;
@@ -54,7 +60,7 @@ public final class ServiceInstance {
     process = startProcess();
   }
 
-  /** Stops blocking and delaying phase-two orders. */
+  /** Stops blocking, parking and delaying phase-two orders. */
   void stopFaults() {
     isFaultFree = true;
   }
@@ -70,12 +76,6 @@ public final class ServiceInstance {
 
   private SimulatedProcess startProcess() {
     SimulatedProcess started = new SimulatedProcess(scheduler, hostId);
-    ClientConfig config =
-        ClientConfig.builder()
-            .setSeeds(connector.listSeeds())
-            .setConnectTimeout(Duration.ofHours(1))
-            .setRequestTimeout(Duration.ofMillis(scheduler.drawElement(List.of(400, 2_000, 5_000))))
-            .build();
     var environment = new SimulatedEnvironment(started, scheduler.getRandom(), connector);
     started.runOnCompletion(
         ClientCore.connectAsync(config, environment, hostId),
@@ -99,7 +99,10 @@ public final class ServiceInstance {
         scheduler.drawDelayNanos(0.1, isSlow ? 4_000 : 5),
         () -> {
           PhaseTwoReport report =
-              database.applyBatch(batch, transactionId -> drawFault(BLOCKED_ORDER_PROBABILITY));
+              database.applyBatch(
+                  batch,
+                  () -> drawFault(BLOCKED_ORDER_PROBABILITY),
+                  () -> drawFault(CONFLICT_PROBABILITY));
           owner.schedule(TimeUnit.MICROSECONDS.toNanos(200), () -> result.complete(report));
         });
     return result;

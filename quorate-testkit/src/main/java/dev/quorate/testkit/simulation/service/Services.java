@@ -1,5 +1,7 @@
 package dev.quorate.testkit.simulation.service;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.client.Outcome;
 import dev.quorate.testkit.simulation.invariant.Change;
 import dev.quorate.testkit.simulation.invariant.History;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Services {
   private static final int MAX_CHANGE_COUNT = 3;
   private static final int MAX_DELTA = 30;
+  private static final int BURST_SIZE = 15;
 
   private final Scheduler scheduler;
   private final History history;
@@ -48,6 +51,11 @@ public final class Services {
     scheduleArrival(ratePerS);
   }
 
+  /** Starts an {@link AvailabilityProbe} in every instance. */
+  public void startAvailabilityProbes() {
+    listSessions().forEach(session -> new AvailabilityProbe(this, session).start());
+  }
+
   /** Stops the arrivals and the phase-two faults. Transactions in progress continue. */
   public void stopLoad() {
     isLoadRunning = false;
@@ -56,6 +64,15 @@ public final class Services {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  boolean isLoadRunning() {
+    return isLoadRunning;
+  }
+
+  /** Returns the session of every instance. All must be connected. */
+  List<ServiceInstance.Session> listSessions() {
+    return instances.stream().map(instance -> requireNonNull(instance.findSession())).toList();
   }
 
   History getHistory() {
@@ -113,7 +130,10 @@ public final class Services {
   }
 
   private void startOperations(ServiceInstance.Session session) {
-    TransactionRun.start(this, session);
+    // A burst makes frames and log entries with many commands.
+    for (int count = scheduler.drawChance(0.01) ? BURST_SIZE : 1; count > 0; count--) {
+      TransactionRun.start(this, session);
+    }
     if (scheduler.drawChance(0.2)) {
       checkLock(session, scheduler.drawElement(session.database().listRows()));
     }

@@ -1,18 +1,22 @@
 package dev.quorate.testkit.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.MembershipChangeResult;
 import dev.quorate.raft.Replica;
+import dev.quorate.server.core.HostedGroup;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
 import dev.quorate.testkit.simulation.cluster.SimulatedNode;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** An operator who moves one replica at a time, and repeats each request until it is complete. */
-final class ReplicaMover {
+/** Resolves parked conflicts, and moves one replica at a time with repeated requests. */
+final class Operator {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final int MAX_CONFLICT_COUNT = 100;
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
@@ -21,9 +25,34 @@ final class ReplicaMover {
 
   private record Move(int number, int groupId, int addedNodeId, int removedNodeId) {}
 
-  ReplicaMover(Scheduler scheduler, SimulatedCluster cluster) {
+  Operator(Scheduler scheduler, SimulatedCluster cluster) {
     this.scheduler = scheduler;
     this.cluster = cluster;
+  }
+
+  /** Looks for conflicts from time to time, until the run ends. */
+  void startResolvingConflicts() {
+    scheduler.schedule(
+        scheduler.drawDelayNanos(50, 500),
+        () -> {
+          for (int groupId = 0; groupId < cluster.getGroupCount(); groupId++) {
+            cluster.runOnLeader(groupId, this::resolveConflicts);
+          }
+          startResolvingConflicts();
+        });
+  }
+
+  private void resolveConflicts(HostedGroup group) {
+    GroupInspector inspector = group.getCoordinator().getInspector();
+    for (GroupInspector.ParticipationView conflict :
+        inspector.listConflicts(0, MAX_CONFLICT_COUNT)) {
+      inspector.resolveConflict(
+          conflict.resourceName(),
+          conflict.transactionId(),
+          scheduler.drawElement(List.of(UndoOrder.Mode.VERIFY, UndoOrder.Mode.RESTORE)),
+          "simulated operator",
+          wasParked -> {});
+    }
   }
 
   /** Does nothing if a move is in progress, or the group has no leader or no other node. */
