@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import dev.quorate.server.config.ConfigException;
+import dev.quorate.testkit.cluster.Workspace;
 import dev.quorate.testkit.workload.WorkloadException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
@@ -19,6 +20,10 @@ final class ErrorReporter implements IExecutionExceptionHandler {
   @Override
   public int handleExecutionException(
       Exception exception, CommandLine commandLine, ParseResult parseResult) {
+    if (Workspace.isJvmExiting()) {
+      // Ctrl-C has killed the processes that the command was using.
+      return ExitCode.SOFTWARE;
+    }
     Throwable cause = unwrapCause(exception);
     commandLine
         .getErr()

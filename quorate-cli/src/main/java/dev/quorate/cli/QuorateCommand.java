@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       SchemaCommand.class,
       SimulateCommand.class,
+      BenchCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {

@@ -6,12 +6,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +17,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A JVM on this JVM's class path whose main method calls {@link ControlServer#serveParent}. It ends
@@ -36,7 +30,6 @@ public final class ChildProcess<C> {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("process-spawner").daemon().factory());
 
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(30);
   private static final List<String> COMMON_JVM_OPTIONS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -51,8 +44,7 @@ public final class ChildProcess<C> {
   private final Process process;
   private final PrintWriter requests;
   private final C control;
-  private final AtomicLong nextRequestId = new AtomicLong();
-  private final Map<Long, CompletableFuture<ControlMessage.Response>> pendingCalls =
+  private final Map<Long, CompletableFuture<ControlProtocol.Response>> pendingCalls =
       new ConcurrentHashMap<>();
   private volatile boolean hasClosedOutput;
 
@@ -61,13 +53,7 @@ public final class ChildProcess<C> {
     this.logFile = logFile;
     this.process = process;
     requests = new PrintWriter(process.outputWriter(UTF_8), true);
-    control =
-        controlType.cast(
-            Proxy.newProxyInstance(
-                controlType.getClassLoader(),
-                new Class<?>[] {controlType},
-                (_, method, arguments) ->
-                    callMethod(method, arguments == null ? new Object[0] : arguments)));
+    control = ControlProtocol.createProxy(controlType, name, this::sendRequest);
   }
 
   /** Starts {@code mainClass}, and appends its standard error to {@code logFile}. */
@@ -132,32 +118,22 @@ public final class ChildProcess<C> {
     return name + " exited with code " + process.onExit().join().exitValue() + "; see " + logFile;
   }
 
-  private @Nullable Object callMethod(Method method, Object[] arguments) {
-    long id = nextRequestId.incrementAndGet();
-    CompletableFuture<ControlMessage.Response> call = new CompletableFuture<>();
-    pendingCalls.put(id, call);
+  private ControlProtocol.Response sendRequest(ControlProtocol.Request request) {
+    CompletableFuture<ControlProtocol.Response> call = new CompletableFuture<>();
+    pendingCalls.put(request.id(), call);
     try {
       if (hasClosedOutput) {
         throw new ProcessException(describeExit());
       }
-      requests.println(
-          Json.formatValue(
-              new ControlMessage.Request(
-                  id,
-                  method.getName(),
-                  Arrays.stream(arguments).map(Json::convertToTree).toList())));
-      ControlMessage.Response response = call.get(CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-      if (response.failure() != null) {
-        throw new ProcessException(name + ": " + response.failure());
-      }
-      return Json.convertFromTree(response.result(), method.getGenericReturnType());
+      requests.println(Json.formatValue(request));
+      return call.get(ControlProtocol.CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (ExecutionException e) {
       throw new ProcessException(describeExit(), e);
     } catch (TimeoutException | InterruptedException e) {
       throw new ProcessException(
-          name + " did not answer " + method.getName() + "; see " + logFile, e);
+          name + " did not answer " + request.method() + "; see " + logFile, e);
     } finally {
-      pendingCalls.remove(id);
+      pendingCalls.remove(request.id());
     }
   }
 
@@ -177,8 +153,8 @@ public final class ChildProcess<C> {
   }
 
   private void completeCall(String line) {
-    ControlMessage.Response response = Json.parseValue(line, ControlMessage.Response.class);
-    CompletableFuture<ControlMessage.Response> call = pendingCalls.get(response.id());
+    ControlProtocol.Response response = Json.parseValue(line, ControlProtocol.Response.class);
+    CompletableFuture<ControlProtocol.Response> call = pendingCalls.get(response.id());
     if (call != null) {
       call.complete(response);
     }

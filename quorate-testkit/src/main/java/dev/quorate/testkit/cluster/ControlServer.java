@@ -10,18 +10,15 @@ import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Type;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import org.slf4j.LoggerFactory;
 
 /** The child's side of a {@link ChildProcess}. */
 public final class ControlServer {
   private static final int PR_SET_PDEATHSIG = 1;
   private static final long SIGKILL = 9;
+  private static final Duration SHUTDOWN_DELAY = Duration.ofSeconds(1);
 
   private ControlServer() {}
 
@@ -33,41 +30,20 @@ public final class ControlServer {
     PrintStream responses = new PrintStream(System.out, true, UTF_8);
     System.setOut(System.err);
     requestKillOnParentDeath();
+    // Ctrl-C reaches the whole process group. The parent must not mistake it for a failure here.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> Tasks.sleepFor(SHUTDOWN_DELAY)));
     Executor executor = Executors.newCachedThreadPool();
     try {
       BufferedReader requests = new BufferedReader(new InputStreamReader(System.in, UTF_8));
       for (String line = requests.readLine(); line != null; line = requests.readLine()) {
-        ControlMessage.Request request = Json.parseValue(line, ControlMessage.Request.class);
+        ControlProtocol.Request request = Json.parseValue(line, ControlProtocol.Request.class);
         executor.execute(
-            () -> responses.println(Json.formatValue(invokeMethod(controlType, control, request))));
+            () ->
+                responses.println(
+                    Json.formatValue(ControlProtocol.invokeMethod(controlType, control, request))));
       }
     } finally {
       Runtime.getRuntime().halt(0);
-    }
-  }
-
-  private static <C> ControlMessage.Response invokeMethod(
-      Class<C> controlType, C control, ControlMessage.Request request) {
-    try {
-      Method method =
-          Arrays.stream(controlType.getMethods())
-              .filter(candidate -> candidate.getName().equals(request.method()))
-              .findAny()
-              .orElseThrow();
-      Type[] types = method.getGenericParameterTypes();
-      Object[] arguments = new Object[types.length];
-      Arrays.setAll(
-          arguments, index -> Json.convertFromTree(request.arguments().get(index), types[index]));
-      return new ControlMessage.Response(
-          request.id(), Json.convertToTree(method.invoke(control, arguments)), null);
-    } catch (ReflectiveOperationException | RuntimeException e) {
-      Throwable cause =
-          e instanceof InvocationTargetException && e.getCause() != null ? e.getCause() : e;
-      LoggerFactory.getLogger(ControlServer.class).error("{} failed", request.method(), cause);
-      return new ControlMessage.Response(
-          request.id(),
-          Json.convertToTree(null),
-          cause.getMessage() == null ? cause.toString() : cause.getMessage());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.cluster;
 
 import dev.quorate.testkit.fault.NetworkFault;
+import java.util.Set;
 
 /** What a coordinator process does for its parent. The fault methods need the matching wrapper. */
 public interface CoordinatorControl {
@@ -15,8 +16,11 @@ public interface CoordinatorControl {
 
   void setNetworkFault(NetworkFault fault);
 
-  /** Resets a random {@code share} of the client connections, and returns their number. */
-  int resetClientConnections(double share, long seed);
+  /**
+   * Resets a random {@code share} of the connections of {@code clientNames} or, if that is empty,
+   * of all clients. Returns their number.
+   */
+  int resetClientConnections(double share, Set<String> clientNames, long seed);
 
   void setFsyncDelayMs(long delayMs);
 

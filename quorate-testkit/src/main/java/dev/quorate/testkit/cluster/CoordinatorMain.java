@@ -11,6 +11,7 @@ import dev.quorate.testkit.fault.NetworkFault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.slf4j.LoggerFactory;
 
 /** A coordinator process: the production server in an environment that the parent controls. */
@@ -48,8 +49,8 @@ public final class CoordinatorMain implements CoordinatorControl {
   }
 
   @Override
-  public int resetClientConnections(double share, long seed) {
-    return network.resetClientConnections(share, seed);
+  public int resetClientConnections(double share, Set<String> clientNames, long seed) {
+    return network.resetClientConnections(share, clientNames, seed);
   }
 
   @Override

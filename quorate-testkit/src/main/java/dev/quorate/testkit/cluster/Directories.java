@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 
@@ -33,6 +34,15 @@ public final class Directories {
     return Files.isDirectory(root)
         ? listEntries(root).stream().mapToLong(Directories::measureSizeBytes).sum()
         : root.toFile().length();
+  }
+
+  /** Appends {@code content} to {@code file}, which it creates if necessary. */
+  public static void appendBytes(Path file, byte[] content) {
+    try {
+      Files.write(file, content, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file + ": " + e, e);
+    }
   }
 
   public static void deleteTree(Path root) {

@@ -1,6 +1,8 @@
 package dev.quorate.testkit.cluster;
 
+import dev.quorate.testkit.history.HistoryClock;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -83,6 +85,11 @@ public final class Tasks {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted");
     }
+  }
+
+  /** Sleeps until the {@link HistoryClock} reads {@code timeUs}. */
+  public static void sleepUntil(long timeUs) {
+    sleepFor(Duration.of(timeUs - HistoryClock.getTimeUs(), ChronoUnit.MICROS));
   }
 
   private static void startThread(Runnable task) {

@@ -13,15 +13,18 @@ import org.slf4j.LoggerFactory;
  * the processes and then deletes what is temporary.
  */
 public final class Workspace implements AutoCloseable {
+  private static volatile boolean isJvmExiting;
+
   private final Path directory;
   private final List<AutoCloseable> resources = new ArrayList<>();
-  private boolean isTemporary;
+  private final boolean isTemporary;
+  private volatile boolean isRetainedForDiagnosis;
   private volatile boolean isClosed;
 
   private Workspace(Path directory, boolean isTemporary) {
     this.directory = directory.toAbsolutePath().normalize();
     this.isTemporary = isTemporary;
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "workspace-cleanup"));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::closeAtExit, "workspace-cleanup"));
   }
 
   /** Uses {@code directory} and retains it or, if it is null, a temporary directory. */
@@ -50,7 +53,16 @@ public final class Workspace implements AutoCloseable {
 
   /** Retains a temporary directory for diagnosis, unless the workspace is closed already. */
   public synchronized void retainDirectory() {
-    isTemporary = false;
+    isRetainedForDiagnosis = true;
+  }
+
+  public boolean isRetainedForDiagnosis() {
+    return isRetainedForDiagnosis;
+  }
+
+  /** Returns whether the exit of the JVM has begun to close workspaces. */
+  public static boolean isJvmExiting() {
+    return isJvmExiting;
   }
 
   /**
@@ -64,9 +76,14 @@ public final class Workspace implements AutoCloseable {
   public synchronized void close() {
     isClosed = true;
     closeResources();
-    if (isTemporary) {
+    if (isTemporary && !isRetainedForDiagnosis) {
       Directories.deleteTree(directory);
     }
+  }
+
+  private void closeAtExit() {
+    isJvmExiting = true;
+    close();
   }
 
   private void closeResources() {

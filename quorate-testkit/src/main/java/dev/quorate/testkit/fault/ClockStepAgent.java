@@ -50,13 +50,18 @@ public final class ClockStepAgent {
   private ClockStepAgent() {}
 
   /** Writes the agent's jar into {@code directory} and returns the JVM options that load it. */
-  public static List<String> createJvmOptions(Path directory) {
+  public static synchronized List<String> createJvmOptions(Path directory) {
     Manifest manifest = new Manifest();
     Attributes attributes = manifest.getMainAttributes();
     attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
     attributes.putValue("Premain-Class", ClockStepAgent.class.getName());
     attributes.putValue("Can-Retransform-Classes", "true");
     Path jarFile = directory.resolve(JAR_NAME);
+    List<String> jvmOptions = List.of("-Xbootclasspath/a:" + jarFile, "-javaagent:" + jarFile);
+    if (jarFile.toFile().length() > 0) {
+      // Another JVM may be reading it.
+      return jvmOptions;
+    }
     try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile), manifest);
         InputStream offsetClass =
             requireNonNull(
@@ -66,7 +71,7 @@ public final class ClockStepAgent {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + jarFile, e);
     }
-    return List.of("-Xbootclasspath/a:" + jarFile, "-javaagent:" + jarFile);
+    return jvmOptions;
   }
 
   /** Called by the JVM before {@code main}. */

@@ -43,10 +43,17 @@ public final class FaultyNetwork implements ChannelCustomizer {
     filters.forEach(TrafficFilter::scheduleDelivery);
   }
 
-  /** Resets a random {@code share} of the client connections, and returns their number. */
-  public int resetClientConnections(double share, long seed) {
+  /**
+   * Resets a random {@code share} of the connections of {@code clientNames} or, if that is empty,
+   * of all clients. Returns their number.
+   */
+  public int resetClientConnections(double share, Set<String> clientNames, long seed) {
     List<TrafficFilter> clients = new ArrayList<>(filters);
     clients.removeIf(filter -> !filter.hasPurpose(Hello.Purpose.CLIENT));
+    clients.removeIf(
+        filter ->
+            !clientNames.isEmpty()
+                && !clientNames.contains(filter.channel.attr(CLIENT_NAME).get()));
     Collections.shuffle(clients, new Random(seed));
     int resetCount = (int) Math.ceil(share * clients.size());
     clients

@@ -86,8 +86,18 @@ public final class TomlTable {
     return List.copyOf(values);
   }
 
+  /** Returns an array of strings, which is empty if the field is absent. */
+  public List<String> getStrings(String field) {
+    List<String> values = new ArrayList<>();
+    getArray(field).forEach(element -> values.add(toText(element, field)));
+    return List.copyOf(values);
+  }
+
   public String getString(String field) {
-    JsonNode value = getRequired(field);
+    return toText(getRequired(field), field);
+  }
+
+  private String toText(JsonNode value, String field) {
     if (!value.isTextual() || value.textValue().isEmpty()) {
       throw createError(field, "expected a non-empty string, found " + value);
     }

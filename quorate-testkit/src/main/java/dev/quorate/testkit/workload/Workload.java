@@ -50,4 +50,33 @@ public record Workload(
         faults,
         expectations);
   }
+
+  /** Returns a copy that injects no faults. */
+  public Workload withoutFaults() {
+    return new Workload(
+        name,
+        seed,
+        warmupMs,
+        phases,
+        replicasPerGroup,
+        services,
+        tables,
+        transactionTypes,
+        List.of(),
+        expectations);
+  }
+
+  /** Returns the longest sum of think times and local commit delays of any transaction. */
+  public long computeMaxScriptedDelayUs() {
+    return transactionTypes.stream()
+        .mapToLong(
+            type ->
+                type.branches().stream()
+                    .mapToLong(
+                        branch ->
+                            branch.thinkTime().maximumUs() + branch.localCommitDelay().maximumUs())
+                    .sum())
+        .max()
+        .orElse(0);
+  }
 }

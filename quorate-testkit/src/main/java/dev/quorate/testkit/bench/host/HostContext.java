@@ -1,0 +1,73 @@
+package dev.quorate.testkit.bench.host;
+
+import dev.quorate.testkit.bench.worker.RunSpec;
+import dev.quorate.testkit.bench.worker.WorkerSpec;
+import dev.quorate.testkit.cluster.ClusterFiles;
+import dev.quorate.testkit.cluster.ManagedProcess;
+import dev.quorate.testkit.cluster.Workspace;
+import dev.quorate.testkit.fault.ClockStepAgent;
+import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.history.HistoryClock;
+import dev.quorate.testkit.workload.FaultKind;
+import dev.quorate.testkit.workload.FaultTarget;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The inputs of one machine's share of a run. */
+public record HostContext(
+    RunSpec spec,
+    Catalog catalog,
+    HostPlan plan,
+    HostTuning tuning,
+    ClusterFiles clusterFiles,
+    Workspace workspace) {
+  private static final List<String> WORKER_JVM_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+PerfDisableSharedMem",
+          "-XX:InitialRAMPercentage=1",
+          "-XX:MaxRAMPercentage=40",
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UseTransparentHugePages");
+
+  public OutputDirectory getOutput() {
+    return new OutputDirectory(workspace.getDirectory());
+  }
+
+  WorkerSpec createWorkerSpec(int eventLoopCount) {
+    return new WorkerSpec(
+        spec,
+        clusterFiles.getClientFile().toString(),
+        getOutput().getHistoryDirectory().toString(),
+        eventLoopCount);
+  }
+
+  /** Creates a service or load process that ends with the workspace. */
+  <C> ManagedProcess<C> createWorkerProcess(
+      String name, Class<?> mainClass, Class<C> controlType, long clockOffsetUs) {
+    List<String> options = new ArrayList<>(WORKER_JVM_OPTIONS);
+    options.add("-D" + HistoryClock.OFFSET_PROPERTY + "=" + clockOffsetUs);
+    // SQLite unpacks its native library, and a killed process would leave it behind.
+    options.add("-Djava.io.tmpdir=" + getOutput().getDataDirectory());
+    options.addAll(listExtraJvmOptions(FaultTarget.ServiceTarget.class));
+    return workspace.addResource(
+        new ManagedProcess<>(name, mainClass, controlType, options, workspace.getLogDirectory()));
+  }
+
+  /**
+   * Returns the user's options, and the clock agent's if a fault steps the clock of such a target.
+   */
+  List<String> listExtraJvmOptions(Class<? extends FaultTarget> targetType) {
+    List<String> options = new ArrayList<>(tuning.jvmOptions());
+    if (catalog.getWorkload().faults().stream()
+        .anyMatch(
+            fault ->
+                fault.kind() == FaultKind.CLOCK_STEP && targetType.isInstance(fault.target()))) {
+      options.addAll(ClockStepAgent.createJvmOptions(getOutput().getDataDirectory()));
+    }
+    return options;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.quorate.testkit.bench.host;
+
+import java.util.List;
+
+/**
+ * How the processes of one machine use it. Machines may differ in these.
+ *
+ * @param serviceProcessCount processes for the instances that are not fault targets; 0 derives it
+ *     from the processor count
+ * @param loadThreadCount event loops of the load process; 0 derives it from the processor count
+ * @param jvmOptions added to the options of every child process
+ */
+public record HostTuning(int serviceProcessCount, int loadThreadCount, List<String> jvmOptions) {
+  public static final HostTuning DEFAULTS = new HostTuning(0, 0, List.of());
+
+  /** For short runs at low rates, in which the optimizing compiler costs more than it gains. */
+  public static final HostTuning LIGHT_LOAD =
+      new HostTuning(1, 1, List.of("-XX:TieredStopAtLevel=1"));
+
+  public HostTuning {
+    if (serviceProcessCount < 0 || loadThreadCount < 0) {
+      throw new IllegalArgumentException(
+          "--service-processes and --load-threads must not be negative");
+    }
+  }
+
+  int computeServiceProcessCount() {
+    return serviceProcessCount > 0 ? serviceProcessCount : Math.clamp(countProcessors() / 16, 1, 4);
+  }
+
+  int computeServiceThreadCount(int instanceCount) {
+    return Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
+  }
+
+  /** With memory participants, the load process also does the work of all services. */
+  int computeLoadThreadCount(boolean runsParticipants) {
+    return loadThreadCount > 0
+        ? loadThreadCount
+        : Math.max(1, runsParticipants ? countProcessors() * 3 / 8 : countProcessors() / 16);
+  }
+
+  private static int countProcessors() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+}

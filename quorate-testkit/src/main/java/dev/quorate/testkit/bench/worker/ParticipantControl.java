@@ -1,0 +1,10 @@
+package dev.quorate.testkit.bench.worker;
+
+import dev.quorate.testkit.fault.InstanceState;
+import java.util.List;
+
+/** What a process that runs service instances does for its parent. */
+public interface ParticipantControl {
+  /** Applies the faults that need no signal. */
+  void applyStates(List<InstanceState> states);
+}
