@@ -7,6 +7,7 @@ import dev.quorate.client.Outcome;
 import dev.quorate.raft.RaftSettings;
 import dev.quorate.raft.storage.StorageSettings;
 import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -103,6 +104,19 @@ class ClusterTest {
 
       cluster.startNode(1);
       assertThat(cluster.waitUntil(ClusterTest::hasBalancedLeaders).nodes()).hasSize(3);
+    }
+  }
+
+  @Test
+  void stoppingLeaderHandsOverFirst() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 1)) {
+      cluster.killNode(3);
+      GroupStatus before = cluster.waitUntil(ClusterStatus::isAvailable).groups().getFirst();
+      cluster.stopNode(before.leaderNodeId());
+
+      // The last node alone would fail every pre-vote, so only a handover can have raised its term.
+      GroupStatus after = cluster.getAdminClient().getClusterStatus().groups().getFirst();
+      assertThat(after.term()).isGreaterThan(before.term());
     }
   }
 

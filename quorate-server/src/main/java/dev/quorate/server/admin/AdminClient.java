@@ -52,6 +52,10 @@ public final class AdminClient {
     return new AdminClient(seeds, tls == null ? null : TlsCredentials.load(tls), timeout);
   }
 
+  public boolean usesTls() {
+    return tls != null;
+  }
+
   /**
    * Asks every node in parallel. A node that does not answer is reported as unreachable.
    *
@@ -61,12 +65,8 @@ public final class AdminClient {
     Map<Address, Answer> answers = new LinkedHashMap<>();
     queryNodes(Stream.concat(seeds.stream(), knownAddresses.stream()).toList(), answers);
     List<Welcome> welcomes = listWelcomes(answers);
-    Map<Integer, Address> addresses = new TreeMap<>();
-    for (Welcome welcome : welcomes) {
-      for (NodeAddress node : welcome.getTopology().getNodesList()) {
-        addresses.put(node.getNodeId(), new Address(node.getHost(), node.getPort()));
-      }
-    }
+    queryNodes(List.copyOf(collectAddresses(answers).values()), answers);
+    Map<Integer, Address> addresses = collectAddresses(answers);
     queryNodes(List.copyOf(addresses.values()), answers);
     knownAddresses = List.copyOf(addresses.values());
 
@@ -89,7 +89,7 @@ public final class AdminClient {
         () -> {
           ClusterStatus status = getClusterStatus();
           if (!condition.test(status)) {
-            throw new IOException("The status is " + AdminCodec.formatJson(status.groups()));
+            throw new IOException(status.describeProblems());
           }
           return status;
         });
@@ -121,6 +121,24 @@ public final class AdminClient {
     } catch (IOException e) {
       return new Answer.Failure(e);
     }
+  }
+
+  /** Prefers the node lists of leaders: a node that was cut off may have missed its own removal. */
+  private static Map<Integer, Address> collectAddresses(Map<Address, Answer> answers) {
+    List<Answer.Success> successes =
+        answers.values().stream()
+            .filter(Answer.Success.class::isInstance)
+            .map(Answer.Success.class::cast)
+            .toList();
+    List<Answer.Success> leaders =
+        successes.stream().filter(answer -> answer.status().countLeaders() > 0).toList();
+    Map<Integer, Address> addresses = new TreeMap<>();
+    for (Answer.Success answer : leaders.isEmpty() ? successes : leaders) {
+      for (NodeAddress node : answer.welcome().getTopology().getNodesList()) {
+        addresses.put(node.getNodeId(), new Address(node.getHost(), node.getPort()));
+      }
+    }
+    return addresses;
   }
 
   private static List<Welcome> listWelcomes(Map<Address, Answer> answers) throws IOException {

@@ -4,11 +4,18 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.quorate.protocol.TransactionIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** The JSON form of admin requests and responses. Field names are in snake_case. */
 public final class AdminCodec {
@@ -23,19 +30,38 @@ public final class AdminCodec {
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();
 
+  private static final ObjectReader REQUEST_READER =
+      MAPPER
+          .readerFor(AdminRequest.class)
+          .with(
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+  private static final Pattern LONG_ID_FIELD =
+      Pattern.compile("(.*transaction|branch|resource)_ids?");
+
   private AdminCodec() {}
 
-  /** Formats a status record, or a collection of them, on one line. */
+  /**
+   * Formats a record, or a collection of them, on one line. 64-bit ids become hexadecimal strings,
+   * as they are everywhere else, because many JSON tools round numbers of that size.
+   */
   public static String formatJson(Object value) {
-    return MAPPER.valueToTree(value).toString();
+    JsonNode tree = MAPPER.valueToTree(value);
+    return formatIds("", tree).toString();
   }
 
-  public static AdminRequest decodeRequest(byte[] frame) throws IOException {
-    AdminRequest request = MAPPER.readValue(frame, AdminRequest.class);
-    if (request == null) {
-      throw new IOException("The request is null");
+  /** Decodes a request, and refuses one with an unknown type or an invalid or missing field. */
+  public static AdminRequest decodeRequest(byte[] frame) throws AdminException {
+    try {
+      AdminRequest request = REQUEST_READER.readValue(frame);
+      if (request == null) {
+        throw new IOException("it is null");
+      }
+      return request;
+    } catch (IOException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new AdminException("The request is invalid: " + cause.getMessage(), e);
     }
-    return request;
   }
 
   public static byte[] encodeResult(Object result) {
@@ -45,7 +71,8 @@ public final class AdminCodec {
   /** Encodes a failure. Only an {@link AdminException} tells the operator not to retry. */
   public static byte[] encodeFailure(Throwable failure) {
     String field = failure instanceof AdminException ? REFUSAL : TEMPORARY_FAILURE;
-    return encode(Map.of(field, String.valueOf(failure.getMessage())));
+    return encode(
+        Map.of(field, Objects.requireNonNullElse(failure.getMessage(), failure.toString())));
   }
 
   static byte[] encode(Object value) {
@@ -65,5 +92,20 @@ public final class AdminCodec {
       throw new IOException(response.path(TEMPORARY_FAILURE).asText("The response has no result"));
     }
     return MAPPER.treeToValue(response.get(RESULT), resultType);
+  }
+
+  private static JsonNode formatIds(String fieldName, JsonNode value) {
+    if (value instanceof ObjectNode object) {
+      object
+          .properties()
+          .forEach(field -> field.setValue(formatIds(field.getKey(), field.getValue())));
+    } else if (value instanceof ArrayNode array) {
+      for (int index = 0; index < array.size(); index++) {
+        array.set(index, formatIds(fieldName, array.get(index)));
+      }
+    } else if (value.isIntegralNumber() && LONG_ID_FIELD.matcher(fieldName).matches()) {
+      return TextNode.valueOf(TransactionIds.format(value.longValue()));
+    }
+    return value;
   }
 }

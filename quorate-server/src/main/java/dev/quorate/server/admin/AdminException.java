@@ -9,4 +9,8 @@ public final class AdminException extends IOException {
   public AdminException(String message) {
     super(message);
   }
+
+  AdminException(String message, Throwable cause) {
+    super(message, cause);
+  }
 }

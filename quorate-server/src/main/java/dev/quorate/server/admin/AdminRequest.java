@@ -2,14 +2,122 @@ package dev.quorate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.server.config.NodeEndpoint;
+import java.util.List;
 
 /**
  * A request to one node. After the Welcome, an operator's connection carries one request and one
- * response at a time, each a JSON document in a frame. The type names are a closed set.
+ * response at a time, each a JSON document in a frame. The type names are a closed set, and the
+ * constructors validate every field before it reaches an event loop.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
-@JsonSubTypes({@JsonSubTypes.Type(value = AdminRequest.GetStatus.class, name = "get_status")})
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = AdminRequest.GetStatus.class, name = "get_status"),
+  @JsonSubTypes.Type(value = AdminRequest.DescribeCluster.class, name = "describe_cluster"),
+  @JsonSubTypes.Type(value = AdminRequest.ForgetNode.class, name = "forget_node"),
+  @JsonSubTypes.Type(value = AdminRequest.AddReplica.class, name = "add_replica"),
+  @JsonSubTypes.Type(value = AdminRequest.RemoveReplica.class, name = "remove_replica"),
+  @JsonSubTypes.Type(value = AdminRequest.ListTransactions.class, name = "list_transactions"),
+  @JsonSubTypes.Type(value = AdminRequest.InspectTransactions.class, name = "inspect_transactions"),
+  @JsonSubTypes.Type(value = AdminRequest.ListLockWaits.class, name = "list_lock_waits"),
+  @JsonSubTypes.Type(value = AdminRequest.ListConflicts.class, name = "list_conflicts"),
+  @JsonSubTypes.Type(value = AdminRequest.ListResolutions.class, name = "list_resolutions"),
+  @JsonSubTypes.Type(value = AdminRequest.ResolveConflict.class, name = "resolve_conflict"),
+})
 public sealed interface AdminRequest {
+  /** The most items in one request or response, which bounds the time taken from a leader. */
+  int MAX_PAGE_SIZE = 1_000;
+
   /** Answered with a {@link NodeStatus}. */
   record GetStatus() implements AdminRequest {}
+
+  /** Answered with a {@link ClusterDescription}. */
+  record DescribeCluster() implements AdminRequest {}
+
+  /** Removes a node that hosts no replica from the node list, for good. Answered with true. */
+  record ForgetNode(int nodeId) implements AdminRequest {
+    public ForgetNode {
+      requireNodeId(nodeId);
+    }
+  }
+
+  /** A request that only the leader of a group answers. */
+  sealed interface ToLeader extends AdminRequest {
+    int groupId();
+  }
+
+  /** Answered with a {@link dev.quorate.raft.MembershipChangeResult}. */
+  record AddReplica(int groupId, int nodeId) implements ToLeader {
+    public AddReplica {
+      requireNodeId(nodeId);
+    }
+  }
+
+  /** Answered with a {@link dev.quorate.raft.MembershipChangeResult}. */
+  record RemoveReplica(int groupId, int nodeId) implements ToLeader {
+    public RemoveReplica {
+      requireNodeId(nodeId);
+    }
+  }
+
+  /** Answered with an array of {@code TransactionView}. */
+  record ListTransactions(int groupId, long afterTransactionId, int maxCount) implements ToLeader {
+    public ListTransactions {
+      requirePage(afterTransactionId, maxCount);
+    }
+  }
+
+  /** Answered with an array of {@link TransactionReport}, each limited to this group's share. */
+  record InspectTransactions(int groupId, List<Long> transactionIds) implements ToLeader {
+    public InspectTransactions {
+      transactionIds = List.copyOf(transactionIds);
+      requirePage(0, transactionIds.size());
+    }
+  }
+
+  /** Answered with an array of {@code LockWaitView}. */
+  record ListLockWaits(int groupId, int maxCount) implements ToLeader {
+    public ListLockWaits {
+      requirePage(0, maxCount);
+    }
+  }
+
+  /** Answered with an array of {@code ParticipationView}. */
+  record ListConflicts(int groupId, long afterTransactionId, int maxCount) implements ToLeader {
+    public ListConflicts {
+      requirePage(afterTransactionId, maxCount);
+    }
+  }
+
+  /** Answered with an array of {@code ResolutionView}. */
+  record ListResolutions(int groupId) implements ToLeader {}
+
+  /** Answered with whether the conflict was parked. {@code note} is logged with the choice. */
+  record ResolveConflict(
+      int groupId, String resourceName, long transactionId, UndoOrder.Mode mode, String note)
+      implements ToLeader {
+    public ResolveConflict {
+      var _ = new ResourceName(resourceName);
+      if (mode == UndoOrder.Mode.UNRECOGNIZED) {
+        throw new IllegalArgumentException("mode must be VERIFY, RESTORE or KEEP");
+      }
+    }
+  }
+
+  private static void requireNodeId(int nodeId) {
+    if (nodeId < 1 || nodeId > NodeEndpoint.MAX_ID) {
+      throw new IllegalArgumentException(
+          "A node id is between 1 and " + NodeEndpoint.MAX_ID + ", not " + nodeId);
+    }
+  }
+
+  private static void requirePage(long afterTransactionId, int itemCount) {
+    if (afterTransactionId < 0 || itemCount < 1 || itemCount > MAX_PAGE_SIZE) {
+      throw new IllegalArgumentException(
+          "A page has 1 to %d items after a non-negative id, not %d after %d"
+              .formatted(MAX_PAGE_SIZE, itemCount, afterTransactionId));
+    }
+  }
 }

@@ -2,15 +2,20 @@ package dev.quorate.server.admin;
 
 import dev.quorate.coordinator.GroupStatistics;
 import dev.quorate.raft.Member;
+import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.core.HostedGroup;
+import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A node's side of the admin protocol. Any thread may call it. */
 public final class AdminService {
+  private static final long REQUEST_TIMEOUT_S = 10;
+
   private final NodeConfig config;
   private final LoopDispatcher loops;
 
@@ -19,11 +24,20 @@ public final class AdminService {
     this.loops = loops;
   }
 
-  /** Returns the result that the type of {@code request} documents. */
-  public CompletableFuture<?> handleRequest(AdminRequest request) {
-    return switch (request) {
-      case AdminRequest.GetStatus _ -> getNodeStatus();
-    };
+  /**
+   * Returns the result that the type of {@code request} documents.
+   *
+   * @param operatorName who asks, for the record of a conflict's resolution
+   */
+  public CompletableFuture<?> handleRequest(AdminRequest request, String operatorName) {
+    CompletableFuture<?> result =
+        switch (request) {
+          case AdminRequest.GetStatus _ -> getNodeStatus();
+          case AdminRequest.DescribeCluster _ -> loops.callOnLoop(0, this::describeCluster);
+          case AdminRequest.ForgetNode forget -> forgetNode(forget.nodeId());
+          case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
+        };
+    return result.orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
   public CompletableFuture<NodeStatus> getNodeStatus() {
@@ -39,6 +53,38 @@ public final class AdminService {
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
                         .toList()));
+  }
+
+  private ClusterDescription describeCluster(LoopCore core) {
+    ClusterConfig cluster = config.cluster();
+    return new ClusterDescription(
+        cluster.id(), cluster.groupCount(), cluster.replicasPerGroup(), core.listNodes());
+  }
+
+  private CompletableFuture<Boolean> forgetNode(int nodeId) {
+    return loops
+        .callOnLoop(0, core -> core.forgetNode(nodeId))
+        .thenCompose(
+            wasKnown ->
+                wasKnown
+                    ? CompletableFuture.completedFuture(true)
+                    : refuseRequest("The cluster has no node " + nodeId));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  private CompletableFuture<Object> callLeader(AdminRequest.ToLeader request, String operatorName) {
+    if (!loops.getLayout().containsGroup(request.groupId())) {
+      return refuseRequest("The cluster has no group " + request.groupId());
+    }
+    return loops
+        .callOnLoop(
+            loops.getLayout().getLoopIndex(request.groupId()),
+            core -> LeaderRequests.answerRequest(core, request, operatorName))
+        .thenCompose(answer -> answer);
+  }
+
+  private static <T> CompletableFuture<T> refuseRequest(String reason) {
+    return CompletableFuture.failedFuture(new AdminException(reason));
   }
 
   private ReplicaStatus describeReplica(HostedGroup group) {

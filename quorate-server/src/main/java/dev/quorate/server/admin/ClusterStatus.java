@@ -37,6 +37,17 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
         && groups.stream().allMatch(this::hasAllReplicas);
   }
 
+  String describeProblems() {
+    return "groups without a leader: %s; groups with a missing replica: %s; unreachable nodes: %s"
+        .formatted(
+            groups.stream().filter(group -> !group.hasLeader()).map(GroupStatus::groupId).toList(),
+            groups.stream()
+                .filter(group -> !hasAllReplicas(group))
+                .map(GroupStatus::groupId)
+                .toList(),
+            nodes.stream().filter(node -> !node.isReachable()).map(NodeStatus::nodeId).toList());
+  }
+
   private boolean hasAllReplicas(GroupStatus group) {
     long votingCount =
         nodes.stream()

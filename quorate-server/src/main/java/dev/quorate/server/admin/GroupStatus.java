@@ -3,6 +3,7 @@ package dev.quorate.server.admin;
 import dev.quorate.raft.Role;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A group's state according to its leader or, without one, its most advanced reachable replica.
@@ -45,6 +46,11 @@ public record GroupStatus(
         source.openTransactionCount(),
         source.unsettledTransactionCount(),
         source.resources());
+  }
+
+  /** Returns the voters, and then the learners. */
+  public List<Integer> listMemberNodeIds() {
+    return Stream.concat(voterNodeIds.stream(), learnerNodeIds.stream()).toList();
   }
 
   public boolean hasLeader() {

@@ -23,6 +23,7 @@ public record NodeConfig(
     StorageSettings storage) {
 
   public NodeConfig {
+    Settings.require(!dataDirectory.toString().isEmpty(), "data_directory must not be empty");
     Settings.require(
         cluster.nodes().stream().anyMatch(node -> node.id() == nodeId),
         "node_id is " + nodeId + ", but cluster.nodes has no node with that id");

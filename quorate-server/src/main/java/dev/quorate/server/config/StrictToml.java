@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -135,12 +137,24 @@ final class StrictToml {
       case MismatchedInputException mismatch ->
           describePath(mismatch) + "expected " + describeType(mismatch.getTargetType());
       case JsonMappingException invalid when invalid.getCause() != null ->
-          describePath(invalid) + invalid.getCause().getMessage();
+          describePath(invalid) + renameFields(invalid);
       case JsonProcessingException syntax when syntax.getLocation() != null ->
           "line " + syntax.getLocation().getLineNr() + ": " + syntax.getOriginalMessage();
       case IllegalArgumentException invalid -> String.valueOf(invalid.getMessage());
       default -> failure.toString();
     };
+  }
+
+  /** A record of another module names its components in its messages; the file has other names. */
+  private static String renameFields(JsonMappingException failure) {
+    String message = String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage());
+    if (failure instanceof ValueInstantiationException invalid
+        && invalid.getType().isRecordType()) {
+      for (RecordComponent component : invalid.getType().getRawClass().getRecordComponents()) {
+        message = message.replace(component.getName(), SNAKE_CASE.translate(component.getName()));
+      }
+    }
+    return message;
   }
 
   private static String describePath(JsonMappingException failure) {

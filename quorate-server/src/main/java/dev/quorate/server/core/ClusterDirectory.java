@@ -74,6 +74,10 @@ final class ClusterDirectory {
     return List.copyOf(nodes.values());
   }
 
+  List<NodeEndpoint> listEndpoints() {
+    return endpoints.values().stream().sorted(Comparator.comparingInt(NodeEndpoint::id)).toList();
+  }
+
   List<Integer> listPeerIds() {
     return nodes.keySet().stream().filter(id -> id != nodeId && !isRemoved(id)).toList();
   }
@@ -97,17 +101,23 @@ final class ClusterDirectory {
       putNode(received);
     } else if (received.getIsRemoved()) {
       putNode(known.toBuilder().setIsRemoved(true).build());
-    } else if (known.getIsRemoved() || received.getVersion() < known.getVersion()) {
-      return;
-    } else if (known.getNodeId() == nodeId) {
-      // This node is the authority on its own address, and supersedes any record that differs.
-      boolean hasSameAddress =
-          received.getHost().equals(known.getHost()) && received.getPort() == known.getPort();
-      putNode(
-          known.toBuilder().setVersion(received.getVersion() + (hasSameAddress ? 0 : 1)).build());
-    } else if (received.getVersion() > known.getVersion()) {
-      putNode(received);
+    } else if (!known.getIsRemoved() && received.getVersion() > known.getVersion()) {
+      boolean isOwnRecord = known.getNodeId() == nodeId;
+      putNode(isOwnRecord ? known.toBuilder().setVersion(received.getVersion()).build() : received);
     }
+  }
+
+  /**
+   * Returns what a node says about itself, with a version that supersedes any other known address.
+   * The node cannot choose that version: after it has moved, no answer reaches it.
+   */
+  NodeRecord confirmOwnClaim(NodeRecord claim) {
+    NodeRecord known = nodes.getOrDefault(claim.getNodeId(), claim);
+    boolean hasMoved =
+        !claim.getHost().equals(known.getHost()) || claim.getPort() != known.getPort();
+    return hasMoved && claim.getVersion() <= known.getVersion()
+        ? claim.toBuilder().setVersion(known.getVersion() + 1).build()
+        : claim;
   }
 
   Directory.Builder listAllRecords() {

@@ -11,6 +11,7 @@ import dev.quorate.raft.Role;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.storage.LogChannel;
 import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.wire.Directory;
 import dev.quorate.server.wire.NodeRecord;
 import dev.quorate.server.wire.RouteRecord;
@@ -161,14 +162,29 @@ public final class LoopCore {
         .anyMatch(ReplicaStatus.Follower::isReachable);
   }
 
-  /** Tells the cluster to forget {@code removedNodeId}, which must no longer host a replica. */
-  public void markNodeRemoved(int removedNodeId) {
+  /**
+   * Tells the cluster to forget {@code nodeId}, which must no longer host a replica.
+   *
+   * @return false if the node has never been part of the cluster
+   */
+  public boolean forgetNode(int nodeId) {
     for (NodeRecord node : directory.listNodes()) {
-      if (node.getNodeId() == removedNodeId) {
+      if (node.getNodeId() == nodeId) {
         router.broadcast(
             Directory.newBuilder().addNodes(node.toBuilder().setIsRemoved(true)).build());
+        return true;
       }
     }
+    return false;
+  }
+
+  /** Returns the nodes that are part of the cluster, by id. */
+  public List<NodeEndpoint> listNodes() {
+    return directory.listEndpoints();
+  }
+
+  public boolean isNodeKnown(int nodeId) {
+    return directory.findEndpoint(nodeId) != null;
   }
 
   public boolean isNodeRemoved(int nodeId) {

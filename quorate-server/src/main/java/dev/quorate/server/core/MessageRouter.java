@@ -106,7 +106,8 @@ final class MessageRouter {
   }
 
   void handleGossip(PeerMessage.Gossip gossip) {
-    Directory received = gossip.directory();
+    Directory received =
+        gossip.senderNodeId() == nodeId ? gossip.directory() : confirmSenderAddress(gossip);
     received.getNodesList().forEach(directory::mergeNode);
     for (RouteRecord route : received.getRoutesList()) {
       if (directory.mergeRoute(route)) {
@@ -135,6 +136,16 @@ final class MessageRouter {
                 .setLeaderNodeId(leaderNodeId == nodeId ? 0 : leaderNodeId)
                 .setTopology(directory.getTopology()))
         .build();
+  }
+
+  private Directory confirmSenderAddress(PeerMessage.Gossip gossip) {
+    Directory.Builder confirmed = gossip.directory().toBuilder();
+    for (int index = 0; index < confirmed.getNodesCount(); index++) {
+      if (confirmed.getNodes(index).getNodeId() == gossip.senderNodeId()) {
+        confirmed.setNodes(index, directory.confirmOwnClaim(confirmed.getNodes(index)));
+      }
+    }
+    return confirmed.build();
   }
 
   private void sendGossip(int peerId, Directory.Builder records) {

@@ -147,7 +147,13 @@ public final class CertificateAuthority {
     }
   }
 
-  private static TlsConfig locateFiles(Path directory, String name) {
+  /** Returns whether {@code directory} holds an authority's private key. */
+  public static boolean existsIn(Path directory) {
+    return Files.exists(locateFiles(directory, AUTHORITY_NAME).privateKeyFile());
+  }
+
+  /** Returns where an authority in {@code directory} writes the files of {@code name}. */
+  public static TlsConfig locateFiles(Path directory, String name) {
     return new TlsConfig(
         directory.resolve(AUTHORITY_NAME + ".pem"),
         directory.resolve(name + ".pem"),

@@ -1,7 +1,7 @@
 package dev.quorate.server.transport;
 
 import dev.quorate.server.admin.AdminCodec;
-import dev.quorate.server.admin.AdminRequest;
+import dev.quorate.server.admin.AdminException;
 import dev.quorate.server.admin.AdminService;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,14 +30,18 @@ final class AdminListener implements FrameListener {
   public void handleFrame(ByteBuffer frame) throws IOException {
     byte[] json = new byte[frame.remaining()];
     frame.get(json);
-    AdminRequest request = AdminCodec.decodeRequest(json);
     channel.setReadingPaused(true);
-    var _ =
-        service
-            .handleRequest(request)
-            .thenApplyAsync(AdminCodec::encodeResult, loop)
-            .exceptionally(failure -> AdminCodec.encodeFailure(unwrapFailure(failure)))
-            .thenAcceptAsync(this::sendResponse, loop);
+    try {
+      var _ =
+          service
+              .handleRequest(
+                  AdminCodec.decodeRequest(json), channel.readSubject().orElse("operator"))
+              .thenApplyAsync(AdminCodec::encodeResult, loop)
+              .exceptionally(failure -> AdminCodec.encodeFailure(unwrapFailure(failure)))
+              .thenAcceptAsync(this::sendResponse, loop);
+    } catch (AdminException invalidRequest) {
+      sendResponse(AdminCodec.encodeFailure(invalidRequest));
+    }
   }
 
   private void sendResponse(byte[] response) {

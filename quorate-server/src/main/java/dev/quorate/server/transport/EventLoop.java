@@ -3,6 +3,7 @@ package dev.quorate.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ final class EventLoop implements Executor {
     turnFinisher = finisher;
   }
 
-  ManualIoEventLoop getNettyLoop() {
+  EventLoopGroup getNettyLoop() {
     return nettyLoop;
   }
 

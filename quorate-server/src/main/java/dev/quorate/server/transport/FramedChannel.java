@@ -93,6 +93,14 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
         : Optional.of(Identity.readPeer(tls.engine().getSession()));
   }
 
+  /** Returns the subject of the other side's certificate, or empty if there is no TLS. */
+  Optional<String> readSubject() throws IOException {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls == null
+        ? Optional.empty()
+        : Optional.of(tls.engine().getSession().getPeerPrincipal().getName());
+  }
+
   void setListener(FrameListener nextListener) {
     listener = nextListener;
   }

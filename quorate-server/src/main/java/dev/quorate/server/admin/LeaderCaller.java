@@ -1,0 +1,65 @@
+package dev.quorate.server.admin;
+
+import dev.quorate.server.config.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one operation's requests to the groups' leaders, and follows leadership when it moves. */
+final class LeaderCaller {
+  private final AdminClient client;
+  private final Duration timeout;
+  private @Nullable ClusterStatus status;
+
+  /** {@code timeout} applies to each request, with its retries. */
+  LeaderCaller(AdminClient client, Duration timeout) {
+    this.client = client;
+    this.timeout = timeout;
+  }
+
+  int getGroupCount() throws IOException {
+    return getCachedStatus().groups().size();
+  }
+
+  <R> R callLeader(AdminRequest.ToLeader request, Class<R> resultType) throws IOException {
+    return callLeader(request.groupId(), request, resultType, result -> true);
+  }
+
+  /** Repeats the idempotent {@code request} until its result satisfies {@code isFinal}. */
+  <R> R callLeader(int groupId, AdminRequest request, Class<R> resultType, Predicate<R> isFinal)
+      throws IOException {
+    return Retries.retryUntilTimeout(
+        timeout,
+        () -> {
+          R result;
+          try {
+            result = client.sendRequest(findLeaderAddress(groupId), request, resultType);
+          } catch (IOException e) {
+            status = null;
+            throw e;
+          }
+          if (!isFinal.test(result)) {
+            throw new IOException("The last answer to " + request + " was " + result);
+          }
+          return result;
+        });
+  }
+
+  private Address findLeaderAddress(int groupId) throws IOException {
+    ClusterStatus current = getCachedStatus();
+    int leaderNodeId = current.groups().get(groupId).leaderNodeId();
+    return current.nodes().stream()
+        .filter(node -> node.nodeId() == leaderNodeId)
+        .map(NodeStatus::address)
+        .findFirst()
+        .orElseThrow(() -> new IOException("Group " + groupId + " has no leader"));
+  }
+
+  private ClusterStatus getCachedStatus() throws IOException {
+    if (status == null) {
+      status = client.getClusterStatus();
+    }
+    return status;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.quorate.server.admin;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.server.core.HostedGroup;
+import dev.quorate.server.core.LoopCore;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Answers the requests that are addressed to a group's leader, on that group's loop. */
+final class LeaderRequests {
+  private LeaderRequests() {}
+
+  /** The result stays incomplete if leadership ends before the answer is known. */
+  static CompletableFuture<Object> answerRequest(
+      LoopCore core, AdminRequest.ToLeader request, String operatorName) {
+    HostedGroup group = core.findGroup(request.groupId());
+    if (group == null || !group.getReplica().isLeading()) {
+      return CompletableFuture.failedFuture(
+          new IOException("The node does not lead group " + request.groupId()));
+    }
+    return switch (request) {
+      case AdminRequest.AddReplica add ->
+          core.isNodeKnown(add.nodeId())
+              ? CompletableFuture.completedFuture(
+                  group.getReplica().addMember(add.nodeId(), ByteString.EMPTY))
+              : CompletableFuture.failedFuture(
+                  new IOException("The leader has no address for node " + add.nodeId()));
+      case AdminRequest.RemoveReplica remove ->
+          CompletableFuture.completedFuture(group.getReplica().removeMember(remove.nodeId()));
+      case AdminRequest.ListTransactions page ->
+          readState(
+              group, state -> state.listTransactions(page.afterTransactionId(), page.maxCount()));
+      case AdminRequest.InspectTransactions inspect ->
+          readState(group, state -> reportTransactions(state, inspect));
+      case AdminRequest.ListLockWaits page ->
+          readState(group, state -> state.listLockWaits(page.maxCount()));
+      case AdminRequest.ListConflicts page ->
+          readState(
+              group, state -> state.listConflicts(page.afterTransactionId(), page.maxCount()));
+      case AdminRequest.ListResolutions _ -> readState(group, GroupInspector::listResolutions);
+      case AdminRequest.ResolveConflict resolve -> resolveConflict(group, resolve, operatorName);
+    };
+  }
+
+  /** Reads after a quorum round, so that an operator never acts on a replaced leader's state. */
+  private static CompletableFuture<Object> readState(
+      HostedGroup group, Function<GroupInspector, Object> reader) {
+    CompletableFuture<Object> result = new CompletableFuture<>();
+    group
+        .getReplica()
+        .runAfterReadBarrier(
+            () -> result.complete(reader.apply(group.getCoordinator().getInspector())));
+    return result;
+  }
+
+  private static List<TransactionReport> reportTransactions(
+      GroupInspector state, AdminRequest.InspectTransactions request) {
+    return request.transactionIds().stream()
+        .map(
+            id -> {
+              boolean isHome = TransactionIds.getGroupId(id) == request.groupId();
+              return new TransactionReport(
+                  id,
+                  isHome ? state.getOutcome(id) : null,
+                  isHome ? state.findTransaction(id) : null,
+                  state.findParticipations(id));
+            })
+        .toList();
+  }
+
+  private static CompletableFuture<Object> resolveConflict(
+      HostedGroup group, AdminRequest.ResolveConflict request, String operatorName) {
+    CompletableFuture<Object> result = new CompletableFuture<>();
+    String attribution =
+        "%s at %s: %s"
+            .formatted(operatorName, Instant.now().truncatedTo(ChronoUnit.SECONDS), request.note());
+    group
+        .getCoordinator()
+        .getInspector()
+        .resolveConflict(
+            request.resourceName(),
+            request.transactionId(),
+            request.mode(),
+            attribution,
+            result::complete);
+    return result;
+  }
+}

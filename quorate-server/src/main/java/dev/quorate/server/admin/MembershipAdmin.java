@@ -1,0 +1,154 @@
+package dev.quorate.server.admin;
+
+import dev.quorate.raft.MembershipChangeResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Adds, removes and replaces nodes while the cluster serves. Every operation can be run again after
+ * an interruption, and then does what remains. Run one at a time.
+ *
+ * <p>Groups change one after another, which bounds the snapshot traffic. A group's new replica is a
+ * voter before its old one is removed, so the group never has fewer copies than before.
+ */
+public final class MembershipAdmin {
+  /** A replica that was added to a group, or removed from it. */
+  public record Change(int groupId, int nodeId, boolean isAddition) {}
+
+  private final AdminClient client;
+  private final Duration stepTimeout;
+  private final Consumer<Change> progressListener;
+  private final LeaderCaller leaders;
+
+  /** {@code stepTimeout} limits each step, such as the catch-up of one replica. */
+  public MembershipAdmin(
+      AdminClient client, Duration stepTimeout, Consumer<Change> progressListener) {
+    this.client = client;
+    this.stepTimeout = stepTimeout;
+    this.progressListener = progressListener;
+    this.leaders = new LeaderCaller(client, stepTimeout);
+  }
+
+  /** Asks a leader, because a node that was cut off may not know of a removal. */
+  public ClusterDescription describeCluster() throws IOException {
+    return leaders.callLeader(
+        0, new AdminRequest.DescribeCluster(), ClusterDescription.class, result -> true);
+  }
+
+  /** Gives the running node {@code nodeId} its share of the replicas. */
+  public void addNode(int nodeId) throws IOException {
+    waitForNode(nodeId);
+    rebalanceReplicas();
+  }
+
+  /** Restores every group's replica count, and evens out the reachable nodes. */
+  public void rebalanceReplicas() throws IOException {
+    moveReplicas(
+        (plan, replicaCount) -> {
+          plan.restoreReplicaCount(replicaCount);
+          plan.balanceReplicas();
+        });
+  }
+
+  /** Moves the replicas of {@code nodeId}, which may be down, to other nodes and forgets it. */
+  public void removeNode(int nodeId) throws IOException {
+    drainAndForgetNode(nodeId, 0);
+  }
+
+  /** Like {@link #removeNode}, with the running node {@code newNodeId} taking the replicas. */
+  public void replaceNode(int oldNodeId, int newNodeId) throws IOException {
+    if (oldNodeId == newNodeId) {
+      throw new IllegalArgumentException(
+          "A node that keeps its id needs no replacement: start it with an empty data directory");
+    }
+    waitForNode(newNodeId);
+    drainAndForgetNode(oldNodeId, newNodeId);
+  }
+
+  private void drainAndForgetNode(int nodeId, int successorId) throws IOException {
+    var forgetNode = new AdminRequest.ForgetNode(nodeId);
+    moveReplicas(
+        (plan, replicaCount) -> {
+          plan.drainNode(nodeId, successorId);
+          plan.restoreReplicaCount(replicaCount);
+        });
+    for (int groupId = 0; groupId < leaders.getGroupCount(); groupId++) {
+      // The status shows a removal that an earlier run appended, although it may not have
+      // committed.
+      waitForChange(new AdminRequest.RemoveReplica(groupId, nodeId));
+    }
+    var _ = leaders.callLeader(0, forgetNode, Boolean.class, result -> true);
+    var _ =
+        leaders.callLeader(
+            0,
+            new AdminRequest.DescribeCluster(),
+            ClusterDescription.class,
+            cluster -> !cluster.listNodeIds().contains(nodeId));
+  }
+
+  private void waitForNode(int nodeId) throws IOException {
+    Retries.retryUntilTimeout(
+        stepTimeout,
+        () -> {
+          if (!listAvailableNodeIds(client.getClusterStatus(), describeCluster())
+              .contains(nodeId)) {
+            throw new IOException(
+                "Node " + nodeId + " is not running, or cannot reach the cluster");
+          }
+          return nodeId;
+        });
+  }
+
+  private void moveReplicas(Planner planner) throws IOException {
+    ClusterStatus status = client.waitUntil(ClusterStatus::isAvailable, stepTimeout);
+    ClusterDescription cluster = describeCluster();
+    List<Integer> availableNodeIds = listAvailableNodeIds(status, cluster);
+    ReplicaPlan plan =
+        new ReplicaPlan(
+            status.groups().stream().map(GroupStatus::listMemberNodeIds).toList(),
+            availableNodeIds);
+    planner.adjustPlan(plan, cluster.replicasPerGroup());
+
+    for (GroupStatus group : status.groups()) {
+      Set<Integer> plannedNodeIds = plan.getMembers(group.groupId());
+      for (int nodeId : plannedNodeIds) {
+        if (availableNodeIds.contains(nodeId) && !group.voterNodeIds().contains(nodeId)) {
+          waitForChange(new AdminRequest.AddReplica(group.groupId(), nodeId));
+          progressListener.accept(new Change(group.groupId(), nodeId, /* isAddition= */ true));
+        }
+      }
+      for (int nodeId : group.listMemberNodeIds()) {
+        if (!plannedNodeIds.contains(nodeId)) {
+          waitForChange(new AdminRequest.RemoveReplica(group.groupId(), nodeId));
+          progressListener.accept(new Change(group.groupId(), nodeId, /* isAddition= */ false));
+        }
+      }
+    }
+  }
+
+  private void waitForChange(AdminRequest.ToLeader request) throws IOException {
+    var _ =
+        leaders.callLeader(
+            request.groupId(),
+            request,
+            MembershipChangeResult.class,
+            result -> result == MembershipChangeResult.COMPLETE);
+  }
+
+  private static List<Integer> listAvailableNodeIds(
+      ClusterStatus status, ClusterDescription cluster) {
+    return status.nodes().stream()
+        .filter(NodeStatus::isReachable)
+        .map(NodeStatus::nodeId)
+        .filter(cluster.listNodeIds()::contains)
+        .toList();
+  }
+
+  @FunctionalInterface
+  private interface Planner {
+    void adjustPlan(ReplicaPlan plan, int replicaCount) throws AdminException;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.quorate.server.admin;
+
+import static dev.quorate.server.admin.AdminRequest.MAX_PAGE_SIZE;
+import static java.util.Comparator.comparingLong;
+
+import dev.quorate.coordinator.GroupInspector.LockWaitView;
+import dev.quorate.coordinator.GroupInspector.ParticipationView;
+import dev.quorate.coordinator.GroupInspector.ResolutionView;
+import dev.quorate.coordinator.GroupInspector.TransactionView;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.UndoOrder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/**
+ * Inspects transactions and resolves conflicts. Each group answers from its leader's current state;
+ * the answers of different groups are not one snapshot. It is not thread-safe.
+ */
+public final class TransactionAdmin {
+  private final LeaderCaller leaders;
+
+  /** {@code timeout} limits the wait for each group's leader. */
+  public TransactionAdmin(AdminClient client, Duration timeout) {
+    leaders = new LeaderCaller(client, timeout);
+  }
+
+  /**
+   * Returns up to {@code maxCount} transactions above an id, by id: those that are undecided, and
+   * those whose outcome some resource group has not logged yet.
+   */
+  public List<TransactionView> listTransactions(long afterTransactionId, int maxCount)
+      throws IOException {
+    List<TransactionView> page = new ArrayList<>();
+    for (int groupId = TransactionIds.getGroupId(afterTransactionId);
+        groupId < leaders.getGroupCount() && page.size() < maxCount;
+        groupId++) {
+      var request =
+          new AdminRequest.ListTransactions(groupId, afterTransactionId, maxCount - page.size());
+      page.addAll(List.of(leaders.callLeader(request, TransactionView[].class)));
+    }
+    return page;
+  }
+
+  /** Returns one report for each distinct id, in the order given. */
+  public List<TransactionReport> inspectTransactions(List<Long> transactionIds) throws IOException {
+    List<Long> distinctIds = transactionIds.stream().distinct().toList();
+    Map<Long, TransactionReport> reports = new LinkedHashMap<>();
+    for (int start = 0; start < distinctIds.size(); start += MAX_PAGE_SIZE) {
+      List<Long> ids =
+          distinctIds.subList(start, Math.min(start + MAX_PAGE_SIZE, distinctIds.size()));
+      for (TransactionReport share :
+          callEveryLeader(
+              groupId -> new AdminRequest.InspectTransactions(groupId, ids),
+              TransactionReport[].class)) {
+        reports.merge(share.transactionId(), share, TransactionReport::merge);
+      }
+    }
+    return List.copyOf(reports.values());
+  }
+
+  /** Returns up to {@code maxCount} queued lock requests, the longest wait first. */
+  public List<LockWaitView> listLockWaits(int maxCount) throws IOException {
+    return callEveryLeader(
+            groupId -> new AdminRequest.ListLockWaits(groupId, maxCount), LockWaitView[].class)
+        .stream()
+        .sorted(comparingLong(LockWaitView::waitMs).reversed())
+        .limit(maxCount)
+        .toList();
+  }
+
+  /** Returns up to {@code maxCount} parked conflicts above a transaction id, by that id. */
+  public List<ParticipationView> listConflicts(long afterTransactionId, int maxCount)
+      throws IOException {
+    return callEveryLeader(
+            groupId -> new AdminRequest.ListConflicts(groupId, afterTransactionId, maxCount),
+            ParticipationView[].class)
+        .stream()
+        .sorted(comparingLong(ParticipationView::transactionId))
+        .limit(maxCount)
+        .toList();
+  }
+
+  /** Returns each group's most recent resolutions, with who chose them and when. */
+  public List<ResolutionView> listResolutions() throws IOException {
+    return callEveryLeader(AdminRequest.ListResolutions::new, ResolutionView[].class);
+  }
+
+  /** Logs a choice for a parked conflict. Returns false if no such conflict is parked. */
+  public boolean resolveConflict(
+      ResourceName resource, long transactionId, UndoOrder.Mode mode, String note)
+      throws IOException {
+    int groupId = resource.computeGroupId(leaders.getGroupCount());
+    return leaders.callLeader(
+        new AdminRequest.ResolveConflict(groupId, resource.value(), transactionId, mode, note),
+        Boolean.class);
+  }
+
+  private <T> List<T> callEveryLeader(
+      IntFunction<AdminRequest.ToLeader> requestsByGroup, Class<T[]> resultType)
+      throws IOException {
+    List<T> items = new ArrayList<>();
+    for (int groupId = 0; groupId < leaders.getGroupCount(); groupId++) {
+      items.addAll(List.of(leaders.callLeader(requestsByGroup.apply(groupId), resultType)));
+    }
+    return items;
+  }
+}

@@ -1,0 +1,159 @@
+package dev.quorate.server;
+
+import static dev.quorate.server.CheckoutDriver.TIMEOUT;
+import static dev.quorate.server.CheckoutDriver.configureClient;
+import static dev.quorate.server.ClusterTest.assertAllOutcomesAreCommitted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.quorate.server.admin.AdminException;
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.MembershipAdmin;
+import dev.quorate.server.admin.NodeStatus;
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+  private static final int GROUP_COUNT = 4;
+
+  @TempDir Path directory;
+  private EmbeddedCluster cluster;
+  private CheckoutDriver driver;
+  private MembershipAdmin admin;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = EmbeddedCluster.start(directory, 3, GROUP_COUNT);
+    driver = new CheckoutDriver(configureClient(cluster.getSeeds()));
+    admin = new MembershipAdmin(cluster.getAdminClient(), TIMEOUT, change -> {});
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    driver.close();
+    cluster.close();
+  }
+
+  @Test
+  void interruptedAdditionUnderLoadIsCompletedByASecondRun() throws Exception {
+    startNewNode(4, 1);
+    MembershipAdmin interrupted =
+        new MembershipAdmin(
+            cluster.getAdminClient(),
+            TIMEOUT,
+            change -> {
+              throw new CancellationException();
+            });
+    driver.runUnderLoad(
+        () -> {
+          assertThatExceptionOfType(CancellationException.class)
+              .isThrownBy(() -> interrupted.addNode(4));
+          admin.addNode(4);
+        });
+
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
+    driver.assertAllSettledAsCommitted();
+  }
+
+  @Test
+  void everyFoundingNodeCanBeReplacedUnderLoad() throws Exception {
+    driver.runUnderLoad(
+        () -> {
+          for (int oldNodeId = 1; oldNodeId <= 3; oldNodeId++) {
+            startNewNode(oldNodeId + 3, oldNodeId);
+            admin.replaceNode(oldNodeId, oldNodeId + 3);
+            cluster.stopNode(oldNodeId);
+          }
+        });
+    driver.assertAllSettledAsCommitted();
+
+    // Their files name only removed nodes, so they must have stored each other's addresses.
+    cluster.waitUntil(ClusterStatus::isHealthy);
+    for (int nodeId = 4; nodeId <= 6; nodeId++) {
+      cluster.stopNode(nodeId);
+    }
+    for (int nodeId = 4; nodeId <= 6; nodeId++) {
+      cluster.startNode(nodeId);
+    }
+    waitForPlacement(List.of(4, 5, 6), GROUP_COUNT);
+    assertAllOutcomesAreCommitted(driver);
+  }
+
+  @Test
+  void deadNodeIsReplacedAndCannotRejoin() throws Exception {
+    driver.commitTransactions(5);
+    cluster.killNode(3);
+    startNewNode(4, 1);
+    admin.replaceNode(3, 4);
+    admin.replaceNode(3, 4);
+    waitForPlacement(List.of(1, 2, 4), GROUP_COUNT);
+
+    cluster.startNode(3);
+    admin.rebalanceReplicas();
+    waitForPlacement(List.of(1, 2, 4), GROUP_COUNT);
+    assertAllOutcomesAreCommitted(driver);
+  }
+
+  @Test
+  void founderDoesNotReopenTheGroupsThatItLeft() throws Exception {
+    startNewNode(4, 1);
+    admin.addNode(4);
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
+    cluster.stopNode(1);
+    cluster.startNode(1);
+
+    waitForPlacement(List.of(1, 2, 3, 4), 3);
+  }
+
+  @Test
+  void nodeThatRestartsAtAnotherAddressIsFoundAgain() throws Exception {
+    cluster.stopNode(3);
+    startNewNode(3, 1);
+
+    assertThat(cluster.waitUntil(ClusterStatus::isHealthy).nodes().getLast().address())
+        .isEqualTo(cluster.getConfig(3).getAdvertisedAddress());
+  }
+
+  @Test
+  void removalBelowTheReplicaCountAndOfAnUnknownNodeIsRefused() {
+    assertThatExceptionOfType(AdminException.class)
+        .isThrownBy(() -> admin.removeNode(3))
+        .withMessageContaining("needs 3 replicas");
+    assertThatExceptionOfType(AdminException.class)
+        .isThrownBy(() -> admin.removeNode(9))
+        .withMessageContaining("no node 9");
+  }
+
+  /** Starts a node whose configuration names only itself and {@code seedNodeId}. */
+  private void startNewNode(int nodeId, int seedNodeId) throws IOException {
+    NodeConfig seed = cluster.getConfig(seedNodeId);
+    Address address = EmbeddedCluster.findFreeAddresses(1).getFirst();
+    List<NodeEndpoint> nodes =
+        List.of(
+            new NodeEndpoint(seedNodeId, seed.getAdvertisedAddress()),
+            new NodeEndpoint(nodeId, address));
+    cluster.startNode(
+        NodeConfig.create(
+            nodeId, directory.resolve("node-" + nodeId), seed.cluster().withNodes(nodes)));
+  }
+
+  private void waitForPlacement(List<Integer> nodeIds, int replicasPerNode) throws IOException {
+    ClusterStatus status =
+        cluster.waitUntil(
+            current ->
+                current.isHealthy()
+                    && current.nodes().stream().map(NodeStatus::nodeId).toList().equals(nodeIds)
+                    && current.nodes().stream()
+                        .allMatch(node -> node.replicas().size() == replicasPerNode));
+    assertThat(status.groups()).allSatisfy(group -> assertThat(group.voterNodeIds()).hasSize(3));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.quorate.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class ReplicaPlanTest {
+  private static final int REPLICA_COUNT = 3;
+
+  @Property(seed = "1", tries = 300)
+  void anyPlacementBecomesCompleteBalancedAndStable(
+      @ForAll @IntRange(min = 4, max = 32) int nodeCount,
+      @ForAll @IntRange(min = 1, max = 24) int groupCount,
+      @ForAll Random random)
+      throws AdminException {
+    List<Integer> nodeIds = IntStream.rangeClosed(1, nodeCount).boxed().toList();
+    List<List<Integer>> current = new ArrayList<>();
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      List<Integer> shuffled = new ArrayList<>(nodeIds);
+      Collections.shuffle(shuffled, random);
+      current.add(shuffled.subList(0, random.nextInt(1, REPLICA_COUNT + 2)));
+    }
+
+    List<List<Integer>> planned = drainFirstNode(current, nodeIds);
+
+    assertThat(planned).allSatisfy(ids -> assertThat(ids).hasSize(REPLICA_COUNT).doesNotContain(1));
+    IntSummaryStatistics replicaCounts =
+        nodeIds.stream()
+            .skip(1)
+            .mapToInt(id -> (int) planned.stream().filter(ids -> ids.contains(id)).count())
+            .summaryStatistics();
+    assertThat(replicaCounts.getMax() - replicaCounts.getMin()).isLessThanOrEqualTo(1);
+    assertThat(drainFirstNode(planned, nodeIds)).isEqualTo(planned);
+  }
+
+  private static List<List<Integer>> drainFirstNode(
+      List<List<Integer>> members, List<Integer> nodeIds) throws AdminException {
+    ReplicaPlan plan = new ReplicaPlan(members, nodeIds);
+    plan.drainNode(1, 0);
+    plan.restoreReplicaCount(REPLICA_COUNT);
+    plan.balanceReplicas();
+    return IntStream.range(0, members.size())
+        .mapToObj(groupId -> List.copyOf(plan.getMembers(groupId)))
+        .toList();
+  }
+}

@@ -1,0 +1,131 @@
+package dev.quorate.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.raft.RaftSettings;
+import dev.quorate.raft.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigFileTest {
+  private static final String MINIMAL =
+      """
+      node_id = 1
+      data_directory = "data"
+
+      [cluster]
+      id = "shop"
+      group_count = 12
+      replicas_per_group = 1
+
+      [[cluster.nodes]]
+      id = 1
+      address = "localhost:7450"
+      """;
+  private static final ClusterConfig CLUSTER =
+      new ClusterConfig("shop", 12, 1, List.of(new NodeEndpoint(1, Address.parse("localhost"))));
+
+  @TempDir Path directory;
+
+  @Test
+  void minimalFileGetsDefaultsAndPathsRelativeToItself() throws IOException {
+    assertThat(readText(MINIMAL))
+        .isEqualTo(NodeConfig.create(1, directory.resolve("data"), CLUSTER));
+  }
+
+  @Test
+  void defaultsAreNotWritten() throws IOException {
+    Path file = directory.resolve("node.toml");
+    NodeConfigFile.write(NodeConfig.create(1, Path.of("data"), CLUSTER), file);
+
+    assertThat(file).hasContent(MINIMAL);
+  }
+
+  @Test
+  void byteOrderMarkAndCrlfReadLikeACleanFile() throws IOException {
+    assertThat(readText("\uFEFF" + MINIMAL.replace("\n", "\r\n"))).isEqualTo(readText(MINIMAL));
+  }
+
+  @Test
+  void everySettingSurvivesWritingAndReading() throws IOException {
+    Path awkward = directory.resolve("a \"quoted\" back\\slash\ttab");
+    NodeConfig config =
+        NodeConfig.create(1, awkward, CLUSTER)
+            .withTls(
+                new TlsConfig(
+                    awkward.resolve("ca"), awkward.resolve("pem"), awkward.resolve("key")))
+            .withRuntime(new RuntimeConfig(Address.parse("[::]:1"), 2, 3, 64, false))
+            .withCoordinator(new CoordinatorSettings(Duration.ofMinutes(5), 6, 7))
+            .withRaft(RaftSettings.DEFAULTS.withElectionTimeoutMs(1_000))
+            .withStorage(StorageSettings.SMALL);
+    Path file = directory.resolve("node.toml");
+    NodeConfigFile.write(config, file);
+
+    assertThat(NodeConfigFile.read(file)).isEqualTo(config);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          node_id = 1      | nodeid = 1             | unknown field nodeid
+          node_id = 1      | ''                     | missing field node_id
+          node_id = 1      | node_id = 2            | cluster.nodes has no node with that id
+          node_id = 1      | node_id = "1"          | node_id: expected an integer
+          node_id = 1      | node_id = 1.5          | node_id: expected an integer
+          node_id = 1      | node_id = 99999999999  | node_id
+          node_id = 1      | node_id = = 1          | line 1
+          group_count = 12 | group_count = 0        | cluster: group_count must be between 1 and 2048
+          _group = 1       | _group = 2             | replicas_per_group must be 1, 3 or 5
+          address =        | adress =               | unknown field cluster.nodes.adress
+          :7450            | :99999                 | cluster.nodes.address: port must be between
+          localhost        | local host             | is not a host name
+          "data"           | ""                     | data_directory must not be empty
+          """)
+  void invalidFieldIsNamed(String original, String replacement, String message) {
+    assertReadFails(MINIMAL.replace(original, replacement), message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          runtime     | event_loops = 2           | unknown field runtime.event_loops
+          runtime     | balance_leaders = 1       | runtime.balance_leaders: expected true or false
+          coordinator | outcome_retention = 3600  | coordinator.outcome_retention: expected a duration
+          raft        | election_timeout_ms = 1   | raft: expected heartbeat_interval_ms >= 1
+          tls         | certificate_file = "a"    | missing field tls.ca_certificate_file
+          metrix      | port = 1                  | unknown field metrix
+          """)
+  void invalidOptionalTableIsNamed(String table, String setting, String message) {
+    assertReadFails(MINIMAL + "[" + table + "]\n" + setting, message);
+  }
+
+  @Test
+  void missingFileIsNamed() {
+    assertThatExceptionOfType(ConfigException.class)
+        .isThrownBy(() -> NodeConfigFile.read(directory.resolve("absent.toml")))
+        .withMessageEndingWith("absent.toml: the file does not exist");
+  }
+
+  private void assertReadFails(String text, String message) {
+    assertThatExceptionOfType(ConfigException.class)
+        .isThrownBy(() -> readText(text))
+        .withMessageContainingAll("node.toml: ", message);
+  }
+
+  private NodeConfig readText(String text) throws IOException {
+    return NodeConfigFile.read(Files.writeString(directory.resolve("node.toml"), text));
+  }
+}
