@@ -53,4 +53,12 @@ public interface ValueCodec {
    * child value is passed to the codec of the parent column, so accept every compatible type.
    */
   void addToLockKey(LockKey.Builder key, Object value);
+
+  /**
+   * Returns a codec that selects the value's comparison key, if only the database can compute it,
+   * as for a collation. Lock keys then use that codec's values instead of the column's own.
+   */
+  default @Nullable ValueCodec getLockCodec() {
+    return null;
+  }
 }

@@ -69,6 +69,7 @@ record MysqlTextCodec(
     return converter.convertParameter(parameter);
   }
 
+  @Override
   public @Nullable ValueCodec getLockCodec() {
     return lockCodec;
   }

@@ -51,6 +51,7 @@ record PostgresqlTextCodec(
     return converter.convertParameter(parameter);
   }
 
+  @Override
   public @Nullable ValueCodec getLockCodec() {
     return lockCodec;
   }

@@ -1,0 +1,154 @@
+package dev.quorate.jdbc;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.jdbc.capture.Planner;
+import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.phasetwo.PhaseTwoWorker;
+import dev.quorate.jdbc.proxy.LogicalConnection;
+import dev.quorate.jdbc.session.SessionSource;
+import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.transaction.Participant;
+import dev.quorate.jdbc.undo.UndoTable;
+import dev.quorate.protocol.ResourceName;
+import java.io.PrintWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.concurrent.Semaphore;
+import java.util.logging.Logger;
+import javax.sql.DataSource;
+
+/**
+ * Makes a database take part in global transactions. While a thread has a {@link
+ * dev.quorate.client.TransactionContext}, each of its local transactions is a branch: it takes
+ * global locks, commits with an undo record, and is undone if the global transaction rolls back. A
+ * write that could not be undone exactly is refused with SQLSTATE 0A000.
+ *
+ * <p>It is thread-safe. It retains one connection of the pool for phase two until it is closed, so
+ * the pool needs at least two.
+ */
+public final class QuorateDataSource implements DataSource, AutoCloseable {
+  private static final int MAX_WAITING_CONNECTION_COUNT = 4;
+
+  private final DataSource pool;
+  private final Participant participant;
+  private final PhaseTwoWorker phaseTwoWorker;
+  private volatile boolean isClosed;
+
+  private QuorateDataSource(DataSource pool, Participant participant, PhaseTwoWorker worker) {
+    this.pool = pool;
+    this.participant = participant;
+    this.phaseTwoWorker = worker;
+  }
+
+  /** Wraps {@code pool} with {@link DataSourceOptions#DEFAULTS}. */
+  public static QuorateDataSource wrap(QuorateClient client, String resourceName, DataSource pool)
+      throws SQLException {
+    return wrap(client, resourceName, pool, DataSourceOptions.DEFAULTS);
+  }
+
+  /**
+   * Wraps {@code pool} and starts to apply phase two for its database.
+   *
+   * @param resourceName the database's name in the cluster; the first call stores it there
+   * @throws SQLException if the database is unreachable, unsupported or not durable, or has stored
+   *     another resource name or cluster id
+   */
+  public static QuorateDataSource wrap(
+      QuorateClient client, String resourceName, DataSource pool, DataSourceOptions options)
+      throws SQLException {
+    ResourceName name = new ResourceName(resourceName);
+    DatabaseSetup setup = DatabaseSetup.prepareDatabase(pool, name, client.getClusterId(), options);
+    Dialect dialect = setup.sessions().getDialect();
+    Catalog catalog = setup.catalog();
+    UndoTable undoTable = new UndoTable(dialect);
+    SessionSource phaseTwoSessions =
+        options.phaseTwoDataSource() == null
+            ? setup.sessions()
+            : new SessionSource(
+                options.phaseTwoDataSource(), dialect, options.idleTransactionTimeout());
+    PhaseTwoWorker worker =
+        new PhaseTwoWorker(phaseTwoSessions, catalog, undoTable, setup.resourceTable());
+    try {
+      Resource resource = client.openResource(name, worker);
+      resource.witnessTerm(setup.storedTerm());
+      return new QuorateDataSource(
+          pool,
+          new Participant(
+              client,
+              resource,
+              setup.sessions(),
+              catalog,
+              new Planner(dialect, catalog),
+              undoTable,
+              setup.poolDefaults(),
+              new Semaphore(MAX_WAITING_CONNECTION_COUNT),
+              options.lockWaitTimeout(),
+              options.isStrict()),
+          worker);
+    } catch (RuntimeException failure) {
+      worker.close();
+      throw failure;
+    }
+  }
+
+  /** Returns a connection that borrows from the pool only once it has its first global locks. */
+  @Override
+  public QuorateConnection getConnection() throws SQLException {
+    if (isClosed) {
+      throw new SQLException("The data source is closed", "08003");
+    }
+    return LogicalConnection.openConnection(participant);
+  }
+
+  @Override
+  public Connection getConnection(String username, String password) throws SQLException {
+    throw SqlErrors.createRefusal("a connection with other credentials than those of its pool");
+  }
+
+  /** Stops phase two and returns its connection. The pool and the client stay open. */
+  @Override
+  public void close() {
+    isClosed = true;
+    participant.resource().close();
+    phaseTwoWorker.close();
+  }
+
+  @Override
+  public PrintWriter getLogWriter() throws SQLException {
+    return pool.getLogWriter();
+  }
+
+  @Override
+  public void setLogWriter(PrintWriter writer) throws SQLException {
+    pool.setLogWriter(writer);
+  }
+
+  @Override
+  public int getLoginTimeout() throws SQLException {
+    return pool.getLoginTimeout();
+  }
+
+  @Override
+  public void setLoginTimeout(int seconds) throws SQLException {
+    pool.setLoginTimeout(seconds);
+  }
+
+  @Override
+  public Logger getParentLogger() throws SQLFeatureNotSupportedException {
+    return pool.getParentLogger();
+  }
+
+  /** Also exposes the pool, for its metrics. Writes through the pool bypass Quorate. */
+  @Override
+  public <T> T unwrap(Class<T> type) throws SQLException {
+    return type.isInstance(this) ? type.cast(this) : pool.unwrap(type);
+  }
+
+  @Override
+  public boolean isWrapperFor(Class<?> type) throws SQLException {
+    return type.isInstance(this) || pool.isWrapperFor(type);
+  }
+}

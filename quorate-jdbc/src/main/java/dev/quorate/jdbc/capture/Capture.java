@@ -1,0 +1,161 @@
+package dev.quorate.jdbc.capture;
+
+import dev.quorate.jdbc.catalog.ColumnList;
+import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.catalog.Schema;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.undo.Change;
+import dev.quorate.jdbc.undo.Change.Layout;
+import dev.quorate.jdbc.undo.Change.RowChange;
+import dev.quorate.jdbc.undo.Counters;
+import dev.quorate.jdbc.undo.UndoRecord;
+import dev.quorate.protocol.LockKey;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.sql.SQLIntegrityConstraintViolationException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to run a statement or a batch: what it may use, and what it locks and changes. */
+public final class Capture implements SessionSupplier {
+  /** The branch that a capture belongs to. */
+  public interface BranchState {
+    /** Returns the branch's undo record so far, to which a capture appends. */
+    UndoRecord getUndoRecord();
+
+    boolean holdsWriteLock(LockKey key);
+
+    /** Reads the committed records of the same global transaction in this database. */
+    List<UndoRecord> readSiblingRecords(Session session) throws SQLException;
+  }
+
+  private final SessionSupplier sessions;
+  private final Schema schema;
+  private final @Nullable BranchState branch;
+  private final LockSet locks = new LockSet();
+  private @Nullable PendingCredits pendingCredits;
+  private @Nullable List<Change> statementChanges;
+  private boolean hasWritten;
+
+  /** Without a {@code branch}, only locks are collected. */
+  public Capture(SessionSupplier sessions, Schema schema, @Nullable BranchState branch) {
+    this.sessions = sessions;
+    this.schema = schema;
+    this.branch = branch;
+  }
+
+  @Override
+  public Session getSession() throws SQLException {
+    return sessions.getSession();
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  public @Nullable BranchState getBranch() {
+    return branch;
+  }
+
+  /** Returns the global locks that the attempt needs. The caller confirms them afterwards. */
+  public LockSet getLocks() {
+    return locks;
+  }
+
+  /** Returns whether a write has succeeded, so that a failure leaves the attempt half applied. */
+  public boolean hasWritten() {
+    return hasWritten;
+  }
+
+  public void markWritten() {
+    hasWritten = true;
+  }
+
+  /** Must follow a truncation of the undo record. */
+  public void discardCachedCredits() {
+    pendingCredits = null;
+  }
+
+  PendingCredits getPendingCredits() {
+    if (pendingCredits == null) {
+      pendingCredits = new PendingCredits(this);
+    }
+    return pendingCredits;
+  }
+
+  /** Starts a new group of changes in the undo record. */
+  void beginStatement() {
+    statementChanges = null;
+  }
+
+  void addChange(Change change) {
+    if (branch != null) {
+      if (statementChanges == null) {
+        statementChanges = new ArrayList<>();
+        branch.getUndoRecord().statements().add(statementChanges);
+      }
+      statementChanges.add(change);
+    }
+  }
+
+  /**
+   * Records a row's images, where null is an absent row. An unchanged row is still locked: the
+   * write may have been a no-op only because of a value that is yet to be undone.
+   */
+  void recordRow(Table table, @Nullable Tuple before, @Nullable Tuple after) throws SQLException {
+    table.getLockKeyFormat().addLocks(before, after, locks);
+    ColumnList columns = table.getStoredColumns();
+    if (before != null && after != null) {
+      if (before.equals(after)) {
+        return;
+      }
+      checkLowerBounds(table, before, after);
+      columns =
+          table.createKeyedColumnList(
+              IntStream.range(0, table.getColumnCount())
+                  .filter(
+                      index ->
+                          !before.hasSameValue(after, index)
+                              || table.getColumn(index).hasTrait(Trait.AUTO_UPDATED)));
+    }
+    RowChange change =
+        new RowChange(
+            new Layout(table.getName(), columns.getNames(), table.getKey().size()),
+            before == null ? null : columns.selectValues(before),
+            after == null ? null : columns.selectValues(after));
+    if (branch != null && change.getKey().containsNull()) {
+      throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
+    }
+    addChange(change);
+  }
+
+  static SQLException createBoundViolation(Table table, int columnIndex) {
+    return new SQLIntegrityConstraintViolationException(
+        table
+            + "."
+            + table.getColumn(columnIndex).name()
+            + " would fall below its lower bound of "
+            + table.getPolicy().lowerBounds().get(columnIndex),
+        "23514");
+  }
+
+  private static void checkLowerBounds(Table table, Tuple before, Tuple after) throws SQLException {
+    for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().lowerBounds().entrySet()) {
+      BigDecimal oldValue = Counters.toDecimal(before.getValue(bound.getKey()));
+      BigDecimal newValue = Counters.toDecimal(after.getValue(bound.getKey()));
+      if (newValue != null
+          && newValue.compareTo(bound.getValue()) < 0
+          && (oldValue == null || newValue.compareTo(oldValue) < 0)) {
+        throw createBoundViolation(table, bound.getKey());
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.quorate.jdbc.capture;
+
+import dev.quorate.jdbc.catalog.ColumnList;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.sql.SqlErrors;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The rows that a statement may delete, and the rows that foreign-key actions then change. */
+final class Deletion {
+  private record Rows(Table table, List<Tuple> images) {}
+
+  private record RowId(TableName table, Tuple key) {}
+
+  private final Capture capture;
+
+  /** Parents precede their children, and each row occurs once. */
+  private final List<Rows> affectedRows = new ArrayList<>();
+
+  private final Set<RowId> affectedIds = new HashSet<>();
+  private final Set<RowId> deletedIds = new HashSet<>();
+
+  private Deletion(Capture capture) {
+    this.capture = capture;
+  }
+
+  /** Locks and reads every row that deleting the locked rows {@code images} can change. */
+  static Deletion prepareDeletion(Capture capture, Table table, List<Tuple> images)
+      throws SQLException {
+    Deletion deletion = new Deletion(capture);
+    Deque<Rows> parents = new ArrayDeque<>();
+    deletion.addRows(table, images, true, parents);
+    while (!parents.isEmpty()) {
+      Rows parent = parents.remove();
+      for (ForeignKey foreignKey : parent.table.getChildKeys()) {
+        if (foreignKey.deleteAction() != ForeignKey.Action.RESTRICT) {
+          deletion.addChildren(parent, foreignKey, parents);
+        }
+      }
+    }
+    return deletion;
+  }
+
+  boolean hasCascades() {
+    return affectedRows.size() > 1;
+  }
+
+  /** Reads the rows again and records their changes, children first so that undo ends with them. */
+  void recordChanges() throws SQLException {
+    for (int index = affectedRows.size() - 1; index >= 0; index--) {
+      Table table = affectedRows.get(index).table;
+      List<Tuple> images = affectedRows.get(index).images;
+      Map<Tuple, Tuple> remaining =
+          table.indexImages(table.lockRows(capture.getSession(), table.selectKeys(images)));
+      for (Tuple before : images) {
+        capture.recordRow(table, before, remaining.get(table.getKey().selectValues(before)));
+      }
+    }
+  }
+
+  private void addChildren(Rows parent, ForeignKey foreignKey, Deque<Rows> parents)
+      throws SQLException {
+    Table child = capture.getSchema().findTable(capture, foreignKey.childTable()).orElse(null);
+    String reason = child == null ? "it is not visible" : child.getPolicy().refusalReason();
+    boolean isCascade = foreignKey.deleteAction() == ForeignKey.Action.CASCADE;
+    if (child != null
+        && !isCascade
+        && !Collections.disjoint(foreignKey.childColumns(), child.getPolicy().immutableColumns())) {
+      reason = "the foreign key's action changes a key";
+    }
+    if (child == null || reason != null) {
+      if (capture.getBranch() != null) {
+        throw SqlErrors.createRefusal(
+            "a DELETE that cascades to " + foreignKey.childTable() + ", because " + reason);
+      }
+      return;
+    }
+    ColumnList parentColumns = parent.table.createColumnList(foreignKey.parentColumns());
+    List<Tuple> images =
+        child.readRows(
+            capture.getSession(),
+            child.createColumnList(foreignKey.childColumns()),
+            parentColumns,
+            parent.images.stream().map(parentColumns::selectValues).toList(),
+            capture.getSession().getDialect().getLockingClause(null));
+    if (capture.getPendingCredits().applyCredits(child, images)) {
+      images = child.lockRows(capture.getSession(), child.selectKeys(images));
+    }
+    addRows(child, images, isCascade, parents);
+  }
+
+  private void addRows(Table table, List<Tuple> images, boolean isDeleted, Deque<Rows> parents) {
+    List<Tuple> newlyAffected = new ArrayList<>();
+    List<Tuple> newlyDeleted = new ArrayList<>();
+    for (Tuple image : images) {
+      RowId id = new RowId(table.getName(), table.getKey().selectValues(image));
+      if (affectedIds.add(id)) {
+        newlyAffected.add(image);
+      }
+      if (isDeleted && deletedIds.add(id)) {
+        newlyDeleted.add(image);
+      }
+    }
+    if (!newlyAffected.isEmpty()) {
+      affectedRows.add(new Rows(table, newlyAffected));
+    }
+    if (!newlyDeleted.isEmpty()) {
+      parents.add(new Rows(table, newlyDeleted));
+    }
+  }
+}

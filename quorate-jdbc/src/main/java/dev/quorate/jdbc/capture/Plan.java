@@ -1,0 +1,33 @@
+package dev.quorate.jdbc.capture;
+
+import dev.quorate.jdbc.session.Parameters;
+import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import java.sql.SQLException;
+
+/** How to run one statement against one generation of the schema. Immutable. */
+public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Write, LockingReadPlan {
+  /** A statement that changes no rows. */
+  record Unmodified(Direct statement) implements Plan {}
+
+  /**
+   * A write to tables that global transactions cannot write, and so never lock.
+   *
+   * @param construct what a global transaction is told when it is refused
+   */
+  record Uncaptured(String construct, boolean isExcluded) implements Plan {}
+
+  /** A write whose rows are locked and captured. */
+  non-sealed interface Write extends Plan {
+    /**
+     * Adds the locks that the statement will probably need. They are only a forecast, which lets a
+     * branch wait before it holds database locks; {@link #execute} determines the real ones.
+     *
+     * @param mayRead whether to query for rows that the parameters do not determine
+     */
+    void predictLocks(Capture capture, Parameters parameters, boolean mayRead) throws SQLException;
+
+    /** Runs the statement in an open write transaction. */
+    WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
+        throws SQLException;
+  }
+}

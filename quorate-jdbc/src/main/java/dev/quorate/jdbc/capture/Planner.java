@@ -1,0 +1,180 @@
+package dev.quorate.jdbc.capture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.catalog.Schema;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.sql.ParsedStatement;
+import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
+import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
+import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.sql.ParsedStatement.LockingRead;
+import dev.quorate.jdbc.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
+import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.sql.SqlFragment;
+import dev.quorate.jdbc.sql.StatementParser;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Parses a statement once, and plans it once per generation of the schema. Thread-safe. */
+public final class Planner {
+  private static final long MAX_CACHED_CHARACTER_COUNT = 1_000_000;
+  private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 200;
+
+  private record Entry(ParsedStatement statement, String namespace, Schema schema, Plan plan) {}
+
+  private final Dialect dialect;
+  private final Catalog catalog;
+  private final Cache<String, Entry> entries =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+          .<String, Entry>weigher((sql, entry) -> sql.length() + ENTRY_OVERHEAD_CHARACTER_COUNT)
+          .build();
+
+  public Planner(Dialect dialect, Catalog catalog) {
+    this.dialect = dialect;
+    this.catalog = catalog;
+  }
+
+  /** Plans {@code sql} with cached definitions, and with fresh ones if those would refuse it. */
+  public Plan getPlan(SessionSupplier sessions, String namespace, String sql) throws SQLException {
+    try {
+      return getPlan(sessions, catalog.getSchema(), namespace, sql);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      return getPlan(sessions, catalog.invalidateSchema(), namespace, sql);
+    }
+  }
+
+  public Plan getPlan(SessionSupplier sessions, Schema schema, String namespace, String sql)
+      throws SQLException {
+    Entry entry = entries.getIfPresent(sql);
+    if (entry != null
+        && (entry.plan instanceof Plan.Unmodified
+            || (entry.schema.equals(schema) && entry.namespace.equals(namespace)))) {
+      return entry.plan;
+    }
+    ParsedStatement statement =
+        entry != null ? entry.statement : StatementParser.parseStatement(sql, dialect.getSyntax());
+    Resolver resolver = new Resolver(sessions, schema, namespace);
+    Plan plan = resolver.createPlan(statement);
+    if (!resolver.hasMissingTable) {
+      entries.put(sql, new Entry(statement, namespace, schema, plan));
+    }
+    return plan;
+  }
+
+  /** Binds one statement to its tables. */
+  private final class Resolver {
+    private final SessionSupplier sessions;
+    private final Schema schema;
+    private final String namespace;
+    private boolean hasMissingTable;
+
+    Resolver(SessionSupplier sessions, Schema schema, String namespace) {
+      this.sessions = sessions;
+      this.schema = schema;
+      this.namespace = namespace;
+    }
+
+    Plan createPlan(ParsedStatement statement) throws SQLException {
+      if (statement instanceof Direct direct) {
+        return new Plan.Unmodified(direct);
+      } else if (statement instanceof LockingRead read) {
+        return planLockingRead(read);
+      } else if (statement instanceof Unsupported unsupported) {
+        return planUnsupported(unsupported);
+      }
+      TableReference target =
+          statement instanceof Insert insert
+              ? insert.table()
+              : findTarget((Modification) statement);
+      Table table = resolveTable(target).orElse(null);
+      if (table == null) {
+        return new Plan.Uncaptured("a write to " + target + ", because it is not a table", false);
+      } else if (table.getPolicy().refusalReason() != null) {
+        return new Plan.Uncaptured(
+            "a write to " + table + ", because " + table.getPolicy().refusalReason(),
+            table.getPolicy().isExcluded());
+      } else if (statement instanceof Insert insert) {
+        ConflictAction action = insert.conflictAction();
+        return action == ConflictAction.FAIL || action == ConflictAction.SKIP
+            ? new InsertPlan(insert, table, dialect)
+            : new UpsertPlan(insert, table, dialect);
+      }
+      Modification modification = (Modification) statement;
+      return ReservationPlan.createPlan(
+          modification,
+          new RowSelector(table, target, modification.selection(), SqlFragment.EMPTY));
+    }
+
+    private Plan planLockingRead(LockingRead read) throws SQLException {
+      List<RowSelector> selectors = new ArrayList<>();
+      for (TableReference reference : read.selection().tables()) {
+        Table table = resolveTable(reference).orElse(null);
+        if (table != null && table.getPolicy().refusalReason() == null) {
+          selectors.add(new RowSelector(table, reference, read.selection(), read.selectList()));
+        }
+      }
+      return new LockingReadPlan(read, selectors, !dialect.getLockingClause(null).isEmpty());
+    }
+
+    private Plan planUnsupported(Unsupported statement) throws SQLException {
+      boolean isExcluded = !statement.tables().isEmpty();
+      for (TableReference reference : statement.tables()) {
+        isExcluded &=
+            resolveTable(reference).filter(table -> table.getPolicy().isExcluded()).isPresent();
+      }
+      if (!isExcluded) {
+        throw SqlErrors.createRefusal(statement.construct());
+      }
+      return new Plan.Uncaptured(statement.construct(), true);
+    }
+
+    /** Returns the one table whose columns the statement assigns. */
+    private TableReference findTarget(Modification statement) throws SQLException {
+      if (statement.targets().size() == 1) {
+        return statement.targets().get(0);
+      }
+      Set<TableReference> targets = new LinkedHashSet<>();
+      for (Assignment assignment : statement.assignments()) {
+        Identifier qualifier = assignment.column().qualifier();
+        for (TableReference candidate : statement.targets()) {
+          boolean isTarget =
+              qualifier != null
+                  ? dialect
+                      .foldIdentifier(qualifier)
+                      .equals(dialect.foldIdentifier(candidate.getLabel()))
+                  : resolveTable(candidate)
+                      .filter(table -> table.findColumn(assignment.column().name()) >= 0)
+                      .isPresent();
+          if (isTarget) {
+            targets.add(candidate);
+          }
+        }
+      }
+      if (targets.size() != 1) {
+        throw SqlErrors.createRefusal("an UPDATE that does not assign to exactly one table");
+      }
+      return targets.iterator().next();
+    }
+
+    private Optional<Table> resolveTable(TableReference reference) throws SQLException {
+      Optional<Table> table = schema.resolveTable(sessions, namespace, reference);
+      hasMissingTable |= table.isEmpty();
+      return table;
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.quorate.jdbc.capture;
+
+import dev.quorate.jdbc.session.BufferedRows;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an application observes of a write.
+ *
+ * @param rows the generated keys if they were requested, or else the result of RETURNING
+ */
+public record WriteResult(long updateCount, @Nullable BufferedRows rows) {
+  /** Combines the results of the parts of a statement or of a batch. */
+  public static WriteResult combineResults(List<WriteResult> parts) {
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    List<BufferedRows> rows =
+        parts.stream().map(WriteResult::rows).filter(Objects::nonNull).toList();
+    return new WriteResult(
+        parts.stream().mapToLong(WriteResult::updateCount).sum(),
+        rows.isEmpty() ? null : BufferedRows.concatenate(rows));
+  }
+
+  public boolean hasSameValues(WriteResult other) {
+    return updateCount == other.updateCount
+        && (rows == null
+            ? other.rows == null
+            : other.rows != null && rows.hasSameValues(other.rows));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.quorate.jdbc.catalog;
+
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generation of cached definitions, filled on demand. A schema change replaces the generation,
+ * so a load that overlaps the change cannot leave a stale entry behind. Thread-safe.
+ */
+public final class Schema {
+  private record Spelling(String namespace, @Nullable Identifier schema, Identifier name) {}
+
+  private final Dialect dialect;
+  private final Declarations declarations;
+  private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
+  private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
+
+  Schema(Dialect dialect, Declarations declarations) {
+    this.dialect = dialect;
+    this.declarations = declarations;
+  }
+
+  /** Returns the table that {@code reference} means in the session's {@code namespace}. */
+  public Optional<Table> resolveTable(
+      SessionSupplier sessions, String namespace, TableReference reference) throws SQLException {
+    Spelling spelling = new Spelling(namespace, reference.schema(), reference.name());
+    TableName name = resolvedNames.get(spelling);
+    if (name == null) {
+      Connection connection = sessions.getSession().getConnection();
+      name = dialect.resolveTable(connection, reference.schema(), reference.name()).orElse(null);
+      if (name == null) {
+        return Optional.empty();
+      }
+      resolvedNames.put(spelling, name);
+    }
+    return findTable(sessions, name);
+  }
+
+  public Optional<Table> findTable(SessionSupplier sessions, TableName name) throws SQLException {
+    Table cached = tables.get(name);
+    if (cached != null) {
+      return Optional.of(cached);
+    }
+    Connection connection = sessions.getSession().getConnection();
+    TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
+    if (metadata == null) {
+      return Optional.empty();
+    }
+    Map<TableName, TableMetadata> parents = new HashMap<>(Map.of(name, metadata));
+    for (ForeignKey foreignKey : metadata.foreignKeys()) {
+      if (!parents.containsKey(foreignKey.parentTable())) {
+        dialect
+            .loadTable(connection, foreignKey.parentTable())
+            .ifPresent(parent -> parents.put(parent.name(), parent));
+      }
+    }
+    Table table = new Table(metadata, parents, dialect, TablePolicy.create(metadata, declarations));
+    return Optional.of(tables.computeIfAbsent(name, absent -> table));
+  }
+}

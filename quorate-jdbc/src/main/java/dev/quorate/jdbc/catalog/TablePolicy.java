@@ -1,0 +1,126 @@
+package dev.quorate.jdbc.catalog;
+
+import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.sql.SqlErrors;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What global transactions may do with a table.
+ *
+ * @param keyColumns the primary key, or else a unique key without NULLs; empty if there is neither
+ * @param refusalReason why they cannot write the table; local writes then need no lock check
+ * @param immutableColumns the key, and the columns whose change would cascade to child rows
+ * @param lowerBounds the bound of each reservable column, by column index
+ */
+public record TablePolicy(
+    List<String> keyColumns,
+    boolean isExcluded,
+    @Nullable String refusalReason,
+    Set<String> immutableColumns,
+    Map<Integer, BigDecimal> lowerBounds) {
+
+  static TablePolicy create(TableMetadata table, Declarations declarations) throws SQLException {
+    List<String> keyColumns = findKeyColumns(table);
+    boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
+    String refusalReason = table.refusalReason();
+    if (isExcluded) {
+      refusalReason = "it is excluded from global transactions";
+    } else if (refusalReason == null && keyColumns.isEmpty()) {
+      refusalReason = "it has no primary key";
+    } else if (refusalReason == null
+        && !table.triggerNames().isEmpty()
+        && !Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name())) {
+      refusalReason = "its triggers " + table.triggerNames() + " are not declared safe";
+    }
+    Set<String> immutableColumns = new HashSet<>(keyColumns);
+    for (ForeignKey foreignKey : table.foreignKeys()) {
+      if (foreignKey.parentTable().equals(table.name())
+          && foreignKey.updateAction() != ForeignKey.Action.RESTRICT) {
+        immutableColumns.addAll(foreignKey.parentColumns());
+      }
+    }
+    return new TablePolicy(
+        keyColumns, isExcluded, refusalReason, immutableColumns, findBounds(table, declarations));
+  }
+
+  private static List<String> findKeyColumns(TableMetadata table) {
+    if (!table.primaryKey().isEmpty()) {
+      return table.primaryKey();
+    }
+    // Every instance must choose the same key, whatever order the catalog lists them in.
+    return table.uniqueKeys().stream()
+        .filter(key -> key.stream().allMatch(name -> isNotNull(table, name)))
+        .min((left, right) -> left.toString().compareTo(right.toString()))
+        .orElse(List.of());
+  }
+
+  private static boolean isNotNull(TableMetadata table, String columnName) {
+    return table.columns().get(Table.findCatalogColumn(table, columnName)).hasTrait(Trait.NOT_NULL);
+  }
+
+  private static Map<Integer, BigDecimal> findBounds(TableMetadata table, Declarations declarations)
+      throws SQLException {
+    Map<Integer, BigDecimal> lowerBounds = new HashMap<>();
+    for (Declarations.Counter counter : declarations.counters()) {
+      if (Declarations.matchesTable(counter.table(), table.name())) {
+        int columnIndex =
+            IntStream.range(0, table.columns().size())
+                .filter(
+                    index -> table.columns().get(index).name().equalsIgnoreCase(counter.column()))
+                .findFirst()
+                .orElse(-1);
+        String problem =
+            columnIndex < 0
+                ? "it does not exist"
+                : findReservationProblem(table, table.columns().get(columnIndex));
+        if (problem != null) {
+          throw SqlErrors.createRefusal(
+              "the reservable column " + table.name() + "." + counter.column() + ": " + problem);
+        }
+        lowerBounds.put(columnIndex, counter.lowerBound());
+      }
+    }
+    return lowerBounds;
+  }
+
+  /** A credit is applied after the global commit, so nothing may be able to reject it. */
+  private static @Nullable String findReservationProblem(TableMetadata table, Column column) {
+    if (!column.hasTrait(Trait.EXACT_NUMERIC) || column.hasTrait(Trait.GENERATED)) {
+      return "it is not a stored integer or decimal";
+    }
+    List<String> keyedNames = new ArrayList<>(table.primaryKey());
+    table.uniqueKeys().forEach(keyedNames::addAll);
+    table.foreignKeys().stream()
+        .filter(foreignKey -> foreignKey.childTable().equals(table.name()))
+        .forEach(foreignKey -> keyedNames.addAll(foreignKey.childColumns()));
+    String name = Pattern.quote(column.name());
+    Pattern mention = Pattern.compile("(?i)(?<![\\w$])" + name + "(?![\\w$])");
+    if (keyedNames.stream().anyMatch(mention.asPredicate())) {
+      return "it is part of a unique or foreign key";
+    }
+    Pattern lowerBound =
+        Pattern.compile(
+            "(?i)(CHECK)?[\\s(\"`\\[]*"
+                + name
+                + "[\\s)\"`\\]]*>=?[\\s(']*-?[0-9.]+[\\s)']*(::\\w+[\\s)]*)*");
+    return table.checkConstraints().stream()
+        .filter(mention.asPredicate())
+        .filter(check -> !lowerBound.matcher(check).matches())
+        .map(check -> "the constraint " + check + " is not a constant lower bound")
+        .findFirst()
+        .orElse(null);
+  }
+}

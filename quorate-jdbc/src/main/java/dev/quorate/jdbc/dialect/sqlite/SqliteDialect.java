@@ -1,0 +1,259 @@
+package dev.quorate.jdbc.dialect.sqlite;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.SingleWriter;
+import dev.quorate.jdbc.dialect.SqlSyntax;
+import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** SQLite has one writer at a time, so a write transaction needs no row locks. */
+final class SqliteDialect implements Dialect {
+  static final String MAIN_SCHEMA = "main";
+  static final SqlSyntax SYNTAX =
+      SqlSyntax.of(
+          Feature.BACKTICK_IDENTIFIERS, Feature.BRACKET_IDENTIFIERS, Feature.NAMED_PARAMETERS);
+
+  private static final int MAX_PARAMETER_COUNT = 250_000;
+
+  /** The default limit of a row, less the other columns. */
+  private static final long MAX_PAYLOAD_BYTES = 999_999_000;
+
+  private static final int SYNCHRONOUS_FULL = 2;
+  private static final int SQLITE_ERROR = 1;
+  private static final int SQLITE_BUSY = 5;
+  private static final int SQLITE_LOCKED = 6;
+  private static final int SQLITE_IOERR = 10;
+  private static final int SQLITE_CANTOPEN = 14;
+  private static final int SQLITE_SCHEMA = 17;
+  private static final int SQLITE_TOOBIG = 18;
+  private static final int SQLITE_CONSTRAINT = 19;
+  private static final int SQLITE_MISMATCH = 20;
+
+  /** By canonical file name, for as long as a data source uses the file. */
+  private static final Cache<String, Semaphore> WRITER_PERMITS =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
+  private final SingleWriter singleWriter;
+
+  SqliteDialect(Connection connection) throws SQLException {
+    int version =
+        100 * connection.getMetaData().getDatabaseMajorVersion()
+            + connection.getMetaData().getDatabaseMinorVersion();
+    if (version < 337) {
+      throw new SQLFeatureNotSupportedException("Quorate needs SQLite 3.37 or later", "0A000");
+    }
+    String file =
+        Queries.queryString(
+            connection, "SELECT file FROM pragma_database_list WHERE name = 'main'");
+    singleWriter =
+        new SingleWriter(
+            WRITER_PERMITS.get(file, absent -> new Semaphore(1)),
+            "BEGIN IMMEDIATE",
+            "UPDATE main.quorate_resource SET term = term WHERE 0");
+  }
+
+  /** SQLite folds the case of ASCII letters only. */
+  static String foldCase(String text) {
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] >= 'A' && characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
+
+  @Override
+  public SqlSyntax getSyntax() {
+    return SYNTAX;
+  }
+
+  /** Unlike a double-quoted name, one in backticks never falls back to being a string. */
+  @Override
+  public String quoteIdentifier(String catalogName) {
+    return "`" + catalogName.replace("`", "``") + "`";
+  }
+
+  @Override
+  public String foldIdentifier(Identifier identifier) {
+    return foldCase(identifier.text());
+  }
+
+  @Override
+  public String readNamespace(Connection connection) {
+    return MAIN_SCHEMA;
+  }
+
+  @Override
+  public void restoreNamespace(Connection connection, String namespace) {
+    // The search order of schemas is fixed.
+  }
+
+  @Override
+  public Optional<TableName> resolveTable(
+      Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException {
+    return Queries.queryRows(
+            connection,
+            "SELECT schema, name FROM pragma_table_list(?) WHERE ? IN ('', lower(schema))"
+                + " ORDER BY schema <> 'temp', schema <> 'main'",
+            row -> new TableName(row.getString(1), row.getString(2)),
+            name.text(),
+            schema == null ? "" : foldCase(schema.text()))
+        .stream()
+        .findFirst();
+  }
+
+  @Override
+  public Optional<TableMetadata> loadTable(Connection connection, TableName table)
+      throws SQLException {
+    return SqliteCatalog.loadTable(connection, table);
+  }
+
+  @Override
+  public Optional<String> getSchemaVersionSql() {
+    return Optional.of("PRAGMA main.schema_version");
+  }
+
+  @Override
+  public String getLockingClause(@Nullable String tableReference) {
+    return "";
+  }
+
+  @Override
+  public String getSharedLockingClause() {
+    return "";
+  }
+
+  @Override
+  public boolean supportsReturning(WriteKind kind) {
+    return true;
+  }
+
+  @Override
+  public String getGeneratedKeyLabel(Column column) {
+    return "last_insert_rowid()";
+  }
+
+  /** SQLite searches an index for row values only if they come from a subquery. */
+  @Override
+  public String formatTuplePredicate(
+      List<String> columns, List<String> placeholders, int tupleCount) {
+    if (columns.size() == 1) {
+      return Dialect.super.formatTuplePredicate(columns, placeholders, tupleCount);
+    }
+    String tuple = "(" + String.join(", ", placeholders) + ")";
+    return String.format(
+        "(%s) IN (SELECT * FROM (VALUES %s))",
+        String.join(", ", columns), tuple + (", " + tuple).repeat(tupleCount - 1));
+  }
+
+  @Override
+  public int getMaxParameterCount() {
+    return MAX_PARAMETER_COUNT;
+  }
+
+  @Override
+  public long getMaxUndoPayloadBytes() {
+    return MAX_PAYLOAD_BYTES;
+  }
+
+  @Override
+  public String getHomeSchema() {
+    return MAIN_SCHEMA;
+  }
+
+  @Override
+  public String getInsertUndoSql() {
+    return "INSERT INTO main.quorate_undo (transaction_id, branch_id, sequence_number, payload)"
+        + " VALUES (?1, ?2, (SELECT coalesce(max(sequence_number), 0) + 1 FROM main.quorate_undo"
+        + " WHERE transaction_id = ?1), ?3)";
+  }
+
+  @Override
+  public String getInsertBarrierSql() {
+    return "INSERT INTO main.quorate_undo (transaction_id, branch_id, sequence_number)"
+        + " VALUES (?, ?, 0) ON CONFLICT DO NOTHING";
+  }
+
+  /** The driver is not a compile-time dependency, so extended codes are read from the message. */
+  @Override
+  public FailureKind classifyFailure(SQLException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure.getErrorCode()) {
+      case 0 ->
+          message.contains("connection closed")
+                  || String.valueOf(failure.getSQLState()).startsWith("08")
+              ? FailureKind.CONNECTION
+              : FailureKind.STATEMENT;
+      case SQLITE_ERROR ->
+          message.contains("no such ") || message.contains("has no column")
+              ? FailureKind.SCHEMA
+              : FailureKind.STATEMENT;
+      case SQLITE_SCHEMA -> FailureKind.SCHEMA;
+      case SQLITE_BUSY, SQLITE_LOCKED -> FailureKind.LOCK_TIMEOUT;
+      case SQLITE_IOERR, SQLITE_CANTOPEN -> FailureKind.CONNECTION;
+      case SQLITE_TOOBIG, SQLITE_MISMATCH -> FailureKind.CONSTRAINT;
+      case SQLITE_CONSTRAINT -> classifyConstraint(message);
+      // A full disk, an interrupt or a lack of memory may roll back the whole transaction.
+      default -> FailureKind.TRANSACTION_ROLLBACK;
+    };
+  }
+
+  @Override
+  public Optional<String> findDurabilityRisk(Connection connection) throws SQLException {
+    String journalMode = Queries.queryString(connection, "PRAGMA main.journal_mode");
+    if (journalMode.equals("off") || journalMode.equals("memory")) {
+      return Optional.of("journal_mode is " + journalMode);
+    }
+    int level = Integer.parseInt(Queries.queryString(connection, "PRAGMA main.synchronous"));
+    return level < SYNCHRONOUS_FULL ? Optional.of("synchronous is below FULL") : Optional.empty();
+  }
+
+  @Override
+  public void initializeSession(Connection connection, Duration idleTransactionTimeout) {
+    // SQLite has no server that could end the transaction of a paused process.
+  }
+
+  /** A write transaction sees the latest commit, and the pool's busy timeout limits its wait. */
+  @Override
+  public SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout) {
+    return () -> {};
+  }
+
+  @Override
+  public Optional<SingleWriter> getSingleWriter() {
+    return Optional.of(singleWriter);
+  }
+
+  @Override
+  public boolean needsStatementCache() {
+    return true;
+  }
+
+  private static FailureKind classifyConstraint(String message) {
+    if (message.startsWith("[SQLITE_CONSTRAINT_TRIGGER]") && !message.contains("(FOREIGN KEY")) {
+      // RAISE(FAIL) keeps a part of the statement, and RAISE(ROLLBACK) ends the transaction.
+      return FailureKind.TRANSACTION_ROLLBACK;
+    }
+    return message.startsWith("[SQLITE_CONSTRAINT_PRIMARYKEY]")
+            || message.startsWith("[SQLITE_CONSTRAINT_UNIQUE]")
+        ? FailureKind.DUPLICATE_KEY
+        : FailureKind.CONSTRAINT;
+  }
+}

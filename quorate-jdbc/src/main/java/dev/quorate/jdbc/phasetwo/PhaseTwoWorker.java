@@ -1,0 +1,143 @@
+package dev.quorate.jdbc.phasetwo;
+
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoHandler;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.dialect.Dialect.SessionReset;
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSource;
+import dev.quorate.jdbc.undo.ResourceTable;
+import dev.quorate.jdbc.undo.UndoTable;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one database's batches on a connection that it retains, so that application threads
+ * waiting for an undo can never keep that undo from getting a connection.
+ */
+public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoWorker.class);
+  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(250);
+  private static final int THREAD_IDLE_SECONDS = 5;
+
+  /** A resource has one batch at a time, so there are at most as many threads as busy resources. */
+  private static final Executor THREADS =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          THREAD_IDLE_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          PhaseTwoWorker::createThread);
+
+  private record RetainedSession(Session session, SessionReset reset) {}
+
+  private final SessionSource sessions;
+  private final Catalog catalog;
+  private final UndoTable undoTable;
+  private final ResourceTable resourceTable;
+  private final Lock lock = new ReentrantLock();
+  private @Nullable RetainedSession retained;
+  private boolean isClosed;
+
+  /** Borrows the connection now, before the application can exhaust the pool. */
+  public PhaseTwoWorker(
+      SessionSource sessions, Catalog catalog, UndoTable undoTable, ResourceTable resourceTable)
+      throws SQLException {
+    this.sessions = sessions;
+    this.catalog = catalog;
+    this.undoTable = undoTable;
+    this.resourceTable = resourceTable;
+    retained = retainSession(sessions);
+  }
+
+  @Override
+  public CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
+    return CompletableFuture.supplyAsync(() -> runBatch(batch), THREADS);
+  }
+
+  /** Waits for the current batch and returns the connection. */
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      isClosed = true;
+      releaseSession();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private PhaseTwoReport runBatch(PhaseTwoBatch batch) {
+    lock.lock();
+    try {
+      if (isClosed) {
+        return new PhaseTwoReport.Failed("The data source is closed");
+      } else if (retained == null) {
+        retained = retainSession(sessions);
+      }
+      return new BatchExecution(retained.session, catalog, undoTable, resourceTable, batch)
+          .applyBatch();
+    } catch (SQLException failure) {
+      if (sessions.recordFailure(failure) == FailureKind.CONNECTION || isSessionClosed()) {
+        releaseSession();
+      }
+      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean isSessionClosed() {
+    try {
+      return retained != null && retained.session.getConnectionForSettings().isClosed();
+    } catch (SQLException unusable) {
+      return true;
+    }
+  }
+
+  private void releaseSession() {
+    RetainedSession current = retained;
+    retained = null;
+    if (current != null) {
+      try (Session session = current.session) {
+        session.getConnection();
+        current.reset.resetSession();
+      } catch (SQLException failure) {
+        LOGGER.debug("Returning the connection of phase two failed", failure);
+      }
+    }
+  }
+
+  private static RetainedSession retainSession(SessionSource sessions) throws SQLException {
+    Session session = sessions.openSession();
+    try {
+      return new RetainedSession(
+          session,
+          session.getDialect().configurePhaseTwoSession(session.getConnection(), LOCK_TIMEOUT));
+    } catch (SQLException | RuntimeException failure) {
+      try (session) {
+        throw failure;
+      }
+    }
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task, "quorate-phase-two");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,184 @@
+package dev.quorate.jdbc.proxy;
+
+import dev.quorate.jdbc.capture.Capture;
+import dev.quorate.jdbc.capture.KeyRequest;
+import dev.quorate.jdbc.capture.WriteResult;
+import dev.quorate.jdbc.session.BufferedRows;
+import dev.quorate.jdbc.session.Parameters;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.transaction.ReplayLog;
+import dev.quorate.jdbc.transaction.SessionHolder;
+import dev.quorate.jdbc.transaction.Step;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that the driver runs as written. Its result set stays the driver's own. */
+final class DirectStep implements Step, SessionHolder.Cursor {
+  /**
+   * What to send.
+   *
+   * @param parameterSets empty for a plain statement; otherwise one per entry of the batch
+   */
+  record Request(
+      String sql,
+      List<Parameters> parameterSets,
+      boolean isBatch,
+      StatementOptions options,
+      KeyRequest keyRequest) {}
+
+  private final SessionHolder holder;
+  private final Request request;
+  private final Access access;
+  private final ReplayLog log;
+  private final RecordedResultSet results;
+  private final boolean isReusable;
+  private final boolean mayChangeOnceClosed;
+  private @Nullable Statement statement;
+  private long[] updateCounts = {};
+  private @Nullable BufferedRows generatedKeys;
+
+  /** With {@code mayChangeOnceClosed}, a replay does not compare a result that has been closed. */
+  DirectStep(
+      SessionHolder holder,
+      Request request,
+      Access access,
+      ReplayLog log,
+      RecordedResultSet results,
+      boolean mayChangeOnceClosed) {
+    this.holder = holder;
+    this.request = request;
+    this.access = access;
+    this.log = log;
+    this.results = results;
+    this.mayChangeOnceClosed = mayChangeOnceClosed;
+    isReusable =
+        !request.parameterSets.isEmpty()
+            && !request.keyRequest.isRequested()
+            && request.options.equals(StatementOptions.DEFAULTS);
+  }
+
+  RecordedResultSet getResults() {
+    return results;
+  }
+
+  /** Returns one count per entry; it is -1 for a result set. */
+  long[] getUpdateCounts() {
+    return updateCounts;
+  }
+
+  @Nullable BufferedRows getGeneratedKeys() {
+    return generatedKeys;
+  }
+
+  @Nullable Statement findStatement() {
+    return statement;
+  }
+
+  @Override
+  public Access getAccess() {
+    return access;
+  }
+
+  @Override
+  public void execute(Capture capture) throws SQLException {
+    runStatement();
+  }
+
+  @Override
+  public boolean replay(Capture capture) throws SQLException {
+    long[] expectedCounts = updateCounts;
+    WriteResult expectedKeys = new WriteResult(0, generatedKeys);
+    runStatement();
+    boolean isSame =
+        Arrays.equals(expectedCounts, updateCounts)
+            && expectedKeys.hasSameValues(new WriteResult(0, generatedKeys))
+            && ((mayChangeOnceClosed && results.isClosed()) || results.replayCalls());
+    if (!results.isReadable()) {
+      closeCursor();
+    }
+    return isSame;
+  }
+
+  @Override
+  public boolean pinsSession() {
+    return results.isReadable() && !log.isRecording();
+  }
+
+  @Override
+  public void closeCursor() throws SQLException {
+    Statement closing = statement;
+    Session session = holder.findSession();
+    statement = null;
+    holder.removeCursor(this);
+    if (closing != null) {
+      results.detachDelegate();
+      if (isReusable && !results.hasFailed() && session != null) {
+        session.releaseStatement(request.sql, (PreparedStatement) closing);
+      } else {
+        closing.close();
+      }
+    }
+  }
+
+  void runStatement() throws SQLException {
+    closeCursor();
+    Session session = holder.getSession();
+    Statement opened = openStatement(session);
+    try {
+      request.options.applySettings(opened);
+      session.setActiveStatement(opened);
+      ResultSet rows = sendRequest(opened);
+      generatedKeys =
+          request.keyRequest.isRequested() && access == Access.WRITE
+              ? BufferedRows.readAll(opened.getGeneratedKeys())
+              : null;
+      results.attachDelegate(rows);
+    } catch (SQLException | RuntimeException failure) {
+      try (opened) {
+        throw failure;
+      }
+    } finally {
+      session.setActiveStatement(null);
+    }
+    statement = opened;
+    holder.addCursor(this);
+  }
+
+  private Statement openStatement(Session session) throws SQLException {
+    if (isReusable) {
+      return session.prepareStatement(request.sql);
+    }
+    return request.parameterSets.isEmpty()
+        ? request.options.createStatement(session.getConnection())
+        : request.options.prepareStatement(
+            session.getConnection(), request.sql, request.keyRequest);
+  }
+
+  private @Nullable ResultSet sendRequest(Statement opened) throws SQLException {
+    boolean hasRows;
+    if (request.parameterSets.isEmpty()) {
+      hasRows =
+          request.keyRequest.isRequested()
+              ? opened.execute(request.sql, Statement.RETURN_GENERATED_KEYS)
+              : opened.execute(request.sql);
+    } else if (request.isBatch) {
+      PreparedStatement prepared = (PreparedStatement) opened;
+      for (Parameters parameters : request.parameterSets) {
+        parameters.bindAll(prepared);
+        prepared.addBatch();
+      }
+      updateCounts = Arrays.stream(prepared.executeBatch()).asLongStream().toArray();
+      return null;
+    } else {
+      request.parameterSets.get(0).bindAll((PreparedStatement) opened);
+      hasRows = ((PreparedStatement) opened).execute();
+    }
+    updateCounts = new long[] {hasRows ? -1 : opened.getUpdateCount()};
+    return hasRows ? opened.getResultSet() : null;
+  }
+}

@@ -1,0 +1,260 @@
+package dev.quorate.jdbc.proxy;
+
+import dev.quorate.jdbc.capture.KeyRequest;
+import dev.quorate.jdbc.proxy.StatementRouter.Execution;
+import dev.quorate.jdbc.session.BufferedRows;
+import dev.quorate.jdbc.session.Parameters;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.transaction.WriteStep.Command;
+import java.lang.reflect.Method;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A plain or prepared statement. It collects calls and touches the database only to execute. */
+final class LogicalStatement extends JdbcProxy {
+  private final LogicalConnection connection;
+  private final Connection connectionProxy;
+  private final @Nullable String preparedSql;
+  private final KeyRequest preparedKeyRequest;
+  private final ParameterRecorder parameters = new ParameterRecorder();
+  private StatementOptions options;
+  private List<Command> batch = new ArrayList<>();
+  private @Nullable Execution execution;
+  private @Nullable ResultSet resultSet;
+
+  /** A physical statement that only answers the metadata calls of this one. */
+  private @Nullable PreparedStatement describedStatement;
+
+  private long updateCount = -1;
+  private boolean closesOnCompletion;
+  private boolean isClosed;
+  private volatile boolean isExecuting;
+
+  private LogicalStatement(
+      LogicalConnection connection,
+      Connection connectionProxy,
+      @Nullable String preparedSql,
+      Arguments arguments)
+      throws SQLException {
+    this.connection = connection;
+    this.connectionProxy = connectionProxy;
+    this.preparedSql = preparedSql;
+    preparedKeyRequest =
+        preparedSql == null ? KeyRequest.NONE : StatementOptions.parseKeyRequest(arguments);
+    options = StatementOptions.parseOptions(arguments, preparedSql == null ? 0 : 1);
+  }
+
+  /** Answers a call of {@code prepareStatement} or {@code createStatement}. */
+  static Statement createStatement(
+      LogicalConnection connection, Connection proxy, Method factory, Arguments arguments)
+      throws SQLException {
+    return factory.getReturnType() == PreparedStatement.class
+        ? new LogicalStatement(connection, proxy, arguments.getRequired(0, String.class), arguments)
+            .createProxy(PreparedStatement.class)
+        : new LogicalStatement(connection, proxy, null, arguments).createProxy(Statement.class);
+  }
+
+  @Override
+  @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
+      throws SQLException {
+    String name = method.getName();
+    if (name.equals("close")) {
+      close();
+      return null;
+    } else if (name.equals("isClosed")) {
+      return isClosed || connection.isClosed();
+    } else if (isClosed || connection.isClosed()) {
+      throw createClosedError("statement");
+    } else if (method.getDeclaringClass() == PreparedStatement.class && arguments.size() >= 2) {
+      parameters.recordSetter(method, arguments);
+      return null;
+    } else if (name.startsWith("execute")) {
+      return handleExecute((Statement) proxy, name, arguments);
+    } else if (method.getReturnType() == void.class) {
+      handleCommand(method, arguments);
+      return null;
+    }
+    return handleGetter((Statement) proxy, method, arguments);
+  }
+
+  private Object handleExecute(Statement proxy, String methodName, Arguments arguments)
+      throws SQLException {
+    if (methodName.endsWith("Batch")) {
+      List<Long> counts = executeBatch(proxy);
+      return methodName.equals("executeBatch")
+          ? counts.stream().mapToInt(Long::intValue).toArray()
+          : counts.stream().mapToLong(Long::longValue).toArray();
+    }
+    KeyRequest keyRequest =
+        preparedSql == null ? StatementOptions.parseKeyRequest(arguments) : preparedKeyRequest;
+    Execution current = execute(proxy, List.of(createCommand(arguments)), false, keyRequest);
+    long count = current.updateCounts().get(0);
+    DirectStep direct = current.directStep();
+    if (current.returnedRows() != null) {
+      resultSet = new BufferedResultSet(current.returnedRows(), proxy).createProxy(ResultSet.class);
+    } else if (direct != null && direct.getResults().hasRows()) {
+      resultSet = direct.getResults().createProxy(ResultSet.class);
+    }
+    updateCount = resultSet == null ? count : -1;
+    return switch (methodName) {
+      case "execute" -> resultSet != null;
+      case "executeUpdate" -> Math.toIntExact(Math.max(0, count));
+      case "executeLargeUpdate" -> Math.max(0, count);
+      default -> {
+        if (resultSet == null) {
+          throw new SQLException("The statement ran and returned no result set", "02000");
+        }
+        yield resultSet;
+      }
+    };
+  }
+
+  private List<Long> executeBatch(Statement proxy) throws SQLException {
+    List<Command> commands = batch;
+    batch = new ArrayList<>();
+    try {
+      return commands.isEmpty()
+          ? List.of()
+          : execute(proxy, commands, true, preparedKeyRequest).updateCounts();
+    } catch (BatchUpdateException failure) {
+      throw failure;
+    } catch (SQLException failure) {
+      // No entry counts as applied: a batch that fails midway aborts its transaction.
+      SQLException batchFailure =
+          new BatchUpdateException(
+              failure.getMessage(),
+              failure.getSQLState(),
+              failure.getErrorCode(),
+              new int[0],
+              failure);
+      batchFailure.setNextException(failure);
+      throw batchFailure;
+    }
+  }
+
+  private Execution execute(
+      Statement proxy, List<Command> commands, boolean isBatch, KeyRequest keyRequest)
+      throws SQLException {
+    closeExecution();
+    isExecuting = true;
+    try {
+      execution =
+          new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest)
+              .executeCommands(commands, isBatch);
+      return execution;
+    } finally {
+      isExecuting = false;
+    }
+  }
+
+  private Command createCommand(Arguments arguments) throws SQLException {
+    if (preparedSql == null) {
+      return new Command(arguments.getRequired(0, String.class), Parameters.NONE);
+    } else if (arguments.size() > 0) {
+      throw new SQLException("A prepared statement does not accept SQL text", "HY010");
+    }
+    return new Command(preparedSql, parameters.copyParameters());
+  }
+
+  private void handleCommand(Method method, Arguments arguments) throws SQLException {
+    switch (method.getName()) {
+      case "addBatch" -> batch.add(createCommand(arguments));
+      case "clearBatch" -> batch.clear();
+      case "clearParameters" -> parameters.clearParameters();
+      case "clearWarnings" -> callPhysicalStatement(method, arguments);
+      case "closeOnCompletion" -> closesOnCompletion = true;
+      case "cancel" -> {
+        Session session = connection.getHolder().findSession();
+        if (isExecuting && session != null) {
+          session.cancelStatement();
+        }
+      }
+      default -> options = options.addSetting(method, arguments);
+    }
+  }
+
+  private @Nullable Object handleGetter(Statement proxy, Method method, Arguments arguments)
+      throws SQLException {
+    return switch (method.getName()) {
+      case "getConnection" -> connectionProxy;
+      case "getResultSet" -> resultSet;
+      case "getUpdateCount" -> Math.toIntExact(updateCount);
+      case "getLargeUpdateCount" -> updateCount;
+      case "getMoreResults" -> {
+        if (resultSet != null
+            && (arguments.size() == 0 || arguments.getInt(0) != Statement.KEEP_CURRENT_RESULT)) {
+          resultSet.close();
+        }
+        resultSet = null;
+        updateCount = -1;
+        yield false;
+      }
+      case "getGeneratedKeys" -> {
+        BufferedRows keys = execution == null ? null : execution.generatedKeys();
+        yield new BufferedResultSet(keys == null ? BufferedRows.EMPTY : keys, proxy)
+            .createProxy(ResultSet.class);
+      }
+      case "getWarnings" -> callPhysicalStatement(method, arguments);
+      case "getResultSetType" -> options.resultSetType();
+      case "getResultSetConcurrency" -> ResultSet.CONCUR_READ_ONLY;
+      case "getResultSetHoldability" -> connectionProxy.getHoldability();
+      case "getFetchDirection" -> ResultSet.FETCH_FORWARD;
+      case "getQueryTimeout", "getFetchSize", "getMaxRows", "getMaxFieldSize" ->
+          options.getNumber(method).intValue();
+      case "getLargeMaxRows" -> options.getNumber(method).longValue();
+      case "isCloseOnCompletion" -> closesOnCompletion;
+      case "isPoolable" -> preparedSql != null;
+      case "getMetaData", "getParameterMetaData" -> describeStatement(method, arguments);
+      default -> {
+        try (Statement physical =
+            connection.getHolder().getSession().getConnection().createStatement()) {
+          yield callDelegate(physical, method, arguments);
+        }
+      }
+    };
+  }
+
+  private @Nullable Object describeStatement(Method method, Arguments arguments)
+      throws SQLException {
+    if (preparedSql == null) {
+      throw new SQLFeatureNotSupportedException(method.getName());
+    } else if (describedStatement == null || describedStatement.isClosed()) {
+      describedStatement =
+          connection.getHolder().getSession().getConnection().prepareStatement(preparedSql);
+    }
+    return callDelegate(describedStatement, method, arguments);
+  }
+
+  private @Nullable Object callPhysicalStatement(Method method, Arguments arguments)
+      throws SQLException {
+    DirectStep direct = execution == null ? null : execution.directStep();
+    Statement physical = direct == null ? null : direct.findStatement();
+    return physical == null ? null : callDelegate(physical, method, arguments);
+  }
+
+  private void closeExecution() throws SQLException {
+    DirectStep direct = execution == null ? null : execution.directStep();
+    execution = null;
+    resultSet = null;
+    updateCount = -1;
+    if (direct != null) {
+      direct.getResults().closeResults();
+      direct.closeCursor();
+    }
+  }
+
+  private void close() throws SQLException {
+    isClosed = true;
+    try (PreparedStatement ignored = describedStatement) {
+      closeExecution();
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package dev.quorate.jdbc.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.capture.KeyRequest;
+import dev.quorate.jdbc.capture.LockingReadPlan;
+import dev.quorate.jdbc.capture.Plan;
+import dev.quorate.jdbc.capture.WriteResult;
+import dev.quorate.jdbc.session.BufferedRows;
+import dev.quorate.jdbc.session.Parameters;
+import dev.quorate.jdbc.session.Parameters.Argument;
+import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.sql.SqlFragment;
+import dev.quorate.jdbc.transaction.LocalTransaction;
+import dev.quorate.jdbc.transaction.Participant;
+import dev.quorate.jdbc.transaction.SessionHolder;
+import dev.quorate.jdbc.transaction.Step.Access;
+import dev.quorate.jdbc.transaction.WriteStep;
+import dev.quorate.jdbc.transaction.WriteStep.Command;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how one call of {@code execute} or {@code executeBatch} runs, or refuses it. */
+record StatementRouter(
+    LogicalConnection connection,
+    Statement statement,
+    boolean isPrepared,
+    StatementOptions options,
+    KeyRequest keyRequest) {
+
+  /**
+   * What a call produced.
+   *
+   * @param updateCounts one per command; -1 for a result set
+   * @param directStep the owner of the driver's statement and result set, if they are exposed
+   */
+  record Execution(
+      List<Long> updateCounts,
+      @Nullable BufferedRows returnedRows,
+      @Nullable BufferedRows generatedKeys,
+      @Nullable DirectStep directStep) {}
+
+  Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
+    List<Plan> plans = new ArrayList<>(1);
+    boolean areAllCaptured = true;
+    for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
+      Plan plan = getPermittedPlan(command.sql());
+      plans.add(plan);
+      areAllCaptured &= plan instanceof Plan.Write;
+    }
+    if (areAllCaptured) {
+      return executeWrites(commands, isBatch);
+    } else if (plans.size() == 1) {
+      return executeDirectly(plans.get(0), commands, isBatch);
+    }
+    List<Long> updateCounts = new ArrayList<>();
+    for (Command command : commands) {
+      Execution part = executeCommands(List.of(command), true);
+      updateCounts.addAll(part.updateCounts);
+      if (part.directStep != null) {
+        part.directStep.closeCursor();
+      }
+    }
+    return new Execution(updateCounts, null, null, null);
+  }
+
+  private Plan getPermittedPlan(String sql) throws SQLException {
+    Participant participant = connection.getParticipant();
+    SessionHolder holder = connection.getHolder();
+    try {
+      Plan plan = participant.planner().getPlan(holder, holder.getNamespace(), sql);
+      if (plan instanceof Plan.Uncaptured uncaptured
+          && !uncaptured.isExcluded()
+          && TransactionContext.getCurrent() != null) {
+        // The reason for the refusal, such as a trigger, may have been removed.
+        participant.catalog().invalidateSchema();
+        plan = participant.planner().getPlan(holder, holder.getNamespace(), sql);
+      }
+      checkPermitted(plan, participant.isStrict());
+      return plan;
+    } catch (SQLException refusal) {
+      throw connection.recordRefusal(refusal);
+    }
+  }
+
+  private static void checkPermitted(Plan plan, boolean isStrict) throws SQLException {
+    if (TransactionContext.getCurrent() == null) {
+      if (isStrict
+          && (plan instanceof Plan.Write
+              || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()))) {
+        throw SqlErrors.createRefusal("a write outside a global transaction, in strict mode");
+      }
+    } else if (plan instanceof Plan.Uncaptured uncaptured) {
+      throw SqlErrors.createRefusal(uncaptured.construct());
+    } else if (plan instanceof Plan.Unmodified unmodified
+        && unmodified.statement().kind() != Direct.Kind.READ
+        && unmodified.statement().kind() != Direct.Kind.SESSION) {
+      throw SqlErrors.createRefusal(
+          unmodified.statement().construct() + " in a global transaction");
+    }
+  }
+
+  private Execution executeWrites(List<Command> commands, boolean isBatch) throws SQLException {
+    WriteStep step =
+        new WriteStep(
+            connection.getParticipant().planner(),
+            connection.getHolder().getNamespace(),
+            commands,
+            keyRequest,
+            options.getQueryTimeoutSeconds());
+    connection.runStep(step);
+    if (isBatch && !connection.isAutoCommit()) {
+      connection.getTransaction().getLog().countEntries(commands.size());
+    }
+    List<Long> updateCounts = new ArrayList<>(commands.size());
+    step.getResults().forEach(result -> updateCounts.add(result.updateCount()));
+    BufferedRows rows = WriteResult.combineResults(step.getResults()).rows();
+    return keyRequest.isRequested()
+        ? new Execution(updateCounts, null, rows, null)
+        : new Execution(updateCounts, isBatch ? null : rows, null, null);
+  }
+
+  private Execution executeDirectly(Plan plan, List<Command> commands, boolean isBatch)
+      throws SQLException {
+    Command first = commands.get(0);
+    DirectStep step;
+    if (plan instanceof LockingReadPlan lockingRead) {
+      SqlFragment replacement = lockingRead.getReplacementQuery().orElse(null);
+      Command query = replacement == null ? first : bindFragment(replacement, first.parameters());
+      step = createDirectStep(List.of(query), false, Access.LOCK, false);
+      connection.runStep(
+          new LockingReadStep(
+              connection.getParticipant().planner(),
+              connection.getHolder().getNamespace(),
+              first.sql(),
+              first.parameters(),
+              step));
+    } else {
+      Direct.Kind kind =
+          plan instanceof Plan.Unmodified unmodified ? unmodified.statement().kind() : null;
+      boolean isWrite = kind == null || kind == Direct.Kind.ADMINISTRATION;
+      step =
+          createDirectStep(
+              commands, isBatch, isWrite ? Access.WRITE : Access.READ, kind == Direct.Kind.READ);
+      runWithoutLocks(step, kind);
+    }
+    List<Long> updateCounts = new ArrayList<>(commands.size());
+    for (long updateCount : step.getUpdateCounts()) {
+      updateCounts.add(updateCount);
+    }
+    return new Execution(updateCounts, null, step.getGeneratedKeys(), step);
+  }
+
+  private void runWithoutLocks(DirectStep step, Direct.@Nullable Kind kind) throws SQLException {
+    Participant participant = connection.getParticipant();
+    try {
+      if (connection.isAutoCommit()) {
+        step.runStatement();
+      } else {
+        if (kind == Direct.Kind.ADMINISTRATION) {
+          connection.getTransaction().recordSchemaChange();
+        }
+        connection.runStep(step);
+      }
+    } catch (SQLException failure) {
+      participant.sessions().recordFailure(failure);
+      throw failure;
+    }
+    if (kind == Direct.Kind.ADMINISTRATION) {
+      participant.catalog().invalidateSchema();
+    } else if (kind == Direct.Kind.SESSION) {
+      connection.getHolder().markSessionModified();
+    }
+  }
+
+  private DirectStep createDirectStep(
+      List<Command> commands, boolean isBatch, Access access, boolean isPlainRead) {
+    SessionHolder holder = connection.getHolder();
+    LocalTransaction transaction = connection.getTransaction();
+    if (connection.isAutoCommit() && access != Access.LOCK) {
+      // The statement is its own transaction, which the driver commits.
+      transaction = new LocalTransaction(connection.getParticipant(), holder);
+      transaction.getLog().discardSteps("it has ended");
+    }
+    return new DirectStep(
+        holder,
+        new DirectStep.Request(
+            commands.get(0).sql(),
+            isPrepared ? commands.stream().map(Command::parameters).toList() : List.of(),
+            isBatch,
+            options,
+            keyRequest),
+        access,
+        transaction.getLog(),
+        new RecordedResultSet(statement, transaction),
+        isPlainRead && transaction.isReadOnly() && connection.isReadCommitted());
+  }
+
+  private static Command bindFragment(SqlFragment fragment, Parameters parameters)
+      throws SQLException {
+    List<@Nullable Argument> arguments = new ArrayList<>();
+    for (int parameterIndex : fragment.parameterIndexes()) {
+      arguments.add(parameters.getArgument(parameterIndex));
+    }
+    return new Command(fragment.text(), new Parameters(arguments));
+  }
+}

@@ -1,0 +1,303 @@
+package dev.quorate.jdbc.session;
+
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.SingleWriter;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One borrowed connection and its database transaction. One thread at a time uses it. */
+public final class Session implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+
+  private enum State {
+    IDLE,
+    READING,
+    WRITING
+  }
+
+  /** Reads a whole result. */
+  @FunctionalInterface
+  public interface ResultReader<T extends @Nullable Object> {
+    T readResult(ResultSet rows) throws SQLException;
+  }
+
+  /** Executes a statement whose parameters are bound. */
+  @FunctionalInterface
+  public interface StatementAction<T extends @Nullable Object> {
+    T runStatement(PreparedStatement statement) throws SQLException;
+  }
+
+  private final Connection connection;
+  private final Dialect dialect;
+  private final @Nullable SingleWriter singleWriter;
+  private final @Nullable StatementCache statementCache;
+  private final boolean isPoolAutoCommit;
+  private boolean isAutoCommit;
+  private State state = State.IDLE;
+  private int queryTimeoutSeconds;
+  private volatile @Nullable Statement activeStatement;
+
+  Session(Connection connection, Dialect dialect, @Nullable StatementCache statementCache)
+      throws SQLException {
+    this.connection = connection;
+    this.dialect = dialect;
+    this.singleWriter = dialect.getSingleWriter().orElse(null);
+    this.statementCache = statementCache;
+    isPoolAutoCommit = connection.getAutoCommit();
+    isAutoCommit = isPoolAutoCommit;
+  }
+
+  public Dialect getDialect() {
+    return dialect;
+  }
+
+  /** Returns the connection, in autocommit mode unless a transaction is open. */
+  public Connection getConnection() throws SQLException {
+    if (state == State.IDLE) {
+      setAutoCommit(true);
+    }
+    return connection;
+  }
+
+  /** Returns the connection for a call that runs no statement. */
+  public Connection getConnectionForSettings() {
+    return connection;
+  }
+
+  public boolean isInTransaction() {
+    return state != State.IDLE;
+  }
+
+  public boolean isWriting() {
+    return state == State.WRITING;
+  }
+
+  /** Begins a transaction unless one is open. */
+  public void beginRead() throws SQLException {
+    if (state == State.IDLE) {
+      if (singleWriter == null) {
+        setAutoCommit(false);
+      } else {
+        executeUpdate(new SqlBuilder("BEGIN"));
+      }
+      state = State.READING;
+    }
+  }
+
+  /**
+   * Begins a write transaction, or continues the open transaction as one. Writers of a
+   * single-writer database queue in memory, because its own busy handler polls with sleeps.
+   *
+   * @return false if the open transaction cannot write and must be repeated from its start
+   */
+  public boolean beginWrite(Duration timeout) throws SQLException {
+    if (singleWriter == null || state == State.WRITING) {
+      beginRead();
+      state = State.WRITING;
+      return true;
+    }
+    acquireWriterPermit(singleWriter, timeout);
+    try {
+      executeUpdate(
+          new SqlBuilder(
+              state == State.IDLE ? singleWriter.beginWriteSql() : singleWriter.upgradeSql()));
+      state = State.WRITING;
+      return true;
+    } catch (SQLException failure) {
+      if (state == State.READING && dialect.classifyFailure(failure) == FailureKind.LOCK_TIMEOUT) {
+        return false;
+      }
+      throw failure;
+    } finally {
+      if (state != State.WRITING) {
+        singleWriter.writerPermit().release();
+      }
+    }
+  }
+
+  /** Commits the open transaction, if any. After a failure the caller must roll back. */
+  public void commit() throws SQLException {
+    if (state == State.IDLE) {
+      return;
+    } else if (singleWriter != null) {
+      executeUpdate(new SqlBuilder("COMMIT"));
+    } else if (isPoolAutoCommit) {
+      // Restoring the pool's mode commits, which saves MySQL a round trip.
+      setAutoCommit(true);
+    } else {
+      connection.commit();
+    }
+    endTransaction();
+  }
+
+  /** Rolls back the open transaction, if any. After a failure the caller must close the session. */
+  public void rollback() throws SQLException {
+    if (state == State.IDLE) {
+      return;
+    }
+    try {
+      if (singleWriter != null) {
+        rollBackSingleWriter();
+      } else {
+        // A failed commit leaves the driver's mode undefined.
+        isAutoCommit = connection.getAutoCommit();
+        setAutoCommit(false);
+        connection.rollback();
+      }
+    } catch (SQLException failure) {
+      // Otherwise a later change of the autocommit mode could commit writes without their undo.
+      abortConnection();
+      throw failure;
+    } finally {
+      endTransaction();
+    }
+  }
+
+  /** Applies to the statements that follow; 0 means no timeout. */
+  public void setQueryTimeout(int seconds) {
+    queryTimeoutSeconds = seconds;
+  }
+
+  /** Publishes the statement that {@link #cancelStatement} cancels. */
+  public void setActiveStatement(@Nullable Statement statement) {
+    activeStatement = statement;
+  }
+
+  /** May be called by any thread. */
+  public void cancelStatement() throws SQLException {
+    Statement statement = activeStatement;
+    if (statement != null) {
+      statement.cancel();
+    }
+  }
+
+  public long executeUpdate(SqlBuilder sql) throws SQLException {
+    return executeStatement(sql, false, PreparedStatement::executeUpdate);
+  }
+
+  public <T extends @Nullable Object> T executeQuery(SqlBuilder sql, ResultReader<T> reader)
+      throws SQLException {
+    return executeStatement(
+        sql,
+        false,
+        statement -> {
+          try (ResultSet rows = statement.executeQuery()) {
+            return reader.readResult(rows);
+          }
+        });
+  }
+
+  /** Runs {@code action}, which must close the results that it opens. */
+  public <T extends @Nullable Object> T executeStatement(
+      SqlBuilder sql, boolean returnsGeneratedKeys, StatementAction<T> action) throws SQLException {
+    String text = sql.getText();
+    boolean isReusable = !returnsGeneratedKeys && queryTimeoutSeconds == 0;
+    PreparedStatement statement =
+        returnsGeneratedKeys
+            ? getConnection().prepareStatement(text, Statement.RETURN_GENERATED_KEYS)
+            : prepareStatement(text);
+    boolean hasSucceeded = false;
+    try {
+      if (queryTimeoutSeconds > 0) {
+        statement.setQueryTimeout(queryTimeoutSeconds);
+      }
+      sql.bindAll(statement);
+      activeStatement = statement;
+      T result = action.runStatement(statement);
+      hasSucceeded = true;
+      return result;
+    } finally {
+      activeStatement = null;
+      if (hasSucceeded && isReusable) {
+        releaseStatement(text, statement);
+      } else {
+        statement.close();
+      }
+    }
+  }
+
+  /** Returns a statement that the caller passes to {@link #releaseStatement}, or closes. */
+  public PreparedStatement prepareStatement(String sql) throws SQLException {
+    Connection current = getConnection();
+    return statementCache == null
+        ? current.prepareStatement(sql)
+        : statementCache.takeStatement(sql);
+  }
+
+  /** Takes back a statement that has default settings and no open result, and has not failed. */
+  public void releaseStatement(String sql, PreparedStatement statement) throws SQLException {
+    if (statementCache == null) {
+      statement.close();
+    } else {
+      statementCache.returnStatement(sql, statement);
+    }
+  }
+
+  /** Closes the driver's connection beneath the pool. */
+  private void abortConnection() {
+    try {
+      connection.unwrap(Connection.class).close();
+    } catch (SQLException failure) {
+      LOGGER.debug("Closing a failed connection failed", failure);
+    }
+  }
+
+  /** Rolls back and returns the connection to its pool. */
+  @Override
+  public void close() throws SQLException {
+    try (connection) {
+      rollback();
+      setAutoCommit(isPoolAutoCommit);
+    }
+  }
+
+  private void rollBackSingleWriter() throws SQLException {
+    try {
+      executeUpdate(new SqlBuilder("ROLLBACK"));
+    } catch (SQLException failure) {
+      // ROLLBACK fails if an error has ended the transaction. BEGIN succeeds only in that case.
+      executeUpdate(new SqlBuilder("BEGIN"));
+      executeUpdate(new SqlBuilder("ROLLBACK"));
+    }
+  }
+
+  private void endTransaction() {
+    if (singleWriter != null && state == State.WRITING) {
+      singleWriter.writerPermit().release();
+    }
+    state = State.IDLE;
+  }
+
+  private void setAutoCommit(boolean isEnabled) throws SQLException {
+    if (isAutoCommit != isEnabled) {
+      connection.setAutoCommit(isEnabled);
+      isAutoCommit = isEnabled;
+    }
+  }
+
+  private static void acquireWriterPermit(SingleWriter writer, Duration timeout)
+      throws SQLException {
+    try {
+      // The untimed attempt ignores the interrupt status, as an uncontended database would.
+      if (!writer.writerPermit().tryAcquire()
+          && !writer.writerPermit().tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new SQLTimeoutException(
+            "The database's write lock was not free within " + timeout.toMillis() + " ms", "HYT00");
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new SQLException(
+          "Interrupted while waiting for the database's write lock", "HY008", interrupted);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.quorate.jdbc.session;
+
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.FailureKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** Borrows connections from a pool and tracks whether the database is reachable. Thread-safe. */
+public final class SessionSource {
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int PROBE_TIMEOUT_SECONDS = 2;
+  private static final int MAX_KNOWN_CONNECTION_COUNT = 4_096;
+
+  private final DataSource pool;
+  private final Dialect dialect;
+  private final Duration idleTransactionTimeout;
+
+  /** The driver connections whose session is initialized. */
+  private final Map<Connection, Optional<StatementCache>> knownConnections =
+      new ConcurrentHashMap<>();
+
+  private final Lock probeLock = new ReentrantLock();
+  private long nextProbeNanos = System.nanoTime();
+  private volatile @Nullable SQLException connectionFailure;
+
+  public SessionSource(DataSource pool, Dialect dialect, Duration idleTransactionTimeout) {
+    this.pool = pool;
+    this.dialect = dialect;
+    this.idleTransactionTimeout = idleTransactionTimeout;
+  }
+
+  public Dialect getDialect() {
+    return dialect;
+  }
+
+  public Session openSession() throws SQLException {
+    Connection connection = null;
+    try {
+      connection = pool.getConnection();
+      return new Session(connection, dialect, initializeOnce(connection).orElse(null));
+    } catch (SQLException failure) {
+      // A pool reports exhaustion as a transient failure without a cause; that is no outage.
+      if (!(failure instanceof SQLTransientConnectionException) || failure.getCause() != null) {
+        connectionFailure = failure;
+      }
+      closeAfterFailure(connection, failure);
+      throw failure;
+    }
+  }
+
+  /** Classifies {@code failure}, and remembers a lost connection for {@link #checkAvailable}. */
+  public FailureKind recordFailure(SQLException failure) {
+    FailureKind kind = dialect.classifyFailure(failure);
+    if (kind == FailureKind.CONNECTION) {
+      connectionFailure = failure;
+    }
+    return kind;
+  }
+
+  /**
+   * Fails at once while the database is unreachable, so that branches take no global locks that
+   * they cannot use. One caller at a time probes the database.
+   */
+  public void checkAvailable() throws SQLException {
+    if (connectionFailure != null && probeLock.tryLock()) {
+      try {
+        if (System.nanoTime() - nextProbeNanos >= 0) {
+          probeDatabase();
+        }
+      } finally {
+        probeLock.unlock();
+      }
+    }
+    SQLException failure = connectionFailure;
+    if (failure != null) {
+      throw new SQLTransientConnectionException(
+          "The database is unreachable: " + failure.getMessage(), "08001", failure);
+    }
+  }
+
+  private void probeDatabase() {
+    try (Connection connection = pool.getConnection()) {
+      if (connection.isValid(PROBE_TIMEOUT_SECONDS)) {
+        connectionFailure = null;
+        return;
+      }
+    } catch (SQLException failure) {
+      connectionFailure = failure;
+    }
+    nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+  }
+
+  private Optional<StatementCache> initializeOnce(Connection connection) throws SQLException {
+    Connection driverConnection = connection.unwrap(Connection.class);
+    Optional<StatementCache> known = knownConnections.get(driverConnection);
+    if (known != null) {
+      return known;
+    }
+    boolean isAutoCommit = connection.getAutoCommit();
+    connection.setAutoCommit(true);
+    dialect.initializeSession(connection, idleTransactionTimeout);
+    connection.setAutoCommit(isAutoCommit);
+    if (knownConnections.size() >= MAX_KNOWN_CONNECTION_COUNT) {
+      knownConnections.clear();
+    }
+    knownConnections.keySet().removeIf(SessionSource::isClosed);
+    Optional<StatementCache> cache =
+        dialect.needsStatementCache()
+            ? Optional.of(new StatementCache(driverConnection))
+            : Optional.empty();
+    knownConnections.put(driverConnection, cache);
+    return cache;
+  }
+
+  private static boolean isClosed(Connection connection) {
+    try {
+      return connection.isClosed();
+    } catch (SQLException unusable) {
+      return true;
+    }
+  }
+
+  private static void closeAfterFailure(@Nullable Connection connection, SQLException failure) {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException closeFailure) {
+      failure.addSuppressed(closeFailure);
+    }
+  }
+}

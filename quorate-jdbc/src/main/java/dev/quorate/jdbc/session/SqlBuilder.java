@@ -1,0 +1,70 @@
+package dev.quorate.jdbc.session;
+
+import dev.quorate.jdbc.dialect.ValueCodec;
+import dev.quorate.jdbc.sql.SqlFragment;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Composes a statement and its bindings. Values are always bound, never written into the text. */
+public final class SqlBuilder {
+  private final List<Binding> bindings = new ArrayList<>();
+  private final String initialText;
+
+  /** Null until the first append, so that a constant statement keeps its cached hash code. */
+  private @Nullable StringBuilder text;
+
+  public SqlBuilder(String initialText) {
+    this.initialText = initialText;
+  }
+
+  public SqlBuilder appendText(String sql) {
+    if (text == null) {
+      text = new StringBuilder(initialText.length() + 128).append(initialText);
+    }
+    text.append(sql);
+    return this;
+  }
+
+  /** Appends {@code separator} and {@code fragment}, unless the fragment is empty. */
+  public SqlBuilder appendFragment(String separator, SqlFragment fragment, Parameters parameters)
+      throws SQLException {
+    if (!fragment.isEmpty()) {
+      appendText(separator).appendText(fragment.text());
+      for (int parameterIndex : fragment.parameterIndexes()) {
+        bindings.add(parameters.getArgument(parameterIndex).binding());
+      }
+    }
+    return this;
+  }
+
+  /** Binds the next placeholder of the text. */
+  public SqlBuilder addBinding(Binding binding) {
+    bindings.add(binding);
+    return this;
+  }
+
+  public SqlBuilder addLong(long value) {
+    return addBinding((statement, index) -> statement.setLong(index, value));
+  }
+
+  public SqlBuilder addImageValue(ValueCodec codec, @Nullable Object value) {
+    return addBinding((statement, index) -> codec.bindValue(statement, index, value));
+  }
+
+  public int getParameterCount() {
+    return bindings.size();
+  }
+
+  public String getText() {
+    return text == null ? initialText : text.toString();
+  }
+
+  void bindAll(PreparedStatement statement) throws SQLException {
+    for (int index = 0; index < bindings.size(); index++) {
+      bindings.get(index).bindTo(statement, index + 1);
+    }
+  }
+}

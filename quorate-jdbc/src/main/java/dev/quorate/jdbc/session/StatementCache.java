@@ -1,0 +1,45 @@
+package dev.quorate.jdbc.session;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The idle prepared statements of one driver connection. They are prepared beneath the pool, which
+ * would otherwise close them whenever the connection is returned.
+ */
+final class StatementCache {
+  private static final int MAX_STATEMENT_COUNT = 256;
+  private static final int MAX_SQL_LENGTH = 8_192;
+
+  private final Connection driverConnection;
+
+  /** In order of return. A statement in use is absent, so two executions never share one. */
+  private final Map<String, PreparedStatement> idleStatements = new LinkedHashMap<>();
+
+  StatementCache(Connection driverConnection) {
+    this.driverConnection = driverConnection;
+  }
+
+  PreparedStatement takeStatement(String sql) throws SQLException {
+    PreparedStatement statement = idleStatements.remove(sql);
+    return statement != null ? statement : driverConnection.prepareStatement(sql);
+  }
+
+  void returnStatement(String sql, PreparedStatement statement) throws SQLException {
+    if (sql.length() > MAX_SQL_LENGTH || idleStatements.putIfAbsent(sql, statement) != null) {
+      statement.close();
+      return;
+    }
+    statement.clearParameters();
+    if (idleStatements.size() > MAX_STATEMENT_COUNT) {
+      Iterator<PreparedStatement> oldest = idleStatements.values().iterator();
+      PreparedStatement evicted = oldest.next();
+      oldest.remove();
+      evicted.close();
+    }
+  }
+}

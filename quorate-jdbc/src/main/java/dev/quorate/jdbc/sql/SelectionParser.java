@@ -1,0 +1,233 @@
+package dev.quorate.jdbc.sql;
+
+import dev.quorate.jdbc.dialect.SqlSyntax;
+import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
+import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.ParsedStatement.LockingRead;
+import dev.quorate.jdbc.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.sql.ParsedStatement.RowSelection;
+import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
+import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Parses the statements that select existing rows: SELECT, UPDATE and DELETE. */
+final class SelectionParser {
+  private final Tokens tokens;
+  private final int verbIndex;
+  private final SqlSyntax syntax;
+
+  SelectionParser(Tokens tokens, int verbIndex, SqlSyntax syntax) {
+    this.tokens = tokens;
+    this.verbIndex = verbIndex;
+    this.syntax = syntax;
+  }
+
+  ParsedStatement parseQuery() throws SQLException {
+    if (tokens.containsMatch(
+        index -> tokens.isKeyword(index, "INTO") && !tokens.isSymbol(index + 1, "@"))) {
+      return StatementParser.createUnsupported("SELECT INTO");
+    } else if (!tokens.containsMatch(this::isLockingClause)) {
+      return new Direct(Direct.Kind.READ, "SELECT");
+    }
+    int lockIndex = tokens.findIndex(verbIndex, this::isLockingClause);
+    int fromIndex = findFrom(verbIndex);
+    int sourcesEnd = Math.min(findTail(fromIndex), lockIndex);
+    if (fromIndex > lockIndex
+        || lockIndex == tokens.size()
+        || tokens.findKeyword(verbIndex, "UNION", "INTERSECT", "EXCEPT") < tokens.size()) {
+      return new Direct(
+          Direct.Kind.OPAQUE_LOCKING_READ, "a locking clause in a subquery or a set operation");
+    }
+    // PostgreSQL also accepts LIMIT after the locking clause.
+    int lockEnd = tokens.findKeyword(lockIndex, "LIMIT", "OFFSET", "FETCH");
+    int groupIndex = tokens.findKeyword(fromIndex, "GROUP", "HAVING", "WINDOW");
+    int limitIndex = findLimit(fromIndex);
+    // Rows of a grouped query are not table rows, so every row that WHERE matches is locked.
+    boolean isLimited =
+        limitIndex < tokens.size()
+            && groupIndex == tokens.size()
+            && !tokens.isKeyword(verbIndex + 1, "DISTINCT");
+    Tokens limitClause =
+        tokens.slice(limitIndex, limitIndex < lockIndex ? lockIndex : tokens.size());
+    int predicateEnd =
+        Math.min(Math.min(groupIndex, lockIndex), Math.min(findOrder(fromIndex), limitIndex));
+    RowSelection selection =
+        createSelection(
+            List.of(tokens.slice(fromIndex + 1, Math.min(sourcesEnd, groupIndex))),
+            tokens.slice(tokens.findKeyword(fromIndex, "WHERE") + 1, predicateEnd),
+            tokens.slice(predicateEnd, isLimited ? Math.min(limitIndex, lockIndex) : 0),
+            isLimited ? limitClause : tokens.slice(0, 0));
+    return new LockingRead(
+        tokens.slice(0, lockIndex).toFragment(),
+        tokens.slice(verbIndex + 1, isLimited ? fromIndex : 0).toFragment(),
+        selection,
+        tokens.slice(lockIndex, lockEnd).toFragment());
+  }
+
+  ParsedStatement parseUpdate() throws SQLException {
+    int targetIndex = skipModifiers(tokens.isKeyword(verbIndex + 1, "OR") ? 3 : 1);
+    int setIndex = tokens.findKeyword(targetIndex, "SET");
+    int tailIndex = findTail(setIndex);
+    int fromIndex = Math.min(findFrom(setIndex), tailIndex);
+    Tokens targetSources = tokens.slice(targetIndex, setIndex);
+    List<TableReference> targets = TableParser.parseSources(targetSources);
+    if (tokens.isKeyword(verbIndex + 1, "OR")
+        && !tokens.isKeyword(verbIndex + 2, "ABORT", "IGNORE")) {
+      return new Unsupported("UPDATE OR " + tokens.getIdentifier(verbIndex + 2), targets);
+    }
+    return createModification(
+        WriteKind.UPDATE,
+        targets,
+        ExpressionParser.parseAssignments(tokens.slice(setIndex + 1, fromIndex)),
+        List.of(targetSources, tokens.slice(fromIndex + 1, tailIndex)),
+        tailIndex);
+  }
+
+  ParsedStatement parseDelete() throws SQLException {
+    int targetIndex = skipModifiers(1);
+    int fromIndex = tokens.findKeyword(targetIndex, "FROM");
+    int tailIndex = findTail(fromIndex);
+    int usingIndex =
+        tokens.findIndex(
+            fromIndex,
+            index -> tokens.isKeyword(index, "USING") && !isJoinCondition(fromIndex, index));
+    Tokens fromSources = tokens.slice(fromIndex + 1, Math.min(usingIndex, tailIndex));
+    Tokens usingSources = tokens.slice(usingIndex + 1, tailIndex);
+    Tokens targetList =
+        targetIndex < fromIndex ? tokens.slice(targetIndex, fromIndex) : fromSources;
+    if (TableParser.isJoin(targetList)) {
+      return StatementParser.createUnsupported("a DELETE from several tables");
+    }
+    TableReference target = TableParser.parseTable(targetList.slice(0, findStar(targetList)));
+    // In MySQL's forms the target is only a label of one of the sources.
+    Tokens labeledSources = targetIndex < fromIndex ? fromSources : usingSources;
+    List<TableReference> labeled =
+        TableParser.parseSources(labeledSources).stream()
+            .filter(table -> table.getLabel().text().equalsIgnoreCase(target.getLabel().text()))
+            .toList();
+    if (labeled.size() > 1 || (labeled.isEmpty() && targetIndex < fromIndex)) {
+      return StatementParser.createUnsupported("a DELETE whose target " + target + " is ambiguous");
+    }
+    return labeled.isEmpty()
+        ? createModification(
+            WriteKind.DELETE,
+            List.of(target),
+            List.of(),
+            List.of(fromSources, usingSources),
+            tailIndex)
+        : createModification(
+            WriteKind.DELETE, labeled, List.of(), List.of(labeledSources), tailIndex);
+  }
+
+  private ParsedStatement createModification(
+      WriteKind kind,
+      List<TableReference> targets,
+      List<Assignment> assignments,
+      List<Tokens> sources,
+      int tailIndex)
+      throws SQLException {
+    if (tokens.isKeyword(tailIndex + 1, "CURRENT") && tokens.isKeyword(tailIndex + 2, "OF")) {
+      return new Unsupported("WHERE CURRENT OF", targets);
+    }
+    RowSelection selection =
+        createSelection(
+            sources,
+            getClause(tokens.findKeyword(tailIndex, "WHERE")).sliceFrom(1),
+            getClause(findOrder(tailIndex)),
+            getClause(tokens.findKeyword(tailIndex, "LIMIT")));
+    return new Modification(
+        kind,
+        tokens.slice(0, tailIndex).toFragment(),
+        targets,
+        assignments,
+        selection,
+        getClause(tokens.findKeyword(tailIndex, "RETURNING")).sliceFrom(1).toFragment());
+  }
+
+  private RowSelection createSelection(
+      List<Tokens> sourceLists, Tokens predicate, Tokens orderClause, Tokens limitClause)
+      throws SQLException {
+    List<SqlFragment> sources = new ArrayList<>();
+    List<TableReference> tables = new ArrayList<>();
+    boolean isJoin = false;
+    for (Tokens sourceList : sourceLists) {
+      if (sourceList.size() > 0) {
+        isJoin |= !sources.isEmpty() || TableParser.isJoin(sourceList);
+        sources.add(sourceList.toFragment());
+        tables.addAll(TableParser.parseSources(sourceList));
+      }
+    }
+    return new RowSelection(
+        tokens.slice(0, verbIndex).toFragment(),
+        sources,
+        tables,
+        isJoin,
+        predicate.toFragment(),
+        isJoin ? List.of() : ExpressionParser.findEqualities(predicate, syntax),
+        ExpressionParser.findIdentifiers(predicate),
+        orderClause.toFragment(),
+        limitClause.toFragment());
+  }
+
+  /** Returns the clause of an UPDATE or a DELETE that starts at {@code index}. */
+  private Tokens getClause(int index) {
+    return tokens.slice(
+        index, Math.min(findOrder(index + 1), tokens.findKeyword(index + 1, "LIMIT", "RETURNING")));
+  }
+
+  private int findTail(int fromIndex) {
+    return Math.min(
+        tokens.findKeyword(fromIndex, "WHERE", "RETURNING"),
+        Math.min(findOrder(fromIndex), findLimit(fromIndex)));
+  }
+
+  private int findOrder(int fromIndex) {
+    return tokens.findIndex(
+        fromIndex, index -> tokens.isKeyword(index, "ORDER") && tokens.isKeyword(index + 1, "BY"));
+  }
+
+  /** OFFSET and FETCH are also legal column names, which no count or FIRST follows. */
+  private int findLimit(int fromIndex) {
+    return tokens.findIndex(
+        fromIndex,
+        index ->
+            tokens.isKeyword(index, "LIMIT")
+                || (tokens.isKeyword(index, "FETCH")
+                    && tokens.isKeyword(index + 1, "FIRST", "NEXT"))
+                || (tokens.isKeyword(index, "OFFSET")
+                    && (tokens.hasType(index + 1, Token.Type.NUMBER)
+                        || tokens.hasType(index + 1, Token.Type.PARAMETER))));
+  }
+
+  private int findFrom(int fromIndex) {
+    return tokens.findIndex(
+        fromIndex,
+        index ->
+            tokens.isKeyword(index, "FROM")
+                && !(tokens.isKeyword(index - 1, "DISTINCT")
+                    && tokens.isKeyword(index - 2, "IS", "NOT")));
+  }
+
+  private boolean isJoinCondition(int fromIndex, int usingIndex) {
+    return tokens.findKeyword(fromIndex, "JOIN") < usingIndex;
+  }
+
+  private boolean isLockingClause(int index) {
+    return (tokens.isKeyword(index, "FOR")
+            && tokens.isKeyword(index + 1, "UPDATE", "SHARE", "NO", "KEY"))
+        || (tokens.isKeyword(index, "LOCK") && tokens.isKeyword(index + 1, "IN"));
+  }
+
+  private int skipModifiers(int distance) {
+    return tokens.findIndex(
+        verbIndex + distance, index -> !tokens.isKeyword(index, "LOW_PRIORITY", "IGNORE", "QUICK"));
+  }
+
+  /** Returns the index of the dot in {@code label.*}, or the size. */
+  private static int findStar(Tokens target) {
+    return target.findIndex(0, index -> target.isSymbol(index + 1, "*"));
+  }
+}

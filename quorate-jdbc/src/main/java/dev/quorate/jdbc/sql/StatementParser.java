@@ -1,0 +1,148 @@
+package dev.quorate.jdbc.sql;
+
+import dev.quorate.jdbc.dialect.SqlSyntax;
+import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
+import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Classifies a statement. What it does not recognize is unsupported, never a read. */
+public final class StatementParser {
+  private static final String[] WRITE_VERBS = {"INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE"};
+
+  private StatementParser() {}
+
+  public static ParsedStatement parseStatement(String sql, SqlSyntax syntax) throws SQLException {
+    Tokens all = Lexer.tokenize(sql, syntax);
+    int end = all.findIndex(0, index -> all.isSymbol(index, ";"));
+    // The body of a trigger or a routine contains semicolons.
+    boolean hasBody = all.isKeyword(0, "CREATE") && all.findKeyword(0, "BEGIN") < end;
+    if (!hasBody && all.findIndex(end, index -> !all.isSymbol(index, ";")) < all.size()) {
+      return createUnsupported("several statements in one call");
+    }
+    Tokens tokens = all.slice(0, end);
+    if (hasNestedWrite(tokens) && !tokens.isKeyword(0, "CREATE", "ALTER")) {
+      return createUnsupported("a data-modifying common table expression");
+    }
+    int verbIndex = findVerb(tokens);
+    if (verbIndex == tokens.size()) {
+      throw tokens.createSyntaxRefusal(verbIndex);
+    }
+    SelectionParser selectionParser = new SelectionParser(tokens, verbIndex, syntax);
+    if (tokens.isSymbol(verbIndex, "(")) {
+      return selectionParser.parseQuery();
+    }
+    String verb =
+        tokens.isIdentifier(verbIndex)
+            ? tokens.getToken(verbIndex).text().toUpperCase(Locale.ROOT)
+            : "a JDBC escape or a statement without a verb";
+    return switch (verb) {
+      case "SELECT", "VALUES", "TABLE" -> selectionParser.parseQuery();
+      case "INSERT", "REPLACE" -> InsertParser.parseInsert(tokens, verbIndex);
+      case "UPDATE" -> selectionParser.parseUpdate();
+      case "DELETE" -> selectionParser.parseDelete();
+      default -> classifyOther(tokens.sliceFrom(verbIndex), verb);
+    };
+  }
+
+  /** Parses a table name with an optional schema. */
+  public static TableReference parseTableName(String name, SqlSyntax syntax) throws SQLException {
+    Tokens tokens = Lexer.tokenize(name, syntax);
+    int nameEnd = TableParser.skipName(tokens, 0);
+    if (nameEnd != tokens.size()) {
+      throw tokens.createSyntaxRefusal(nameEnd);
+    }
+    return TableParser.parseTable(tokens);
+  }
+
+  static Unsupported createUnsupported(String construct) {
+    return new Unsupported(construct, List.of());
+  }
+
+  /** Returns the index of the main statement, which follows the last group of a WITH clause. */
+  private static int findVerb(Tokens tokens) {
+    if (!tokens.isKeyword(0, "WITH")) {
+      return 0;
+    }
+    return tokens.findIndex(
+        1,
+        index ->
+            (tokens.isSymbol(index - 1, ")") && tokens.isSymbol(index, "("))
+                || tokens.isKeyword(index, "SELECT", "VALUES", "TABLE")
+                || (tokens.isKeyword(index, WRITE_VERBS)
+                    && !tokens.isKeyword(index + 1, "AS")
+                    && !tokens.isSymbol(index + 1, "(")));
+  }
+
+  /** INSERT and REPLACE are also functions, whose name a parenthesis follows. */
+  private static boolean hasNestedWrite(Tokens tokens) {
+    return tokens.containsMatch(
+        index ->
+            tokens.isKeyword(index - 1, "AS", "MATERIALIZED")
+                && tokens.isSymbol(index, "(")
+                && isWrite(tokens.getGroup(index)));
+  }
+
+  private static boolean isWrite(Tokens statement) {
+    int verbIndex = findVerb(statement);
+    return statement.isKeyword(verbIndex, WRITE_VERBS) && !statement.isSymbol(verbIndex + 1, "(");
+  }
+
+  private static ParsedStatement classifyOther(Tokens tokens, String verb) throws SQLException {
+    return switch (verb) {
+      case "SHOW" -> new Direct(Direct.Kind.READ, verb);
+      case "EXPLAIN", "DESCRIBE", "DESC" ->
+          tokens.containsMatch(index -> tokens.isKeyword(index, "ANALYZE", "ANALYSE"))
+                  && mayExecuteWrite(tokens)
+              ? createUnsupported("EXPLAIN ANALYZE of a write")
+              : new Direct(Direct.Kind.READ, verb);
+      case "SET", "RESET", "USE", "PRAGMA" ->
+          changesTransactionControl(tokens)
+              ? createUnsupported("a SET that can commit or run a write; use the Connection API")
+              : new Direct(Direct.Kind.SESSION, verb);
+      case "ANALYZE" ->
+          mayExecuteWrite(tokens)
+              ? createUnsupported("ANALYZE of a write")
+              : new Direct(Direct.Kind.ADMINISTRATION, verb);
+      case "CREATE", "ALTER", "DROP", "RENAME", "COMMENT", "GRANT", "REVOKE" ->
+          new Direct(Direct.Kind.ADMINISTRATION, verb);
+      case "VACUUM", "REINDEX", "OPTIMIZE", "REFRESH", "LISTEN", "UNLISTEN", "NOTIFY" ->
+          new Direct(Direct.Kind.ADMINISTRATION, verb);
+      case "BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT", "SAVEPOINT", "RELEASE" ->
+          createUnsupported(verb + " as SQL text; use the Connection API");
+      case "TRUNCATE" -> new Unsupported(verb, parseTruncatedTables(tokens));
+      case "MERGE" ->
+          new Unsupported(
+              verb,
+              List.of(
+                  TableParser.parseTable(tokens.sliceFrom(tokens.isKeyword(1, "INTO") ? 2 : 1))));
+      default -> createUnsupported(verb);
+    };
+  }
+
+  private static boolean mayExecuteWrite(Tokens tokens) {
+    return tokens.findKeyword(0, WRITE_VERBS) < tokens.size()
+        || tokens.findKeyword(0, "EXECUTE", "CREATE", "INTO") < tokens.size();
+  }
+
+  private static boolean changesTransactionControl(Tokens tokens) {
+    return tokens.isKeyword(1, "STATEMENT", "PASSWORD", "DEFAULT")
+        || tokens.containsMatch(
+            index ->
+                tokens.isIdentifier(index)
+                    && tokens.getToken(index).text().equalsIgnoreCase("autocommit"));
+  }
+
+  private static List<TableReference> parseTruncatedTables(Tokens tokens) throws SQLException {
+    List<TableReference> tables = new ArrayList<>();
+    if (tokens.findKeyword(0, "CASCADE") == tokens.size()) {
+      for (Tokens item : tokens.sliceFrom(tokens.isKeyword(1, "TABLE") ? 2 : 1).splitList()) {
+        tables.add(TableParser.parseTable(item));
+      }
+    }
+    return tables;
+  }
+}

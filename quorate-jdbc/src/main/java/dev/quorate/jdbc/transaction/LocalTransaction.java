@@ -1,0 +1,254 @@
+package dev.quorate.jdbc.transaction;
+
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.capture.Capture;
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.transaction.Step.Access;
+import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One local transaction of a logical connection. It becomes a branch when it first locks or writes
+ * inside a global transaction, and then ends with exactly one vote.
+ */
+public final class LocalTransaction {
+  private final Participant participant;
+  private final SessionHolder holder;
+  private final ReplayLog log = new ReplayLog();
+  private @Nullable GlobalLocks locks;
+  private boolean hasAttemptedWrite;
+  private boolean hasChangedSchema;
+  private boolean isEnded;
+
+  /** Why only a rollback is possible; to a savepoint too, unless the transaction has ended. */
+  private @Nullable Exception abortCause;
+
+  public LocalTransaction(Participant participant, SessionHolder holder) {
+    this.participant = participant;
+    this.holder = holder;
+  }
+
+  public ReplayLog getLog() {
+    return log;
+  }
+
+  /** Returns whether no step has locked or written yet. */
+  public boolean isReadOnly() {
+    return locks == null;
+  }
+
+  public void runStep(Step step) throws SQLException {
+    checkUsable();
+    StepRunner runner = null;
+    try {
+      if (step.getAccess() == Access.READ) {
+        holder.getSession().beginRead();
+        step.execute(createCapture());
+      } else {
+        runner = new StepRunner(participant, holder, log, joinContext(step.getAccess()), step);
+        runner.runStep();
+      }
+      log.addStep(step);
+    } catch (SQLException failure) {
+      if (runner != null && runner.hasLostEarlierSteps()) {
+        abort(failure);
+      } else if (runner != null && runner.hasPartialEffects()) {
+        abortCause = failure;
+      }
+      handleFailure(failure);
+      throw failure;
+    } catch (QuorateException refusal) {
+      abort(refusal);
+      throw CoordinatorErrors.translateRefusal(refusal);
+    } catch (RuntimeException | Error failure) {
+      abort(new SQLException(failure));
+      throw failure;
+    }
+  }
+
+  /** Notes a refused write, so that a rollback after it fails the global transaction. */
+  public void recordRefusedWrite() throws SQLException {
+    if (!isEnded && TransactionContext.getCurrent() != null) {
+      joinContext(Access.WRITE);
+    }
+  }
+
+  /** Notes DDL, which may commit implicitly and may be rolled back. */
+  public void recordSchemaChange() {
+    hasChangedSchema = true;
+    log.discardSteps("it ran DDL");
+  }
+
+  /** Accounts for a database error of a statement or a result of this transaction. */
+  public void handleFailure(SQLException failure) {
+    log.discardSteps("one of its statements failed");
+    FailureKind kind = participant.sessions().recordFailure(failure);
+    if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
+      abort(failure);
+    }
+  }
+
+  public SavepointStep setSavepoint(int savepointId, @Nullable String name) throws SQLException {
+    SavepointStep savepoint = new SavepointStep(this, savepointId, name);
+    runStep(savepoint);
+    return savepoint;
+  }
+
+  public void rollBackToSavepoint(SavepointStep savepoint) throws SQLException {
+    Step rollback = savepoint.createRollback(this);
+    Exception cause = abortCause;
+    abortCause = isEnded ? cause : null;
+    try {
+      runStep(rollback);
+    } catch (SQLException failure) {
+      abortCause = abortCause == null ? cause : abortCause;
+      throw failure;
+    }
+  }
+
+  public void releaseSavepoint(SavepointStep savepoint) throws SQLException {
+    runStep(savepoint.createRelease(this));
+  }
+
+  /** Commits with the undo record and votes. The transaction has ended, even after a failure. */
+  public void commit() throws SQLException {
+    Session session = holder.findSession();
+    BranchVote vote = BranchVote.READ_ONLY;
+    try {
+      checkUsable();
+      if (session != null && locks instanceof BranchLocks branch) {
+        vote = branch.writeUndoRecord(session);
+      }
+    } catch (SQLException failure) {
+      participant.sessions().recordFailure(failure);
+      abort(failure);
+      throw failure;
+    } catch (RuntimeException | Error failure) {
+      abort(new SQLException(failure));
+      throw failure;
+    }
+    try {
+      if (session != null) {
+        session.commit();
+      }
+    } catch (SQLException | RuntimeException failure) {
+      boolean isRolledBack = failure instanceof SQLException rejection && isRejection(rejection);
+      if (!isRolledBack && locks != null) {
+        locks.reportUnknownCommit();
+        locks = null;
+      }
+      abort(failure);
+      throw failure;
+    }
+    endTransaction(vote);
+    holder.refreshNamespace();
+  }
+
+  /** Rolls back. If the transaction is a branch that tried to write, the global one rolls back. */
+  public void rollback() throws SQLException {
+    if (!isEnded) {
+      try {
+        rollBackSession();
+      } finally {
+        endTransaction(hasAttemptedWrite ? BranchVote.FAILED : BranchVote.READ_ONLY);
+      }
+      holder.refreshNamespace();
+    }
+  }
+
+  private GlobalLocks joinContext(Access access) throws SQLException {
+    TransactionContext context = TransactionContext.getCurrent();
+    hasAttemptedWrite |= access == Access.WRITE;
+    if (locks == null) {
+      locks =
+          context == null
+              ? new LocalWriterLocks(participant)
+              : new BranchLocks(
+                  participant.resource().openBranch(context), participant.undoTable());
+    }
+    boolean isSameContext =
+        locks instanceof BranchLocks branch
+            ? context != null && context.getTransactionId() == branch.getTransactionId()
+            : context == null;
+    if (!isSameContext) {
+      if (context != null) {
+        participant.resource().openBranch(context).vote(BranchVote.FAILED);
+      }
+      throw SqlErrors.createRefusal(
+          "a local transaction that spans the start or the end of a global transaction; commit or"
+              + " roll it back first");
+    }
+    return locks;
+  }
+
+  private Capture createCapture() {
+    return new Capture(
+        holder,
+        participant.catalog().getSchema(),
+        locks instanceof BranchLocks branch ? branch : null);
+  }
+
+  /** Returns whether a failed commit certainly had no effect. */
+  private boolean isRejection(SQLException failure) {
+    FailureKind kind = participant.sessions().recordFailure(failure);
+    return kind == FailureKind.CONSTRAINT
+        || kind == FailureKind.DUPLICATE_KEY
+        || "40001".equals(failure.getSQLState());
+  }
+
+  private void checkUsable() throws SQLException {
+    if (abortCause != null) {
+      throw new SQLTransactionRollbackException(
+          "The local transaction is aborted and must be rolled back: " + abortCause.getMessage(),
+          "40000",
+          abortCause);
+    }
+  }
+
+  /** Ends the transaction at once, which frees its locks before the application reacts. */
+  private void abort(Exception cause) {
+    if (!isEnded) {
+      abortCause = cause;
+      try {
+        rollBackSession();
+      } catch (SQLException rollbackFailure) {
+        cause.addSuppressed(rollbackFailure);
+      } finally {
+        endTransaction(BranchVote.FAILED);
+      }
+    }
+  }
+
+  private void rollBackSession() throws SQLException {
+    Session session = holder.findSession();
+    try {
+      if (session != null) {
+        session.rollback();
+      }
+    } catch (SQLException failure) {
+      participant.sessions().recordFailure(failure);
+      try {
+        holder.releaseSession();
+      } catch (SQLException closeFailure) {
+        failure.addSuppressed(closeFailure);
+      }
+      throw failure;
+    }
+  }
+
+  private void endTransaction(BranchVote vote) {
+    isEnded = true;
+    log.discardSteps("it has ended");
+    if (hasChangedSchema) {
+      participant.catalog().invalidateSchema();
+    }
+    if (locks != null) {
+      locks.reportEnd(vote);
+    }
+  }
+}

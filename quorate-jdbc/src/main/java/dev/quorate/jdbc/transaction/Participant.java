@@ -1,0 +1,32 @@
+package dev.quorate.jdbc.transaction;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.jdbc.capture.Planner;
+import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.session.SessionSource;
+import dev.quorate.jdbc.undo.UndoTable;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
+/**
+ * What all connections of one data source share.
+ *
+ * @param waiterPermits limits the connections that stay borrowed while they wait for a global lock
+ */
+public record Participant(
+    QuorateClient client,
+    Resource resource,
+    SessionSource sessions,
+    Catalog catalog,
+    Planner planner,
+    UndoTable undoTable,
+    PoolDefaults poolDefaults,
+    Semaphore waiterPermits,
+    Duration lockWaitTimeout,
+    boolean isStrict) {
+
+  /** The state of a connection that the pool hands out, known without borrowing one. */
+  public record PoolDefaults(
+      String namespace, boolean isAutoCommit, boolean isReadOnly, int isolationLevel) {}
+}

@@ -1,0 +1,63 @@
+package dev.quorate.jdbc.transaction;
+
+import dev.quorate.jdbc.capture.Capture;
+import dev.quorate.jdbc.sql.SqlErrors;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of a local transaction, kept so that it can release its database locks and resume. */
+public final class ReplayLog {
+  /** Bounds the memory of a long transaction, in statements and values read. */
+  private static final int MAX_ENTRY_COUNT = 200_000;
+
+  private final List<Step> steps = new ArrayList<>();
+  private int entryCount;
+  private @Nullable String discardReason;
+
+  /** Returns whether steps should still record what the application observes. */
+  public boolean isRecording() {
+    return discardReason == null;
+  }
+
+  /** Accounts for {@code count} recorded statements or values. */
+  public void countEntries(int count) {
+    entryCount += isRecording() ? count : 0;
+    if (entryCount > MAX_ENTRY_COUNT) {
+      discardSteps("it has over " + MAX_ENTRY_COUNT + " statements and values");
+    }
+  }
+
+  /** Makes a replay impossible. */
+  public void discardSteps(String reason) {
+    if (isRecording()) {
+      discardReason = reason;
+      steps.clear();
+    }
+  }
+
+  void addStep(Step step) {
+    if (isRecording()) {
+      steps.add(step);
+      countEntries(1);
+    }
+  }
+
+  void checkReplayable(@Nullable SQLException cause) throws SQLException {
+    if (!isRecording()) {
+      throw SqlErrors.createSerializationFailure(
+          "it met a conflict and cannot be replayed, because " + discardReason, cause);
+    }
+  }
+
+  void replaySteps(Capture capture) throws SQLException {
+    for (int index = 0; index < steps.size(); index++) {
+      if (!steps.get(index).replay(capture)) {
+        throw SqlErrors.createSerializationFailure(
+            "it was replayed after a conflict, and call " + (index + 1) + " had another result",
+            null);
+      }
+    }
+  }
+}

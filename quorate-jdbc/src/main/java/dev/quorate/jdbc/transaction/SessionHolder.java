@@ -1,0 +1,123 @@
+package dev.quorate.jdbc.transaction;
+
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSupplier;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The physical connection behind one logical connection. It is borrowed at first use, and returned
+ * before a wait for global locks unless the application depends on its state.
+ */
+public final class SessionHolder implements SessionSupplier {
+  /** A property that the application set, applied to every physical connection. */
+  @FunctionalInterface
+  public interface Setting {
+    void applyTo(Connection connection) throws SQLException;
+  }
+
+  /** A statement or result that lives on the physical connection. */
+  public interface Cursor {
+    /** Returns whether the application may still read it and a replay would not reopen it. */
+    boolean pinsSession();
+
+    void closeCursor() throws SQLException;
+  }
+
+  private final Participant participant;
+  private final Map<String, Setting> settings = new LinkedHashMap<>();
+  private final List<Cursor> cursors = new ArrayList<>(0);
+  private volatile @Nullable Session session;
+  private String namespace;
+  private boolean isSessionModified;
+
+  public SessionHolder(Participant participant) {
+    this.participant = participant;
+    namespace = participant.poolDefaults().namespace();
+  }
+
+  @Override
+  public Session getSession() throws SQLException {
+    Session current = session;
+    if (current == null) {
+      current = participant.sessions().openSession();
+      session = current;
+      for (Setting setting : settings.values()) {
+        setting.applyTo(current.getConnectionForSettings());
+      }
+    }
+    return current;
+  }
+
+  /** Returns the session if one is borrowed. Any thread may call it. */
+  public @Nullable Session findSession() {
+    return session;
+  }
+
+  public String getNamespace() {
+    return namespace;
+  }
+
+  public void applySetting(String name, Setting setting) throws SQLException {
+    Session current = session;
+    if (current != null) {
+      setting.applyTo(current.getConnectionForSettings());
+    }
+    settings.put(name, setting);
+  }
+
+  /** Keeps the physical connection until the logical one closes, and reads its namespace again. */
+  public void markSessionModified() throws SQLException {
+    isSessionModified = true;
+    refreshNamespace();
+  }
+
+  /** Reads the namespace if the application may have changed it; the end of a transaction can. */
+  void refreshNamespace() throws SQLException {
+    Session current = session;
+    if (isSessionModified && current != null) {
+      namespace = current.getDialect().readNamespace(current.getConnection());
+    }
+  }
+
+  public void addCursor(Cursor cursor) {
+    cursors.add(cursor);
+  }
+
+  public void removeCursor(Cursor cursor) {
+    cursors.remove(cursor);
+  }
+
+  boolean isPinned() {
+    return session != null && (isSessionModified || cursors.stream().anyMatch(Cursor::pinsSession));
+  }
+
+  /** Rolls back and returns the physical connection, if one is borrowed. */
+  public void releaseSession() throws SQLException {
+    Session current = session;
+    if (current == null) {
+      return;
+    }
+    String defaultNamespace = participant.poolDefaults().namespace();
+    try (current) {
+      while (!cursors.isEmpty()) {
+        cursors.remove(cursors.size() - 1).closeCursor();
+      }
+      current.rollback();
+      // Plans assume that every pooled connection resolves table names alike.
+      if (!namespace.equals(defaultNamespace)) {
+        current.getDialect().restoreNamespace(current.getConnection(), defaultNamespace);
+      }
+    } finally {
+      cursors.clear();
+      session = null;
+      namespace = defaultNamespace;
+      isSessionModified = false;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.quorate.jdbc.transaction;
+
+import dev.quorate.jdbc.capture.Capture;
+import java.sql.SQLException;
+
+/** One call of the application within a local transaction, which can be repeated. */
+public interface Step {
+  /** What a step needs from its transaction. */
+  enum Access {
+    READ,
+    /** Takes global locks and needs no database transaction. */
+    DECLARATION,
+    /** Takes row locks and changes nothing. */
+    LOCK,
+    WRITE
+  }
+
+  Access getAccess();
+
+  /** See {@link dev.quorate.jdbc.capture.Plan.Write#predictLocks}. */
+  default void predictLocks(Capture capture, boolean mayRead) throws SQLException {}
+
+  /** Runs the step. The application sees the result of the last call only. */
+  void execute(Capture capture) throws SQLException;
+
+  /** Runs the step in a new database transaction; false if the application would see a change. */
+  boolean replay(Capture capture) throws SQLException;
+}

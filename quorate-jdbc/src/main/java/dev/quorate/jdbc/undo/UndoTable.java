@@ -1,0 +1,153 @@
+package dev.quorate.jdbc.undo;
+
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SqlBuilder;
+import java.sql.ResultSet;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The statements on {@code quorate_undo}. Each runs in the session's open transaction. */
+public final class UndoTable {
+  public static final String NAME = "quorate_undo";
+
+  /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
+  private static final int MAX_LIST_EXPONENT = 9;
+
+  private final Dialect dialect;
+  private final String insertRecordSql;
+  private final String selectRecordsSql;
+  private final String lockRecordsSql;
+  private final String deleteBarrierSql;
+  private final String sqlName;
+  private final List<String> listPredicates;
+
+  public UndoTable(Dialect dialect) {
+    this.dialect = dialect;
+    sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
+    insertRecordSql = dialect.getInsertUndoSql();
+    selectRecordsSql =
+        "SELECT payload FROM "
+            + sqlName
+            + " WHERE transaction_id = ? AND payload IS NOT NULL ORDER BY sequence_number";
+    lockRecordsSql = selectRecordsSql + dialect.getLockingClause(null);
+    deleteBarrierSql =
+        "DELETE FROM "
+            + sqlName
+            + " WHERE transaction_id = ? AND branch_id = ? AND payload IS NULL";
+    listPredicates =
+        IntStream.rangeClosed(0, MAX_LIST_EXPONENT)
+            .mapToObj(exponent -> "?" + ", ?".repeat((1 << exponent) - 1))
+            .map(list -> " WHERE transaction_id IN (" + list + ") AND payload IS NOT NULL")
+            .toList();
+  }
+
+  /** Fails with a duplicate key if an undo has written the branch's barrier. */
+  public void insertRecord(Session session, long transactionId, long branchId, UndoRecord record)
+      throws SQLException {
+    byte[] payload = UndoEncoding.encodeRecord(record);
+    if (payload.length > dialect.getMaxUndoPayloadBytes()) {
+      throw new SQLDataException(
+          "The undo record has "
+              + payload.length
+              + " bytes, and the database accepts at most "
+              + dialect.getMaxUndoPayloadBytes(),
+          "22001");
+    }
+    session.executeUpdate(
+        new SqlBuilder(insertRecordSql)
+            .addLong(transactionId)
+            .addLong(branchId)
+            .addBinding((statement, index) -> statement.setBytes(index, payload)));
+  }
+
+  public void insertBarrier(Session session, long transactionId, long branchId)
+      throws SQLException {
+    session.executeUpdate(
+        new SqlBuilder(dialect.getInsertBarrierSql()).addLong(transactionId).addLong(branchId));
+  }
+
+  public void deleteBarrier(Session session, long transactionId, long branchId)
+      throws SQLException {
+    session.executeUpdate(
+        new SqlBuilder(deleteBarrierSql).addLong(transactionId).addLong(branchId));
+  }
+
+  /** Returns a transaction's records in the order of their writes. */
+  public List<UndoRecord> readRecords(Session session, long transactionId) throws SQLException {
+    return session.executeQuery(
+        new SqlBuilder(selectRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
+  }
+
+  /** Like {@link #readRecords}, with row locks, so that one instance at a time applies them. */
+  public List<UndoRecord> claimRecords(Session session, long transactionId) throws SQLException {
+    return session.executeQuery(
+        new SqlBuilder(lockRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
+  }
+
+  /** Deletes the records of {@code transactionIds} and leaves their barriers. */
+  public void deleteRecords(Session session, List<Long> transactionIds) throws SQLException {
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      session.executeUpdate(createListStatement("DELETE FROM ", chunk));
+    }
+  }
+
+  /** Like {@link #deleteRecords}, and returns the ids that had a record. */
+  public Set<Long> deleteAndListRecords(Session session, List<Long> transactionIds)
+      throws SQLException {
+    boolean hasReturning = dialect.supportsReturning(WriteKind.DELETE);
+    Set<Long> foundIds = new HashSet<>();
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      SqlBuilder query =
+          hasReturning
+              ? createListStatement("DELETE FROM ", chunk).appendText(" RETURNING transaction_id")
+              : createListStatement("SELECT transaction_id FROM ", chunk);
+      foundIds.addAll(session.executeQuery(query, UndoTable::readIds));
+    }
+    if (!hasReturning) {
+      deleteRecords(session, transactionIds);
+    }
+    return foundIds;
+  }
+
+  private SqlBuilder createListStatement(String verb, List<Long> ids) {
+    int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(ids.size() - 1);
+    SqlBuilder sql = new SqlBuilder(verb + sqlName + listPredicates.get(exponent));
+    for (int index = 0; index < 1 << exponent; index++) {
+      sql.addLong(ids.get(Math.min(index, ids.size() - 1)));
+    }
+    return sql;
+  }
+
+  private static List<List<Long>> splitIds(List<Long> ids) {
+    int maxSize = 1 << MAX_LIST_EXPONENT;
+    List<List<Long>> chunks = new ArrayList<>();
+    for (int start = 0; start < ids.size(); start += maxSize) {
+      chunks.add(ids.subList(start, Math.min(ids.size(), start + maxSize)));
+    }
+    return chunks;
+  }
+
+  private static List<Long> readIds(ResultSet rows) throws SQLException {
+    List<Long> ids = new ArrayList<>();
+    while (rows.next()) {
+      ids.add(rows.getLong(1));
+    }
+    return ids;
+  }
+
+  private static List<UndoRecord> decodeRecords(ResultSet rows) throws SQLException {
+    List<UndoRecord> records = new ArrayList<>();
+    while (rows.next()) {
+      records.add(UndoEncoding.decodeRecord(rows.getBytes(1)));
+    }
+    return records;
+  }
+}
