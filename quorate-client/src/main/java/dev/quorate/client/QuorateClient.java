@@ -47,6 +47,14 @@ public interface QuorateClient extends AutoCloseable {
   CompletableFuture<Outcome> queryOutcomeAsync(long transactionId);
 
   /**
+   * Marks {@code context} rollback-only and rolls its transaction back, for a participant that
+   * failed outside any branch. Returns and throws like {@link GlobalTransaction#rollback}.
+   */
+  void abortTransaction(TransactionContext context);
+
+  CompletableFuture<Void> abortTransactionAsync(TransactionContext context);
+
+  /**
    * Opens a resource and polls for its phase-two orders until it is closed. Does not block. If one
    * client opens a name several times, the oldest open handle's {@code handler} gets the orders.
    */

@@ -187,15 +187,11 @@ final class BranchHandle implements Branch {
     if (resource.isClosed()) {
       return new QuorateException(ErrorCode.CLOSED, getResource().name() + " is closed");
     }
-    if (!hasHomeGroup()) {
+    if (TransactionIds.getGroupId(getTransactionId()) >= dispatcher.getGroupCount()) {
       return new QuorateException(
           ErrorCode.INVALID_REQUEST, "This cluster did not issue the transaction id " + context);
     }
     return call.findLimitViolation();
-  }
-
-  private boolean hasHomeGroup() {
-    return TransactionIds.getGroupId(getTransactionId()) < dispatcher.getGroupCount();
   }
 
   private void markEnded() {
@@ -214,9 +210,7 @@ final class BranchHandle implements Branch {
   private CompletableFuture<Void> requestRollback() {
     isRollbackRequested = true;
     context.markRollbackOnly();
-    return hasHomeGroup()
-        ? DecideCall.rollBackInBackground(
-            dispatcher, getTransactionId(), RollbackCause.BRANCH_FAILED)
-        : CompletableFuture.<Void>completedFuture(null);
+    return DecideCall.rollBackInBackground(
+        dispatcher, getTransactionId(), RollbackCause.BRANCH_FAILED);
   }
 }

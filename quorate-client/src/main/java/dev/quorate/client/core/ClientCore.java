@@ -6,8 +6,11 @@ import dev.quorate.client.Outcome;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -74,6 +77,23 @@ public final class ClientCore implements QuorateClient {
     return TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()
         ? new OutcomeCall(transactionId, dispatcher.getRequestTimeoutNanos()).submitTo(dispatcher)
         : CompletableFuture.completedFuture(Outcome.EXPIRED);
+  }
+
+  @Override
+  public void abortTransaction(TransactionContext context) {
+    DecideCall.awaitDecision(
+        dispatcher, context.getTransactionId(), () -> abortTransactionAsync(context));
+  }
+
+  @Override
+  public CompletableFuture<Void> abortTransactionAsync(TransactionContext context) {
+    context.markRollbackOnly();
+    return new DecideCall(
+            context.getTransactionId(),
+            RollbackCause.BRANCH_FAILED,
+            Status.ROLLED_BACK,
+            dispatcher.getRequestTimeoutNanos())
+        .submitTo(dispatcher);
   }
 
   @Override

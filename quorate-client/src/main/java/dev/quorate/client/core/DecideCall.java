@@ -12,6 +12,7 @@ import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,28 @@ final class DecideCall extends FutureCall<Void> {
       Dispatcher dispatcher, long transactionId, RollbackCause cause) {
     return new DecideCall(transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS)
         .submitTo(dispatcher);
+  }
+
+  /** Blocks for {@code decision}. An interrupt leaves the outcome unknown. */
+  static void awaitDecision(
+      Dispatcher dispatcher, long transactionId, Supplier<CompletableFuture<Void>> decision) {
+    try {
+      dispatcher.await(decision);
+    } catch (QuorateException e) {
+      throw e.getCode() == ErrorCode.INTERRUPTED
+          ? new OutcomeUnknownException(transactionId, e)
+          : e;
+    }
+  }
+
+  @Override
+  void route(Dispatcher dispatcher, long nowNanos) {
+    if (TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()) {
+      super.route(dispatcher, nowNanos);
+    } else {
+      handleFailure(
+          new QuorateException(ErrorCode.INVALID_REQUEST, "This cluster did not issue the id"));
+    }
   }
 
   @Override

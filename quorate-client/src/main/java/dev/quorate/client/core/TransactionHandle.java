@@ -1,14 +1,10 @@
 package dev.quorate.client.core;
 
-import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.client.OutcomeUnknownException;
-import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link GlobalTransaction}. */
@@ -39,7 +35,7 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public void commit() {
-    awaitDecision(this::commitAsync);
+    DecideCall.awaitDecision(dispatcher, getId(), this::commitAsync);
   }
 
   @Override
@@ -49,7 +45,7 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public void rollback() {
-    awaitDecision(this::rollbackAsync);
+    DecideCall.awaitDecision(dispatcher, getId(), this::rollbackAsync);
   }
 
   @Override
@@ -83,14 +79,6 @@ final class TransactionHandle implements GlobalTransaction {
     TransactionContext.Scope boundScope = scope;
     if (boundScope != null) {
       boundScope.close();
-    }
-  }
-
-  private void awaitDecision(Supplier<CompletableFuture<Void>> decision) {
-    try {
-      dispatcher.<Void>await(decision);
-    } catch (QuorateException e) {
-      throw e.getCode() == ErrorCode.INTERRUPTED ? new OutcomeUnknownException(getId(), e) : e;
     }
   }
 }

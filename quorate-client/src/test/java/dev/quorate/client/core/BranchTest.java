@@ -76,6 +76,12 @@ class BranchTest extends ClientFixture {
   }
 
   @Test
+  void abortWithoutBranchRollsBack() {
+    getResult(client.abortTransactionAsync(context));
+    assertRollbackRequested();
+  }
+
+  @Test
   void conflictWithoutWaitIsNoFailure() {
     cluster.scripts[0].acquireStatus = Status.LOCK_CONFLICT;
     Branch branch = openResource().openBranch(context);
