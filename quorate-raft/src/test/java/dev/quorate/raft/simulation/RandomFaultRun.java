@@ -1,5 +1,6 @@
 package dev.quorate.raft.simulation;
 
+import dev.quorate.raft.Member;
 import dev.quorate.raft.Membership;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.message.LogPosition;
@@ -71,7 +72,7 @@ final class RandomFaultRun {
     cluster.getNetwork().setConditions(Conditions.RELIABLE);
     cluster.getNodes().forEach(node -> node.setFsyncDelayMs(0, 1));
     cluster.runFor(3_000);
-    if (!hasLostMajority) {
+    if (!hasLostMajority && cluster.getNodes().stream().noneMatch(this::isPromotingLostLearner)) {
       cluster.waitForConvergence();
       cluster.commitEntries(1);
       cluster.waitForConvergence();
@@ -219,6 +220,28 @@ final class RandomFaultRun {
             voters ->
                 voters.stream().allMatch(voter -> cluster.getNode(voter.nodeId()).holdsVote(voter)))
         .isPresent();
+  }
+
+  /**
+   * A learner and a voter that lose their disks together are tolerated, unless the learner's last
+   * response is in flight. The leader then promotes it, and two of four voters are lost.
+   */
+  private boolean isPromotingLostLearner(SimulatedNode node) {
+    if (node.getReplica() == null) {
+      return false;
+    }
+    List<Member> voters = node.getStatus().membership().getVoters();
+    List<Member> committedVoters = node.getStatus().committedMembership().getVoters();
+    List<Member> lostVoters = voters.stream().filter(this::isLost).toList();
+    return voters.size() == 4
+        && committedVoters.size() == 3
+        && lostVoters.size() == 2
+        && !committedVoters.containsAll(lostVoters);
+  }
+
+  private boolean isLost(Member voter) {
+    SimulatedNode node = cluster.getNode(voter.nodeId());
+    return node.getReplica() == null || node.getStatus().incarnation() != voter.voterIncarnation();
   }
 
   private void changeMembership() {

@@ -1,0 +1,34 @@
+# Group time
+
+## Problem
+
+A transaction must not commit after its timeout, whatever happens to leaders and wall clocks, and a failover should not
+time out the undecided ones. So the time in log entries must advance at least as fast as real time, and not much faster.
+
+## First design: one-way readings
+
+Appends and votes carried the sender's group time, and a replica kept the maximum offset to its monotonic clock. We knew
+that a reading is as old as its message, judged the loss to be a network delay, and gave the invariant that much slack.
+
+That was wrong. The whole-system simulator found transactions that committed up to 500 ms late, in about 1 of 1,000
+seeds: all replicas restart, one receives a delayed append of the dead leader, and the downtime vanishes. A paused
+process with a message in its socket buffer does the same, without bound. The slack had hidden it from Raft's own test.
+A second flaw, found by reasoning: a maximum over all time accumulates clock drift, 30 s a week at 50 ppm, and would
+release it at the next failover.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Accept a reading only if an echoed timestamp shows that it is fresh | Still loses the threshold at each election, and never works on a network slower than it. |
+| **The follower sends its monotonic time, and the leader returns "my time at receipt minus yours"** | An upper bound that does not age. Needs no threshold. |
+
+The bound is tied to a random id of the process run. The leader keeps the lowest sample and lets it rise by 1 ms per
+response, which filters out its own pauses and follows drift. Votes use the same exchange.
+
+The invariant `GroupTimeKeepsPace` now has no slack. In simulation with a 2 ms round trip, a failover moves group time
+ahead by at most 5 ms. The cost is 40 bytes per round trip, and a follower needs one round trip before it has a bound: if
+a new leader dies within it, time jumps and undecided transactions roll back, which is the safe side.
+
+A bound counts only if it derives from the term of the last entry or a later one. An isolated replica's older bound may
+have missed a jump.
