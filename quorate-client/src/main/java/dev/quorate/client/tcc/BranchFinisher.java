@@ -1,0 +1,155 @@
+package dev.quorate.client.tcc;
+
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.tcc.BranchRecord.Progress;
+import dev.quorate.client.tcc.BranchRecord.TryState;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Phase two of single transactions. A callback runs under a lease that was stored in the order's
+ * term, so a duplicate order, or one from a replaced leader, starts none (R8).
+ */
+final class BranchFinisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BranchFinisher.class);
+
+  /** With the default delay, the last cancel follows a try that threw by 17 minutes. */
+  static final int FAILED_TRY_CANCEL_COUNT = 11;
+
+  private static final int MAX_DELAY_EXPONENT = 30;
+  private static final long WARNING_INTERVAL_MS = 1_000;
+
+  enum OrderResult {
+    APPLIED,
+    /** Applied, with fewer records than the order implies. */
+    RECORD_MISSING,
+    BLOCKED
+  }
+
+  private final TccStore store;
+  private final ActionRegistry actions;
+  private final TccOptions options;
+  private final InstantSource clock;
+  private final AtomicLong lastWarningInterval = new AtomicLong(-1);
+
+  BranchFinisher(TccStore store, ActionRegistry actions, TccOptions options, InstantSource clock) {
+    this.store = store;
+    this.actions = actions;
+    this.options = options;
+    this.clock = clock;
+  }
+
+  /** Confirms the branches in the order of their tries, and stops at the first that cannot be. */
+  OrderResult confirmTransaction(long transactionId, long term) {
+    List<BranchRecord> records = readBranches(transactionId);
+    for (BranchRecord record : records) {
+      if (!confirmBranch(record, term)) {
+        return OrderResult.BLOCKED;
+      }
+    }
+    return records.isEmpty() ? OrderResult.RECORD_MISSING : OrderResult.APPLIED;
+  }
+
+  /** Writes barriers, then cancels the branches in reverse order (R3, R7). */
+  OrderResult cancelTransaction(PhaseTwoBatch.Undo undo, long term) {
+    for (long branchId : undo.unvotedBranchIds()) {
+      store.insertRecord(BranchRecord.createBarrier(undo.transactionId(), branchId));
+    }
+    List<BranchRecord> records = readBranches(undo.transactionId());
+    for (int index = records.size() - 1; index >= 0; index--) {
+      BranchRecord record = records.get(index);
+      boolean isRepeatScheduled = record.progress().repeatTimeMs() != Progress.NEVER;
+      if (!isRepeatScheduled && !cancelBranch(record, term, 0)) {
+        return OrderResult.BLOCKED;
+      }
+    }
+    return records.size() < undo.preparedBranchCount()
+        ? OrderResult.RECORD_MISSING
+        : OrderResult.APPLIED;
+  }
+
+  void deleteBarrier(PhaseTwoBatch.EndedBranch branch) {
+    store.readRecords(branch.transactionId()).stream()
+        .filter(record -> record.isBarrier() && record.branchId() == branch.branchId())
+        .forEach(store::deleteRecord);
+  }
+
+  /** Cancels a due record. No leader paces its retries, so a failure keeps the lease. */
+  void repeatCancel(BranchRecord record) {
+    cancelBranch(record, TccStore.UNFENCED, clock.millis() + options.callbackLease().toMillis());
+  }
+
+  /** Logs at most one failure per second as a warning. */
+  void logFailure(String operation, Throwable failure) {
+    long interval = clock.millis() / WARNING_INTERVAL_MS;
+    (lastWarningInterval.getAndSet(interval) == interval ? LOGGER.atDebug() : LOGGER.atWarn())
+        .setCause(failure)
+        .log("{} in {} failed and will be retried", operation, store.getResourceName());
+  }
+
+  private List<BranchRecord> readBranches(long transactionId) {
+    return store.readRecords(transactionId).stream().filter(record -> !record.isBarrier()).toList();
+  }
+
+  private boolean confirmBranch(BranchRecord record, long term) {
+    Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::confirm, 0);
+    claim.ifPresent(claimed -> RecordUpdates.updateRecord(store, claimed, any -> Optional.empty()));
+    return claim.isPresent();
+  }
+
+  private boolean cancelBranch(BranchRecord record, long term, long retryTimeMs) {
+    Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::cancel, retryTimeMs);
+    claim.ifPresent(
+        claimed ->
+            RecordUpdates.updateRecord(
+                store, claimed, current -> completeCancel(claimed, current)));
+    return claim.isPresent();
+  }
+
+  /**
+   * Only a cancel that started after the try had returned is certainly final. A running try keeps
+   * its record indefinitely, since a paused instance cannot be told from a dead one.
+   */
+  private Optional<BranchRecord> completeCancel(BranchRecord claimed, BranchRecord current) {
+    if (current.tryState() != claimed.tryState()) {
+      return Optional.of(current.withLease(0));
+    }
+    int cancelCount = current.progress().cancelCount();
+    if (current.tryState() == TryState.SUCCEEDED
+        || (current.tryState() == TryState.FAILED && cancelCount + 1 >= FAILED_TRY_CANCEL_COUNT)) {
+      return Optional.empty();
+    }
+    long delayMs =
+        options.firstCancelRepeatDelay().toMillis() << Math.min(cancelCount, MAX_DELAY_EXPONENT);
+    return Optional.of(current.withCompletedCancel(clock.millis() + delayMs));
+  }
+
+  /** Returns the claimed version of {@code record} if the callback ran and returned normally. */
+  private Optional<BranchRecord> runCallback(
+      BranchRecord record, long term, Callback callback, long retryTimeMs) {
+    long nowMs = clock.millis();
+    BranchRecord claimed = record.withLease(nowMs + options.callbackLease().toMillis());
+    if (record.progress().leaseExpiryMs() > nowMs || !store.replaceRecord(claimed, term)) {
+      return Optional.empty();
+    }
+    String idempotencyKey = ActionRegistry.formatIdempotencyKey(record);
+    try {
+      callback.invokeAction(actions.getAction(record.actionName()), idempotencyKey, record);
+      return Optional.of(claimed);
+    } catch (Exception failure) {
+      logFailure("Phase two of " + record.actionName() + " branch " + idempotencyKey, failure);
+      store.replaceRecord(claimed.withLease(retryTimeMs), TccStore.UNFENCED);
+      return Optional.empty();
+    }
+  }
+
+  @FunctionalInterface
+  private interface Callback {
+    void invokeAction(RegisteredAction action, String idempotencyKey, BranchRecord record)
+        throws Exception;
+  }
+}

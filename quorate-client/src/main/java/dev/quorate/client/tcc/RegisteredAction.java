@@ -1,0 +1,102 @@
+package dev.quorate.client.tcc;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** An action with the JSON conversion of its request and result. */
+final class RegisteredAction {
+  private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9._-]{1,128}");
+  private static final int MAX_JSON_LENGTH = 65_536;
+
+  /** Unknown fields are ignored, so that two versions of a service can share their records. */
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  private final BranchAction action;
+  private final JavaType[] typeArguments;
+
+  RegisteredAction(BranchAction action) {
+    this.action = action;
+    if (!VALID_NAME.matcher(action.getName()).matches()) {
+      throw new IllegalArgumentException(
+          "The name of " + action.getClass() + " must match " + VALID_NAME);
+    }
+    typeArguments =
+        MAPPER
+            .constructType(action.getClass())
+            .findTypeParameters(hasTry() ? TccAction.class : ConfirmOnlyAction.class);
+    if (typeArguments.length == 0
+        || Arrays.stream(typeArguments).anyMatch(JavaType::isJavaLangObject)) {
+      throw new IllegalArgumentException(
+          action.getClass() + " must name concrete type arguments for its request and result");
+    }
+  }
+
+  String getName() {
+    return action.getName();
+  }
+
+  boolean hasTry() {
+    return action instanceof TccAction;
+  }
+
+  String encodeRequest(Object request) {
+    return encodeValue("request", request, typeArguments[0]);
+  }
+
+  String encodeResult(Object result) {
+    return encodeValue("result", result, typeArguments[1]);
+  }
+
+  @SuppressWarnings("unchecked") // Values are decoded as the action's own type arguments.
+  void confirm(String idempotencyKey, BranchRecord record) throws Exception {
+    Object request = MAPPER.readValue(record.request(), typeArguments[0]);
+    if (hasTry()) {
+      Object result = Objects.requireNonNull(decodeResult(record), "The try has no result");
+      ((TccAction<Object, Object>) action).confirm(idempotencyKey, request, result);
+    } else {
+      ((ConfirmOnlyAction<Object>) action).confirm(idempotencyKey, request);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // As in confirm.
+  void cancel(String idempotencyKey, BranchRecord record) throws Exception {
+    if (hasTry()) {
+      Object request = MAPPER.readValue(record.request(), typeArguments[0]);
+      ((TccAction<Object, Object>) action).cancel(idempotencyKey, request, decodeResult(record));
+    }
+  }
+
+  private @Nullable Object decodeResult(BranchRecord record) throws JsonProcessingException {
+    return record.result() == null ? null : MAPPER.readValue(record.result(), typeArguments[1]);
+  }
+
+  /** Also decodes the value: one that phase two cannot read must fail before the vote. */
+  private String encodeValue(String role, Object value, JavaType type) {
+    String subject = "The " + role + " of action " + getName();
+    Objects.requireNonNull(value, subject + " is null");
+    try {
+      String json = MAPPER.writerFor(type).writeValueAsString(value);
+      if (json.length() > MAX_JSON_LENGTH) {
+        throw new IllegalArgumentException(
+            subject
+                + " has "
+                + json.length()
+                + " JSON characters; the limit is "
+                + MAX_JSON_LENGTH);
+      }
+      MAPPER.readValue(json, type);
+      return json;
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          subject + " cannot be stored as JSON: " + e.getOriginalMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.quorate.client.tcc;
+
+import dev.quorate.protocol.ResourceName;
+import java.util.List;
+
+/**
+ * The branches and the fencing term of one resource, shared by all its instances.
+ *
+ * <p>Every operation is linearizable, is durable when it returns, and reports a failure as a {@link
+ * TccStoreException}. None holds a lock between calls, so a paused instance blocks no other (R11).
+ */
+public interface TccStore {
+  /** The {@code term} of a write that follows from no order. */
+  long UNFENCED = Long.MAX_VALUE;
+
+  ResourceName getResourceName();
+
+  /** Binds a new store to {@code clusterId}, and fails if it belongs to another cluster. */
+  void registerCluster(String clusterId);
+
+  /** Raises the stored term to {@code term} unless it is higher, and returns the stored term. */
+  long raiseTerm(long term);
+
+  /** Inserts {@code record}, or returns false if its branch has one. */
+  boolean insertRecord(BranchRecord record);
+
+  /** Returns the records of a transaction by ascending sequence number. */
+  List<BranchRecord> readRecords(long transactionId);
+
+  /** Returns up to {@code limit} records whose repeat time and lease expiry have both passed. */
+  List<BranchRecord> readDueRecords(long nowMs, int limit);
+
+  /**
+   * Stores {@code record} if the stored version is exactly one lower and the stored term is at most
+   * {@code term}. Returns whether it did.
+   */
+  boolean replaceRecord(BranchRecord record, long term);
+
+  /** Deletes {@code record} if it is the stored version. Returns whether it did. */
+  boolean deleteRecord(BranchRecord record);
+}

@@ -1,0 +1,267 @@
+package dev.quorate.jdbc.tcc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.quorate.client.tcc.BranchRecord;
+import dev.quorate.client.tcc.TccStore;
+import dev.quorate.client.tcc.TccStoreException;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.DialectProvider;
+import dev.quorate.jdbc.dialect.Dialects;
+import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.dialect.support.Queries.RowMapper;
+import dev.quorate.protocol.ResourceName;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps branches in {@code quorate_tcc_branch} and the term in {@code quorate_tcc_resource}. Every
+ * statement commits by itself, so no database lock is held while a callback runs.
+ */
+public final class JdbcTccStore implements TccStore {
+  private static final String SELECT_SQL =
+      "SELECT * FROM quorate_tcc_branch WHERE resource_name = ? AND ";
+  private static final String VERSION_PREDICATE =
+      " WHERE resource_name = ? AND transaction_id = ? AND branch_id = ? AND version = ?";
+  private static final String TERM_SQL =
+      "SELECT term FROM quorate_tcc_resource WHERE resource_name = ?";
+  private static final String INSERT_SQL =
+      "INSERT INTO quorate_tcc_branch (%s, resource_name, transaction_id, branch_id,"
+              .formatted(String.join(", ", TccTables.MUTABLE_COLUMNS))
+          + " sequence_number, action_name, request) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+  private static final String REPLACE_SQL =
+      "UPDATE quorate_tcc_branch SET %s = ?%s AND (%s) <= ?"
+          .formatted(String.join(" = ?, ", TccTables.MUTABLE_COLUMNS), VERSION_PREDICATE, TERM_SQL);
+
+  private final ResourceName resourceName;
+  private final String name;
+  private final DataSource pool;
+  private final Dialect dialect;
+
+  private JdbcTccStore(ResourceName resourceName, DataSource pool, Dialect dialect) {
+    this.resourceName = resourceName;
+    this.name = resourceName.value();
+    this.pool = pool;
+    this.dialect = dialect;
+  }
+
+  /** Opens the store with the default options. */
+  public static JdbcTccStore open(String resourceName, DataSource pool) throws SQLException {
+    return open(resourceName, pool, DataSourceOptions.DEFAULTS);
+  }
+
+  /**
+   * Opens the store in the default schema of {@code pool}.
+   *
+   * @param pool a plain connection pool, not a {@code QuorateDataSource}: a rollback must not undo
+   *     the records that its cancels need
+   * @param options only the durability check and the creation of tables apply
+   */
+  public static JdbcTccStore open(String resourceName, DataSource pool, DataSourceOptions options)
+      throws SQLException {
+    ResourceName validName = new ResourceName(resourceName);
+    Dialect dialect = runInAutocommit(pool, connection -> prepareDatabase(connection, options));
+    return new JdbcTccStore(validName, pool, dialect);
+  }
+
+  /** Returns the idempotent DDL of the store's tables, for a name that QuorateSchema lists. */
+  public static List<String> getSchemaStatements(String dialectName) {
+    return TccTables.getSchemaStatements(dialectName);
+  }
+
+  @Override
+  public ResourceName getResourceName() {
+    return resourceName;
+  }
+
+  @Override
+  public void registerCluster(String clusterId) {
+    insertRow(
+        "INSERT INTO quorate_tcc_resource (resource_name, cluster_id, format_version, term)"
+            + " VALUES (?, ?, ?, 0)",
+        List.of(name, clusterId, TccTables.FORMAT_VERSION));
+    String expected = describeIdentity(clusterId, TccTables.FORMAT_VERSION);
+    String stored =
+        queryResource(
+            "SELECT cluster_id, format_version FROM quorate_tcc_resource WHERE resource_name = ?",
+            row -> describeIdentity(row.getString(1), row.getInt(2)));
+    if (!stored.equals(expected)) {
+      throw new TccStoreException(
+          "quorate_tcc_resource has %s for %s, but %s is expected"
+              .formatted(stored, name, expected),
+          null);
+    }
+  }
+
+  @Override
+  public long raiseTerm(long term) {
+    long storedTerm = queryResource(TERM_SQL, row -> row.getLong(1));
+    if (storedTerm >= term) {
+      return storedTerm;
+    }
+    updateRow(
+        "UPDATE quorate_tcc_resource SET term = ? WHERE resource_name = ? AND term < ?",
+        List.of(term, name, term));
+    return queryResource(TERM_SQL, row -> row.getLong(1));
+  }
+
+  @Override
+  public boolean insertRecord(BranchRecord record) {
+    List<@Nullable Object> parameters = new ArrayList<>(TccTables.listMutableValues(record));
+    parameters.addAll(List.of(name, record.transactionId(), record.branchId()));
+    parameters.addAll(
+        List.of(record.sequenceNumber(), record.actionName(), record.request().getBytes(UTF_8)));
+    return insertRow(INSERT_SQL, parameters);
+  }
+
+  @Override
+  public List<BranchRecord> readRecords(long transactionId) {
+    return queryRows(
+        SELECT_SQL + "transaction_id = ? ORDER BY sequence_number, branch_id",
+        List.of(name, transactionId),
+        TccTables::readRecord);
+  }
+
+  @Override
+  public List<BranchRecord> readDueRecords(long nowMs, int limit) {
+    return queryRows(
+        SELECT_SQL + "repeat_time_ms <= ? AND lease_expiry_ms <= ? ORDER BY repeat_time_ms LIMIT ?",
+        List.of(name, nowMs, nowMs, limit),
+        TccTables::readRecord);
+  }
+
+  @Override
+  public boolean replaceRecord(BranchRecord record, long term) {
+    List<@Nullable Object> parameters = new ArrayList<>(TccTables.listMutableValues(record));
+    parameters.addAll(
+        List.of(name, record.transactionId(), record.branchId(), record.version() - 1, name, term));
+    return updateRow(REPLACE_SQL, parameters);
+  }
+
+  @Override
+  public boolean deleteRecord(BranchRecord record) {
+    return updateRow(
+        "DELETE FROM quorate_tcc_branch" + VERSION_PREDICATE,
+        List.of(name, record.transactionId(), record.branchId(), record.version()));
+  }
+
+  private static Dialect prepareDatabase(Connection connection, DataSourceOptions options)
+      throws SQLException {
+    if (connection.isWrapperFor(QuorateConnection.class)) {
+      throw new IllegalArgumentException("pool must be the pool itself, not a QuorateDataSource");
+    }
+    DialectProvider provider = Dialects.findProvider(connection.getMetaData());
+    Dialect dialect = provider.createDialect(connection);
+    Optional<String> risk =
+        options.checksDurability() ? dialect.findDurabilityRisk(connection) : Optional.empty();
+    if (risk.isPresent()) {
+      throw new SQLNonTransientException(
+          "The database can lose stored branches: " + risk.get(), "55000");
+    }
+    if (options.createsTables()) {
+      for (String sql : getSchemaStatements(provider.getNames().get(0))) {
+        try {
+          Queries.executeSql(connection, sql);
+        } catch (SQLException concurrentCreation) {
+          // On PostgreSQL, IF NOT EXISTS fails if another instance creates the table at once.
+          Queries.executeSql(connection, sql);
+        }
+      }
+    }
+    return dialect;
+  }
+
+  private static String describeIdentity(String clusterId, int formatVersion) {
+    return "cluster " + clusterId + " and format version " + formatVersion;
+  }
+
+  private <T> T queryResource(String sql, RowMapper<T> mapper) {
+    return queryRows(sql, List.of(name), mapper).stream()
+        .findAny()
+        .orElseThrow(() -> new TccStoreException("quorate_tcc_resource lacks " + name, null));
+  }
+
+  private boolean insertRow(String sql, List<? extends @Nullable Object> parameters) {
+    try {
+      return updateRow(sql, parameters);
+    } catch (TccStoreException failure) {
+      if (failure.getCause() instanceof SQLException cause
+          && dialect.classifyFailure(cause) == FailureKind.DUPLICATE_KEY) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  private boolean updateRow(String sql, List<? extends @Nullable Object> parameters) {
+    return runStatement(sql, parameters, statement -> statement.executeUpdate() == 1);
+  }
+
+  private <T> List<T> queryRows(
+      String sql, List<? extends @Nullable Object> parameters, RowMapper<T> mapper) {
+    return runStatement(
+        sql,
+        parameters,
+        statement -> {
+          try (ResultSet rows = statement.executeQuery()) {
+            List<T> results = new ArrayList<>();
+            while (rows.next()) {
+              results.add(mapper.mapRow(rows));
+            }
+            return results;
+          }
+        });
+  }
+
+  private <T> T runStatement(
+      String sql,
+      List<? extends @Nullable Object> parameters,
+      SqlFunction<PreparedStatement, T> execution) {
+    try {
+      return runInAutocommit(
+          pool,
+          connection -> {
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+              for (int index = 0; index < parameters.size(); index++) {
+                statement.setObject(index + 1, parameters.get(index));
+              }
+              return execution.apply(statement);
+            }
+          });
+    } catch (SQLException failure) {
+      throw new TccStoreException(
+          "The store of " + name + " failed: " + failure.getMessage(), failure);
+    }
+  }
+
+  private static <T> T runInAutocommit(DataSource pool, SqlFunction<Connection, T> work)
+      throws SQLException {
+    try (Connection connection = pool.getConnection()) {
+      if (connection.getAutoCommit()) {
+        return work.apply(connection);
+      }
+      connection.setAutoCommit(true);
+      try {
+        return work.apply(connection);
+      } finally {
+        connection.setAutoCommit(false);
+      }
+    }
+  }
+
+  @FunctionalInterface
+  private interface SqlFunction<A, T> {
+    T apply(A argument) throws SQLException;
+  }
+}

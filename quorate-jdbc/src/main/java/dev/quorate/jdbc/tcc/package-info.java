@@ -1,0 +1,5 @@
+/** The storage of try-confirm-cancel branches in a SQL database. */
+@NullMarked
+package dev.quorate.jdbc.tcc;
+
+import org.jspecify.annotations.NullMarked;
