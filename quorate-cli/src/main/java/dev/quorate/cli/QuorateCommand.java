@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     versionProvider = QuorateCommand.ManifestVersion.class,
     subcommands = {
+      DemoCommand.class,
       DevCommand.class,
       InitCommand.class,
       ServerCommand.class,
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       SchemaCommand.class,
       SimulateCommand.class,
       BenchCommand.class,
+      HistoryCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {

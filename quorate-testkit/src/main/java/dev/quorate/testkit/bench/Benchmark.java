@@ -203,6 +203,8 @@ public final class Benchmark implements AutoCloseable {
             Runtime.getRuntime().availableProcessors());
     Report report =
         Report.create(outcome.log(), setup, analysis.computeFigures(), checkResult, failures);
+    Files.write(
+        output.getFaultFile(), outcome.log().faultEvents().stream().map(String::valueOf).toList());
     Files.writeString(output.getReportFile(), report.formatJson() + "\n");
     Files.writeString(
         output.getPlotFile(),

@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Finds the coordinator processes that a target names at this moment. */
 record TargetResolver(
     Catalog catalog, ClusterObserver observer, QuorumTracker tracker, ClusterStatus layout) {
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(1);
 
   /** The nodes of a target, and the groups that they lead. */
   record Resolution(List<Integer> nodeIds, List<Integer> ledGroupIds) {}

@@ -55,6 +55,11 @@ public record OutputDirectory(Path root) {
     return root.resolve("report.json");
   }
 
+  /** Returns the file that lists what the fault injector did, on the clock of the history. */
+  public Path getFaultFile() {
+    return root.resolve("faults.txt");
+  }
+
   public Path getPlotFile() {
     return root.resolve("timeline.svg");
   }
@@ -69,7 +74,12 @@ public record OutputDirectory(Path root) {
   }
 
   void deleteEarlierRun() {
-    List.of(getCollectedHistoryDirectory(), getClusterDirectory(), getReportFile(), getPlotFile())
+    List.of(
+            getCollectedHistoryDirectory(),
+            getClusterDirectory(),
+            getReportFile(),
+            getFaultFile(),
+            getPlotFile())
         .forEach(Directories::deleteTree);
     for (Path directory : List.of(getDataDirectory(), getHistoryDirectory(), getLogDirectory())) {
       Directories.deleteTree(directory);

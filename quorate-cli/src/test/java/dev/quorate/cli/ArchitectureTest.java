@@ -1,0 +1,70 @@
+package dev.quorate.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The dependency directions of the modules, and the determinism that the simulator relies on. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.quorate");
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, ''",
+    "client, protocol",
+    "jdbc, protocol client",
+    "raft, ''",
+    "coordinator, protocol",
+    "server, protocol raft coordinator",
+    "testkit, protocol client jdbc raft coordinator server testdatabases",
+  })
+  void moduleDependsOnlyOnLowerModules(String module, String lowerModules) {
+    String[] allowedPackages =
+        Stream.concat(Stream.of(module), Arrays.stream(lowerModules.split(" ")))
+            .filter(name -> !name.isEmpty())
+            .map(name -> "dev.quorate." + name + "..")
+            .toArray(String[]::new);
+    DescribedPredicate<JavaClass> isAllowed =
+        JavaClass.Predicates.resideOutsideOfPackage("dev.quorate..")
+            .or(JavaClass.Predicates.resideInAnyPackage(allowedPackages));
+    classes()
+        .that()
+        .resideInAPackage("dev.quorate." + module + "..")
+        .should()
+        .onlyDependOnClassesThat(isAllowed)
+        .check(CLASSES);
+  }
+
+  @Test
+  void stateMachinesUseNoSocketsOrClocks() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.quorate.raft..", "dev.quorate.coordinator..")
+        .and()
+        .resideOutsideOfPackage("dev.quorate.raft.storage..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class)
+        .check(CLASSES);
+  }
+}
