@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,8 +12,10 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
 
 /**
  * An empty database for one test, with a connection that bypasses the wrapper. On PostgreSQL it is
@@ -65,6 +68,11 @@ public final class ScratchDatabase implements AutoCloseable {
 
   public Connection getConnection() {
     return connection;
+  }
+
+  /** Returns a source of unpooled connections, with {@code urlOptions} appended to the URL. */
+  public DataSource createDataSource(String urlOptions) {
+    return new DriverDataSource(url + urlOptions, null, new Properties(), null, null);
   }
 
   public void execute(String... statements) throws SQLException {

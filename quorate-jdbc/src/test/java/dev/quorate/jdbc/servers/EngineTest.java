@@ -1,0 +1,57 @@
+package dev.quorate.jdbc.servers;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The base of tests that run once per engine, each on a new database. */
+@ParameterizedClass
+@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
+abstract class EngineTest {
+  @Parameter Engine engine;
+
+  WrappedDatabase wrapped;
+  ScratchDatabase database;
+
+  @BeforeEach
+  void createDatabase() throws Exception {
+    wrapped = new WrappedDatabase(engine);
+    database = wrapped.getDatabase();
+  }
+
+  @AfterEach
+  void dropDatabase() throws Exception {
+    wrapped.close();
+  }
+
+  /** Creates {@code stock} with the rows (1, 10, 1), (2, 20, 2) and (3, 30, 2). */
+  void createStock() throws SQLException {
+    database.execute(
+        "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT, depot INT)",
+        "INSERT INTO stock VALUES (1, 10, 1), (2, 20, 2), (3, 30, 2)");
+  }
+
+  /** Returns the definition of a primary key {@code id} that the database generates. */
+  String getGeneratedKeyDefinition() {
+    return chooseSql(
+        "id INTEGER PRIMARY KEY",
+        "id BIGINT GENERATED ALWAYS AS IDENTITY PRIMARY KEY",
+        "id BIGINT AUTO_INCREMENT PRIMARY KEY");
+  }
+
+  String chooseSql(String sqlite, String postgresql, String mysqlFamily) {
+    return engine == Engine.SQLITE ? sqlite : chooseSql(postgresql, mysqlFamily);
+  }
+
+  String chooseSql(String standard, String mysqlFamily) {
+    return engine.isMysqlFamily() ? mysqlFamily : standard;
+  }
+
+  /** Converts standard double quotes to the engine's identifier quotes. */
+  String convertQuotes(String sql) {
+    return chooseSql(sql, sql.replace('"', '`'));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.quorate.jdbc.servers;
+
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+
+/**
+ * Stops a service instance before one of its statements or commits, as SIGSTOP or a long garbage
+ * collection would. Its connections stay open.
+ */
+final class PausePoint {
+  private static final long TIMEOUT_S = 60;
+
+  private final AtomicInteger remainingCallCount = new AtomicInteger(-1);
+  private volatile CompletableFuture<Void> paused = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> resumed = new CompletableFuture<>();
+
+  private volatile boolean countsOnlyCommits;
+
+  DataSource wrapDataSource(DataSource pool) {
+    return wrapObject(DataSource.class, pool);
+  }
+
+  /** Lets {@code callCount} statements and commits pass, and pauses before the next. */
+  void pauseAfter(int callCount) {
+    paused = new CompletableFuture<>();
+    resumed = new CompletableFuture<>();
+    countsOnlyCommits = false;
+    remainingCallCount.set(callCount);
+  }
+
+  /** Moves a pending pause, so that {@code callCount} calls pass from now on. */
+  void skipCalls(int callCount) {
+    remainingCallCount.set(callCount);
+  }
+
+  void pauseBeforeCommit() {
+    pauseAfter(0);
+    countsOnlyCommits = true;
+  }
+
+  /** Returns false if {@code work} ended before it reached the pause. */
+  boolean waitUntilPaused(CompletableFuture<?> work) throws Exception {
+    CompletableFuture.anyOf(paused, work).get(TIMEOUT_S, TimeUnit.SECONDS);
+    remainingCallCount.set(-1);
+    return paused.isDone();
+  }
+
+  void resume() {
+    resumed.complete(null);
+  }
+
+  private <T> T wrapObject(Class<T> type, Object target) {
+    return Interceptors.createProxy(
+        type,
+        target,
+        (method, arguments, invocation) -> {
+          String name = method.getName();
+          boolean reachesDatabase =
+              (name.startsWith("execute") && !countsOnlyCommits)
+                  || name.equals("commit")
+                  || (name.equals("setAutoCommit")
+                      && (Boolean) arguments[0]
+                      && !((Connection) target).getAutoCommit());
+          if (reachesDatabase && remainingCallCount.getAndDecrement() == 0) {
+            CompletableFuture<Void> resumption = resumed;
+            paused.complete(null);
+            resumption.get(TIMEOUT_S, TimeUnit.SECONDS);
+          }
+          Class<?> resultType = method.getReturnType();
+          return resultType == Connection.class || Statement.class.isAssignableFrom(resultType)
+              ? wrapObject(resultType, invocation.call())
+              : invocation.call();
+        });
+  }
+}

@@ -1,0 +1,141 @@
+package dev.quorate.jdbc.servers;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.Branch;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoHandler;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.protocol.ResourceName;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * One instance of a service: a client, a HikariCP pool and the wrapper, with phase two observed.
+ */
+public final class ServiceInstance implements AutoCloseable {
+  private static final int POOL_SIZE = 6;
+
+  private final QuorateClient client = TestCluster.connectClient();
+  private final HikariDataSource pool = new HikariDataSource();
+  private final PausePoint pausePoint = new PausePoint();
+  private final List<String> conflicts = new CopyOnWriteArrayList<>();
+  private final QuorateDataSource dataSource;
+  private volatile PhaseTwoHandler handler;
+  private volatile long lastBranchId;
+  private boolean ignoresCluster;
+  private CompletableFuture<?> clusterDelivery = CompletableFuture.completedFuture(null);
+
+  ServiceInstance(
+      ScratchDatabase database, Consumer<HikariConfig> poolSettings, DataSourceOptions options)
+      throws SQLException {
+    pool.setJdbcUrl(database.getUrl());
+    pool.setMaximumPoolSize(POOL_SIZE);
+    pool.setMinimumIdle(0);
+    poolSettings.accept(pool);
+    try {
+      dataSource =
+          QuorateDataSource.wrap(
+              observeClient(), database.getName(), pausePoint.wrapDataSource(pool), options);
+    } catch (SQLException | RuntimeException failure) {
+      pool.close();
+      client.abort();
+      throw failure;
+    }
+  }
+
+  public QuorateClient getClient() {
+    return client;
+  }
+
+  public QuorateDataSource getDataSource() {
+    return dataSource;
+  }
+
+  public HikariDataSource getPool() {
+    return pool;
+  }
+
+  PausePoint getPausePoint() {
+    return pausePoint;
+  }
+
+  /** Returns the description of every conflict that this instance has reported. */
+  public List<String> getConflicts() {
+    return conflicts;
+  }
+
+  public long getLastBranchId() {
+    return lastBranchId;
+  }
+
+  /** Leaves the cluster's batches unanswered from now on, so that only the test delivers any. */
+  public synchronized void stopClusterDeliveries() {
+    ignoresCluster = true;
+    clusterDelivery.join();
+  }
+
+  /** Delivers {@code batch} as a leader would, without the cluster's knowledge. */
+  public CompletableFuture<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
+    return handler.applyBatch(batch).toCompletableFuture();
+  }
+
+  @Override
+  public void close() {
+    pausePoint.resume();
+    dataSource.close();
+    client.abort();
+    pool.close();
+  }
+
+  private QuorateClient observeClient() {
+    return Interceptors.createProxy(
+        QuorateClient.class,
+        client,
+        (method, arguments, invocation) -> {
+          if (!method.getName().equals("openResource")) {
+            return invocation.call();
+          }
+          handler = (PhaseTwoHandler) arguments[1];
+
+          return observeResource(
+              client.openResource((ResourceName) arguments[0], this::receiveBatch));
+        });
+  }
+
+  private Resource observeResource(Resource resource) {
+    return Interceptors.createProxy(
+        Resource.class,
+        resource,
+        (method, arguments, invocation) -> {
+          Object result = invocation.call();
+          if (result instanceof Branch branch) {
+            lastBranchId = branch.getBranchId();
+          }
+          return result;
+        });
+  }
+
+  private synchronized CompletableFuture<PhaseTwoReport> receiveBatch(PhaseTwoBatch batch) {
+    if (ignoresCluster) {
+      return new CompletableFuture<>();
+    }
+    CompletableFuture<PhaseTwoReport> delivery = applyBatch(batch).thenApply(this::recordConflicts);
+    clusterDelivery = delivery;
+    return delivery;
+  }
+
+  private PhaseTwoReport recordConflicts(PhaseTwoReport report) {
+    if (report instanceof PhaseTwoReport.Applied applied) {
+      applied.conflicts().forEach(conflict -> conflicts.add(conflict.description()));
+    }
+    return report;
+  }
+}

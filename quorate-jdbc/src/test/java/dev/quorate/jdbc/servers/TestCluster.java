@@ -1,0 +1,48 @@
+package dev.quorate.jdbc.servers;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.server.EmbeddedCluster;
+import dev.quorate.server.admin.ResourceStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The one-node coordinator that all tests of this JVM share. */
+final class TestCluster {
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  private static final EmbeddedCluster CLUSTER = startCluster();
+
+  private TestCluster() {}
+
+  static QuorateClient connectClient() {
+    return QuorateClient.connect(
+        ClientConfig.builder()
+            .setSeeds(CLUSTER.getSeeds())
+            .setConnectTimeout(TIMEOUT)
+            .setBeginTimeout(TIMEOUT)
+            .setRequestTimeout(TIMEOUT)
+            .build());
+  }
+
+  /** Returns the status of a resource; one that the cluster has not seen is idle. */
+  static ResourceStatus readStatus(String resourceName) throws IOException {
+    return CLUSTER.getAdminClient().getClusterStatus().groups().stream()
+        .flatMap(group -> group.resources().stream())
+        .filter(resource -> resource.name().equals(resourceName))
+        .findFirst()
+        .orElse(new ResourceStatus(resourceName, 0, 0, 0, 0, 0, null));
+  }
+
+  private static EmbeddedCluster startCluster() {
+    try {
+      Path directory = Files.createTempDirectory(Path.of("target"), "cluster-");
+      return EmbeddedCluster.start(directory, 1, 1);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
