@@ -5,6 +5,7 @@ import dev.quorate.client.Outcome;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.ResourceName;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,16 @@ import java.util.function.UnaryOperator;
 /** A client that decorates the phase-two handler of each resource that is opened through it. */
 record InterceptingClient(QuorateClient delegate, UnaryOperator<PhaseTwoHandler> decorator)
     implements QuorateClient {
+  @Override
+  public void abortTransaction(TransactionContext context) {
+    delegate.abortTransaction(context);
+  }
+
+  @Override
+  public CompletableFuture<Void> abortTransactionAsync(TransactionContext context) {
+    return delegate.abortTransactionAsync(context);
+  }
+
   @Override
   public Resource openResource(ResourceName name, PhaseTwoHandler handler) {
     return delegate.openResource(name, decorator.apply(handler));
