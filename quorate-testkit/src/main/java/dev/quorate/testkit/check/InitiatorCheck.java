@@ -88,7 +88,12 @@ final class InitiatorCheck {
     if (isAbandoned && outcome != TransactionResult.ROLLED_BACK) {
       findings.addViolation(SafetyCheck.TIMEOUT, id, "was abandoned and its outcome is " + outcome);
     } else if (!outcome.isDecided()) {
-      findings.addViolation(SafetyCheck.ATOMICITY, id, "has no known outcome after the drain");
+      findings.addViolation(
+          SafetyCheck.ATOMICITY,
+          id,
+          queried == null
+              ? "has an unknown result and was not queried"
+              : "has no definite outcome after the drain");
     } else if (isCommitted && transaction.requestedEnding() == Ending.ROLLBACK) {
       findings.addViolation(
           SafetyCheck.ATOMICITY, id, "committed although its initiator asked for rollback");

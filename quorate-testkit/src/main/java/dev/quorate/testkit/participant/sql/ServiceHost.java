@@ -15,13 +15,17 @@ import dev.quorate.testkit.participant.ParticipantHost;
 import dev.quorate.testkit.participant.rpc.BranchServer;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.sql.DataSource;
 
 /**
  * Runs service instances and serves their branch calls, each on a virtual thread. Instances of one
@@ -29,9 +33,14 @@ import javax.sql.DataSource;
  */
 public final class ServiceHost implements ParticipantHost {
   private static final long POOL_TIMEOUT_MS = 5_000;
+  private static final int CHECKPOINT_THREAD_COUNT = 4;
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Integer, HikariDataSource> pools = new HashMap<>();
+  private final ScheduledExecutorService checkpointThreads =
+      Executors.newScheduledThreadPool(
+          CHECKPOINT_THREAD_COUNT, Thread.ofPlatform().name("checkpoint").daemon().factory());
+  private final List<Connection> checkpointConnections = new ArrayList<>();
   private final Map<Integer, SqlInstance> instances = new HashMap<>();
   private final RecordWriter<DeliveryRecord> deliveryWriter;
   private final BranchServer server;
@@ -51,9 +60,13 @@ public final class ServiceHost implements ParticipantHost {
           requireNonNull(
               spec.jdbcUrls().get(databaseIndex), () -> "jdbcUrls lacks database " + databaseIndex);
       SqlDatabase database = new SqlDatabase(catalog, databaseIndex, jdbcUrl, spec.settings());
-      DataSource pool =
-          pools.computeIfAbsent(databaseIndex, _ -> createPool(database, instance.database()));
-      instances.put(instanceIndex, new SqlInstance(environment, instance, database, pool));
+      if (!pools.containsKey(databaseIndex)) {
+        openDatabase(database, instance.database());
+      }
+      instances.put(
+          instanceIndex,
+          new SqlInstance(
+              environment, instance, database, requireNonNull(pools.get(databaseIndex))));
     }
     server =
         new BranchServer(
@@ -84,18 +97,36 @@ public final class ServiceHost implements ParticipantHost {
     server.close();
     instances.values().forEach(SqlInstance::close);
     threads.shutdownNow();
+    checkpointThreads.close();
     pools.values().forEach(HikariDataSource::close);
     deliveryWriter.close();
+    for (Connection connection : checkpointConnections) {
+      try {
+        connection.close();
+      } catch (SQLException failure) {
+        throw new IllegalStateException("Cannot close a checkpoint connection", failure);
+      }
+    }
   }
 
-  private static HikariDataSource createPool(SqlDatabase database, Catalog.Database identity) {
+  @SuppressWarnings("FutureReturnValueIgnored") // The checkpointer logs its failures.
+  private void openDatabase(SqlDatabase database, Catalog.Database identity) throws SQLException {
     ConnectionSource connections = database::openConnection;
     HikariConfig config = new HikariConfig();
     config.setDataSource(connections);
     config.setPoolName(identity.name().value());
     config.setMaximumPoolSize(database.getProduct().getPoolSize());
     config.setConnectionTimeout(POOL_TIMEOUT_MS);
-    return new HikariDataSource(config);
+    HikariDataSource pool = new HikariDataSource(config);
+    pools.put(identity.index(), pool);
+    if (database.getProduct() instanceof SqliteProduct) {
+      checkpointConnections.add(database.openConnection());
+      checkpointThreads.scheduleWithFixedDelay(
+          new SqliteCheckpointer(checkpointConnections.getLast(), pool),
+          0,
+          SqliteCheckpointer.INTERVAL_MS,
+          TimeUnit.MILLISECONDS);
+    }
   }
 
   private void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback) {

@@ -7,7 +7,6 @@ import dev.quorate.testkit.history.RecordWriter;
 import dev.quorate.testkit.workload.Table;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -102,8 +101,7 @@ public final class SqlDatabase {
   }
 
   Connection openConnection() throws SQLException {
-    return DriverManager.getConnection(
-        jdbcUrl, product.createConnectionProperties(settings.sync()));
+    return product.openConnection(jdbcUrl, settings.sync());
   }
 
   SqlProduct getProduct() {

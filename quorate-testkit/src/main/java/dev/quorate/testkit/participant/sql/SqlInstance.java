@@ -7,6 +7,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.RowKey;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;

@@ -3,9 +3,9 @@ package dev.quorate.testkit.participant.sql;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.testkit.workload.Table;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Properties;
 
 /** The SQL that differs among database products. */
 sealed interface SqlProduct permits SqliteProduct, PostgresqlProduct, MariadbProduct {
@@ -26,8 +26,8 @@ sealed interface SqlProduct permits SqliteProduct, PostgresqlProduct, MariadbPro
   /** Returns the name that {@link QuorateSchema#getStatements} knows. */
   String getDialectName();
 
-  default Properties createConnectionProperties(DatabaseSync sync) {
-    return new Properties();
+  default Connection openConnection(String jdbcUrl, DatabaseSync sync) throws SQLException {
+    return DriverManager.getConnection(jdbcUrl);
   }
 
   /** Returns the size of the pool that the instances of one database in one process share. */

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.testkit.history.HistoryClock;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.Properties;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.sqlite.Function;
@@ -20,6 +20,9 @@ final class SqliteProduct implements SqlProduct {
   /** A commit appends every changed page to the WAL, so small pages mean little disk traffic. */
   private static final int PAGE_BYTES = 1024;
 
+  /** The size at which a commit checkpoints because {@link SqliteCheckpointer} fell behind. */
+  private static final int MAX_WAL_PAGE_COUNT = 8 * SqliteCheckpointer.THRESHOLD_PAGE_COUNT;
+
   private static final int BUSY_TIMEOUT_MS = 5_000;
 
   private final Map<SQLiteConnection, AtomicReference<AuditContext>> auditContexts =
@@ -31,17 +34,22 @@ final class SqliteProduct implements SqlProduct {
   }
 
   @Override
-  public Properties createConnectionProperties(DatabaseSync sync) {
+  public Connection openConnection(String jdbcUrl, DatabaseSync sync) throws SQLException {
     SQLiteConfig config = new SQLiteConfig();
-    config.setPageSize(PAGE_BYTES);
-    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
-    config.setSynchronous(
-        sync == DatabaseSync.FULL
-            ? SQLiteConfig.SynchronousMode.FULL
-            : SQLiteConfig.SynchronousMode.NORMAL);
     config.setBusyTimeout(BUSY_TIMEOUT_MS);
     config.setGetGeneratedKeys(false);
-    return config.toProperties();
+    Connection connection = DriverManager.getConnection(jdbcUrl, config.toProperties());
+    try (var statement = connection.createStatement()) {
+      // The page size applies only before the first write, which the change of journal mode is.
+      statement.execute("PRAGMA page_size = " + PAGE_BYTES);
+      statement.execute("PRAGMA journal_mode = WAL");
+      statement.execute("PRAGMA synchronous = " + sync);
+      statement.execute("PRAGMA wal_autocheckpoint = " + MAX_WAL_PAGE_COUNT);
+      return connection;
+    } catch (SQLException failure) {
+      connection.close();
+      throw failure;
+    }
   }
 
   /** There is one writer at a time, and each write empties the page caches of other connections. */
