@@ -26,6 +26,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import javax.sql.DataSource;
 
 /**
  * Runs service instances and serves their branch calls, each on a virtual thread. Instances of one
@@ -36,7 +38,7 @@ public final class ServiceHost implements ParticipantHost {
   private static final int CHECKPOINT_THREAD_COUNT = 4;
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Map<Integer, HikariDataSource> pools = new HashMap<>();
+  private final List<HikariDataSource> pools = new ArrayList<>();
   private final ScheduledExecutorService checkpointThreads =
       Executors.newScheduledThreadPool(
           CHECKPOINT_THREAD_COUNT, Thread.ofPlatform().name("checkpoint").daemon().factory());
@@ -53,20 +55,20 @@ public final class ServiceHost implements ParticipantHost {
     SqlInstance.Environment environment =
         new SqlInstance.Environment(
             catalog, spec.settings(), clientFactory, threads, this::recordDelivery);
-    for (int instanceIndex : spec.instanceIndexes()) {
-      Catalog.Instance instance = catalog.getInstance(instanceIndex);
-      int databaseIndex = instance.database().index();
+    Map<Catalog.Database, List<Catalog.Instance>> instancesByDatabase =
+        spec.instanceIndexes().stream()
+            .map(catalog::getInstance)
+            .collect(Collectors.groupingBy(Catalog.Instance::database));
+    for (var entry : instancesByDatabase.entrySet()) {
+      int databaseIndex = entry.getKey().index();
       String jdbcUrl =
           requireNonNull(
               spec.jdbcUrls().get(databaseIndex), () -> "jdbcUrls lacks database " + databaseIndex);
       SqlDatabase database = new SqlDatabase(catalog, databaseIndex, jdbcUrl, spec.settings());
-      if (!pools.containsKey(databaseIndex)) {
-        openDatabase(database, instance.database());
+      DataSource pool = openDatabase(database, entry.getKey());
+      for (Catalog.Instance instance : entry.getValue()) {
+        instances.put(instance.index(), new SqlInstance(environment, instance, database, pool));
       }
-      instances.put(
-          instanceIndex,
-          new SqlInstance(
-              environment, instance, database, requireNonNull(pools.get(databaseIndex))));
     }
     server =
         new BranchServer(
@@ -98,7 +100,7 @@ public final class ServiceHost implements ParticipantHost {
     instances.values().forEach(SqlInstance::close);
     threads.shutdownNow();
     checkpointThreads.close();
-    pools.values().forEach(HikariDataSource::close);
+    pools.forEach(HikariDataSource::close);
     deliveryWriter.close();
     for (Connection connection : checkpointConnections) {
       try {
@@ -110,7 +112,8 @@ public final class ServiceHost implements ParticipantHost {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The checkpointer logs its failures.
-  private void openDatabase(SqlDatabase database, Catalog.Database identity) throws SQLException {
+  private DataSource openDatabase(SqlDatabase database, Catalog.Database identity)
+      throws SQLException {
     ConnectionSource connections = database::openConnection;
     HikariConfig config = new HikariConfig();
     config.setDataSource(connections);
@@ -118,7 +121,7 @@ public final class ServiceHost implements ParticipantHost {
     config.setMaximumPoolSize(database.getProduct().getPoolSize());
     config.setConnectionTimeout(POOL_TIMEOUT_MS);
     HikariDataSource pool = new HikariDataSource(config);
-    pools.put(identity.index(), pool);
+    pools.add(pool);
     if (database.getProduct() instanceof SqliteProduct) {
       checkpointConnections.add(database.openConnection());
       checkpointThreads.scheduleWithFixedDelay(
@@ -127,6 +130,7 @@ public final class ServiceHost implements ParticipantHost {
           SqliteCheckpointer.INTERVAL_MS,
           TimeUnit.MILLISECONDS);
     }
+    return pool;
   }
 
   private void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback) {
