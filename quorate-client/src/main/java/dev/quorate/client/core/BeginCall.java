@@ -1,6 +1,8 @@
 package dev.quorate.client.core;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
@@ -10,12 +12,11 @@ import java.util.concurrent.TimeUnit;
 /** A begin. Any group can serve it; a repetition may leave an empty transaction that times out. */
 final class BeginCall extends FutureCall<GlobalTransaction> {
   private static final int ANY_GROUP = -1;
-  private static final int MAX_OVERLOAD_RETRY_COUNT = 2;
 
   private final Dispatcher dispatcher;
+  private final long submitNanos;
   private final int timeoutMs;
   private int currentGroupId = ANY_GROUP;
-  private int overloadCount;
 
   BeginCall(Dispatcher dispatcher, int timeoutMs) {
     super(
@@ -24,11 +25,18 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
             dispatcher.getRequestTimeoutNanos(), dispatcher.getConfig().beginTimeout().toNanos()));
     this.dispatcher = dispatcher;
     this.timeoutMs = timeoutMs;
+    submitNanos = dispatcher.getEnvironment().getTimeNanos();
   }
 
   @Override
   void route(Dispatcher dispatcher, long nowNanos) {
-    moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
+    if (dispatcher.tryAdmitTransaction(submitNanos, nowNanos)) {
+      moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
+    } else {
+      handleFailure(
+          new QuorateException(
+              ErrorCode.OVERLOADED, "The client's event loop lags behind its requests"));
+    }
   }
 
   void moveTo(GroupSession session, long nowNanos) {
@@ -44,18 +52,6 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
         BeginRequest.newBuilder()
             .setRequestId(requestId)
             .setTimeoutMs((int) Math.max(1, remainingMs)));
-  }
-
-  @Override
-  void handleReply(Reply reply) {
-    if (reply.getStatus() == Status.OVERLOADED && ++overloadCount <= MAX_OVERLOAD_RETRY_COUNT) {
-      long nowNanos = dispatcher.getEnvironment().getTimeNanos();
-      if (dispatcher.getHomeGroupSelector().leaveGroup(currentGroupId, nowNanos)) {
-        route(dispatcher, nowNanos);
-        return;
-      }
-    }
-    super.handleReply(reply);
   }
 
   @Override

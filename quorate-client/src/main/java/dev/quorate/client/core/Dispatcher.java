@@ -1,11 +1,13 @@
 package dev.quorate.client.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.LoadShedder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,9 @@ final class Dispatcher {
   /** Keeps a producer that outruns the loop from starving its sockets. */
   private static final int MAX_TASKS_PER_TURN = 4_096;
 
+  private static final long MIN_ADMISSION_INTERVAL_MS = 100;
+
+  private final LoadShedder shedder = new LoadShedder(MIN_ADMISSION_INTERVAL_MS);
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
@@ -132,6 +137,13 @@ final class Dispatcher {
   void startAbort() {
     isClosed = true;
     environment.execute(this::terminate);
+  }
+
+  /** Returns whether the loop keeps up well enough to begin what was submitted at that time. */
+  boolean tryAdmitTransaction(long submitNanos, long nowNanos) {
+    long nowMs = NANOSECONDS.toMillis(nowNanos);
+    shedder.recordDelay(NANOSECONDS.toMillis(nowNanos - submitNanos), nowMs);
+    return shedder.tryAdmit(nowMs);
   }
 
   HomeGroupSelector getHomeGroupSelector() {

@@ -8,7 +8,7 @@ import java.util.function.IntFunction;
 
 /**
  * Chooses the home group of new transactions. A client keeps to one group so that its requests
- * share frames, leaves it while it has no leader or is overloaded, and then returns.
+ * share frames, leaves it while it has no leader, and then returns.
  */
 final class HomeGroupSelector {
   /** Bounds the connections that a client opens while every group is unavailable. */
@@ -72,7 +72,7 @@ final class HomeGroupSelector {
   }
 
   /** Tries to move away from {@code groupId}, and returns whether another group is current. */
-  boolean leaveGroup(int groupId, long nowNanos) {
+  private boolean leaveGroup(int groupId, long nowNanos) {
     if (groupId == currentGroupId && nowNanos - lastMoveNanos >= MIN_MOVE_INTERVAL_NANOS) {
       currentGroupId = findBestOtherGroup(nowNanos);
       lastMoveNanos = nowNanos;

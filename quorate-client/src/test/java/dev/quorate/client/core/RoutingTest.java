@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RoutingTest extends ClientFixture {
@@ -34,18 +33,8 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
-  void beginLeavesOverloadedGroupAndReturnsLater() {
+  void beginIsRefusedByAnOverloadedGroupAndDoesNotSpreadTheLoad() {
     cluster.scripts[0].beginStatus = Status.OVERLOADED;
-    assertThat(beginAndGetGroupId()).isNotZero();
-
-    cluster.scripts[0].beginStatus = Status.OK;
-    cluster.runFor(1_000);
-    assertThat(beginAndGetGroupId()).isZero();
-  }
-
-  @Test
-  void beginIsRefusedWhenEveryGroupIsOverloaded() {
-    Stream.of(cluster.scripts).forEach(script -> script.beginStatus = Status.OVERLOADED);
     assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
   }
 

@@ -59,7 +59,7 @@ final class HomeLeader implements HomeObserver {
           "The timeout is %s ms; it must be from 1 to %d ms"
               .formatted(Integer.toUnsignedString(begin.getTimeoutMs()), Limits.MAX_TIMEOUT_MS));
     } else if (openCount >= context.settings.maxOpenTransactionCount()
-        || context.proposals.isCongested(context.nowMs)) {
+        || !context.proposals.tryAdmitTransaction(context.nowMs)) {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       request.reply(Status.OVERLOADED);
     } else {

@@ -60,7 +60,7 @@ public final class Leader {
     }
     context.updateTime();
     sessions.setAppliedIndex(index);
-    return context.proposals.take(index);
+    return context.proposals.take(index, context.nowMs);
   }
 
   public void handleRequests(ClientConnection connection, RequestBatch batch) {

@@ -3,6 +3,7 @@ package dev.quorate.coordinator.leader;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.LoadShedder;
 import java.util.ArrayDeque;
 
 /**
@@ -18,13 +19,11 @@ final class Proposals {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-  /** New transactions are shed when this much has waited this long for a quorum. */
-  private static final long CONGESTED_BYTES = 256 << 10;
-
-  private static final long CONGESTED_DELAY_MS = 250;
+  private static final long MIN_ADMISSION_INTERVAL_MS = 4;
 
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
+  private final LoadShedder shedder = new LoadShedder(MIN_ADMISSION_INTERVAL_MS);
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private int estimatedBytes;
   private long unappliedBytes;
@@ -66,20 +65,19 @@ final class Proposals {
   }
 
   /** Returns the commands of the entry at {@code index}, which saves the leader parsing them. */
-  CommandBatch take(long index) {
+  CommandBatch take(long index, long nowMs) {
     Entry entry = unapplied.poll();
     if (entry == null || entry.index() != index) {
       throw new IllegalStateException("This leader did not append entry " + index + " next");
     }
     unappliedBytes -= entry.sizeBytes();
+    shedder.recordDelay(nowMs - entry.appendMs(), nowMs);
     return entry.commands();
   }
 
-  /** Returns whether the group should start no new transaction. */
-  boolean isCongested(long nowMs) {
-    return isFull()
-        || (unappliedBytes >= CONGESTED_BYTES
-            && nowMs - unapplied.element().appendMs() >= CONGESTED_DELAY_MS);
+  /** Returns whether entries commit quickly enough for the group to start a new transaction. */
+  boolean tryAdmitTransaction(long nowMs) {
+    return !isFull() && shedder.tryAdmit(nowMs);
   }
 
   /** Returns whether the group should refuse even the work of transactions in progress. */
