@@ -56,13 +56,11 @@ record DatabaseSetup(
     }
     SessionSource sessions = new SessionSource(pool, dialect, options.idleTransactionTimeout());
     ResourceTable resourceTable = new ResourceTable(dialect, name.value(), clusterId);
+    Catalog catalog = new Catalog(dialect, createDeclarations(options));
     try (Session session = sessions.openSession()) {
+      catalog.getVerifiedSchema(session);
       return new DatabaseSetup(
-          sessions,
-          new Catalog(dialect, createDeclarations(options)),
-          resourceTable,
-          poolDefaults,
-          resourceTable.registerResource(session));
+          sessions, catalog, resourceTable, poolDefaults, resourceTable.registerResource(session));
     }
   }
 

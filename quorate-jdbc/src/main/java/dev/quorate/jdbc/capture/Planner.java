@@ -17,6 +17,7 @@ import dev.quorate.jdbc.sql.ParsedStatement.LockingRead;
 import dev.quorate.jdbc.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.sql.SessionUse;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.sql.StatementParser;
@@ -33,15 +34,22 @@ public final class Planner {
   private static final long MAX_CACHED_CHARACTER_COUNT = 1_000_000;
   private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 200;
 
-  private record Entry(ParsedStatement statement, String namespace, Schema schema, Plan plan) {}
+  /** A statement with its plan for one namespace and one generation of the schema. */
+  public record PlannedStatement(
+      ParsedStatement statement,
+      SessionUse sessionUse,
+      String namespace,
+      Schema schema,
+      Plan plan) {}
 
   private final Dialect dialect;
   private final Catalog catalog;
-  private final Cache<String, Entry> entries =
+  private final Cache<String, PlannedStatement> entries =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
-          .<String, Entry>weigher((sql, entry) -> sql.length() + ENTRY_OVERHEAD_CHARACTER_COUNT)
+          .<String, PlannedStatement>weigher(
+              (sql, entry) -> sql.length() + ENTRY_OVERHEAD_CHARACTER_COUNT)
           .build();
 
   public Planner(Dialect dialect, Catalog catalog) {
@@ -50,30 +58,35 @@ public final class Planner {
   }
 
   /** Plans {@code sql} with cached definitions, and with fresh ones if those would refuse it. */
-  public Plan getPlan(SessionSupplier sessions, String namespace, String sql) throws SQLException {
+  public PlannedStatement planStatement(SessionSupplier sessions, String namespace, String sql)
+      throws SQLException {
     try {
-      return getPlan(sessions, catalog.getSchema(), namespace, sql);
+      return planStatement(sessions, catalog.getSchema(), namespace, sql);
     } catch (SQLFeatureNotSupportedException refusal) {
-      return getPlan(sessions, catalog.invalidateSchema(), namespace, sql);
+      return planStatement(sessions, catalog.invalidateSchema(), namespace, sql);
     }
   }
 
-  public Plan getPlan(SessionSupplier sessions, Schema schema, String namespace, String sql)
-      throws SQLException {
-    Entry entry = entries.getIfPresent(sql);
+  public PlannedStatement planStatement(
+      SessionSupplier sessions, Schema schema, String namespace, String sql) throws SQLException {
+    PlannedStatement entry = entries.getIfPresent(sql);
     if (entry != null
         && (entry.plan instanceof Plan.Unmodified
             || (entry.schema.equals(schema) && entry.namespace.equals(namespace)))) {
-      return entry.plan;
+      return entry;
     }
     ParsedStatement statement =
         entry != null ? entry.statement : StatementParser.parseStatement(sql, dialect.getSyntax());
     Resolver resolver = new Resolver(sessions, schema, namespace);
-    Plan plan = resolver.createPlan(statement);
+    SessionUse sessionUse =
+        entry != null ? entry.sessionUse : SessionUse.classifyStatement(sql, dialect.getSyntax());
+    PlannedStatement planned =
+        new PlannedStatement(
+            statement, sessionUse, namespace, schema, resolver.createPlan(statement));
     if (!resolver.hasMissingTable) {
-      entries.put(sql, new Entry(statement, namespace, schema, plan));
+      entries.put(sql, planned);
     }
-    return plan;
+    return planned;
   }
 
   /** Binds one statement to its tables. */

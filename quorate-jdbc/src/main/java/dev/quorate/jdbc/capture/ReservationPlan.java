@@ -5,7 +5,6 @@ import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.Parameters;
-import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.Operand.Delta;
@@ -16,7 +15,6 @@ import dev.quorate.jdbc.undo.Change.Layout;
 import dev.quorate.jdbc.undo.Counters;
 import dev.quorate.protocol.LockKey;
 import java.math.BigDecimal;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +22,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@code UPDATE ... SET counter = counter ± amount WHERE key = ...} under a reservation. A
- * debit applies now, within the lower bound. A credit waits for the global commit, so that nobody
+ * Runs {@code UPDATE ... SET counter = counter ± amount WHERE ...} on one row under a reservation.
+ * A debit applies now, within the lower bound. A credit waits for the global commit, so that nobody
  * spends an amount that may be undone. Any other execution takes the write lock.
  */
 final class ReservationPlan implements Plan.Write {
@@ -77,6 +75,7 @@ final class ReservationPlan implements Plan.Write {
     boolean isReservable =
         statement.kind() == WriteKind.UPDATE
             && counters.size() == statement.assignments().size()
+            && !statement.selection().isJoin()
             && statement.selection().limitClause().isEmpty();
     return isReservable
         ? new ReservationPlan(statement, selector, counters, exclusivePlan)
@@ -86,7 +85,15 @@ final class ReservationPlan implements Plan.Write {
   @Override
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
-    Reservation reservation = findReservation(capture, parameters);
+    List<BigDecimal> amounts = evaluateAmounts(capture, parameters);
+    Reservation reservation = null;
+    if (amounts != null) {
+      List<Tuple> images = computeKeyImages(parameters);
+      if (images == null && mayRead) {
+        images = selector.previewRows(capture.getSession(), parameters);
+      }
+      reservation = createReservation(capture, images, amounts);
+    }
     if (reservation == null) {
       exclusivePlan.predictLocks(capture, parameters, mayRead);
     } else {
@@ -97,23 +104,42 @@ final class ReservationPlan implements Plan.Write {
   @Override
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
-    Reservation reservation = findReservation(capture, parameters);
+    List<BigDecimal> amounts = evaluateAmounts(capture, parameters);
+    List<Tuple> keyImages = computeKeyImages(parameters);
+    Reservation reservation = null;
+    if (amounts != null) {
+      List<Tuple> images =
+          keyImages != null ? keyImages : selector.lockRows(capture.getSession(), parameters);
+      reservation = createReservation(capture, images, amounts);
+    }
     if (reservation == null) {
       return exclusivePlan.execute(capture, parameters, keyRequest);
     }
     capture.beginStatement();
     capture.getLocks().addReservationKey(reservation.lockKey);
-    return reservation.isDebit()
-        ? applyDebit(capture, reservation, parameters, keyRequest)
-        : deferCredit(capture, reservation, parameters);
+    if (reservation.isDebit()) {
+      return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
+    }
+    // A locking read, since a local writer that has passed its lock check may yet delete the row.
+    List<Tuple> keys =
+        keyImages == null
+            ? List.of(reservation.key)
+            : table.selectKeys(selector.lockRows(capture.getSession(), parameters));
+    for (Tuple key : keys) {
+      deferCredits(capture, key, reservation.amounts);
+    }
+    return new WriteResult(keys.size(), null);
   }
 
-  /** Returns null if this execution needs the write lock, or already has it. */
-  private @Nullable Reservation findReservation(Capture capture, Parameters parameters)
+  private @Nullable List<Tuple> computeKeyImages(Parameters parameters) throws SQLException {
+    List<Tuple> keys = selector.computeKeys(parameters);
+    return keys == null ? null : keys.stream().map(table::createKeyImage).toList();
+  }
+
+  /** Returns the signed amount of each counter, or null if they need the write lock. */
+  private @Nullable List<BigDecimal> evaluateAmounts(Capture capture, Parameters parameters)
       throws SQLException {
-    BranchState branch = capture.getBranch();
-    List<Tuple> keys = branch == null ? null : selector.computeKeys(parameters);
-    if (branch == null || keys == null || keys.size() != 1) {
+    if (capture.getBranch() == null) {
       return null;
     }
     List<BigDecimal> amounts = new ArrayList<>();
@@ -131,10 +157,20 @@ final class ReservationPlan implements Plan.Write {
       }
       amounts.add(amount);
     }
-    LockKey lockKey = table.getLockKeyFormat().createRowKey(table.createKeyImage(keys.get(0)));
+    return amounts;
+  }
+
+  /** Returns null unless {@code images} is one row whose write lock the branch does not hold. */
+  private @Nullable Reservation createReservation(
+      Capture capture, @Nullable List<Tuple> images, List<BigDecimal> amounts) {
+    BranchState branch = capture.getBranch();
+    if (branch == null || images == null || images.size() != 1) {
+      return null;
+    }
+    LockKey lockKey = table.getLockKeyFormat().createRowKey(images.get(0));
     return lockKey == null || branch.holdsWriteLock(lockKey)
         ? null
-        : new Reservation(keys.get(0), lockKey, amounts);
+        : new Reservation(table.getKey().selectValues(images.get(0)), lockKey, amounts);
   }
 
   /** An amount that the column would round cannot be undone by its negation. */
@@ -147,14 +183,22 @@ final class ReservationPlan implements Plan.Write {
     return !Parameters.UNKNOWN_VALUE.equals(table.convertValue(counter.columnIndex, magnitude));
   }
 
+  /** Unless the statement {@code namesKey}, a query has evaluated its predicate. */
   private WriteResult applyDebit(
-      Capture capture, Reservation reservation, Parameters parameters, KeyRequest keyRequest)
+      Capture capture,
+      Reservation reservation,
+      boolean namesKey,
+      Parameters parameters,
+      KeyRequest keyRequest)
       throws SQLException {
-    SqlBuilder sql =
-        new SqlBuilder("")
-            .appendFragment("", statement.head(), parameters)
-            .appendFragment(" WHERE (", statement.selection().predicate(), parameters)
-            .appendText(")");
+    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
+    if (namesKey) {
+      sql.appendFragment(" WHERE (", statement.selection().predicate(), parameters).appendText(")");
+    } else {
+      table
+          .getKey()
+          .bindValues(sql.appendText(" WHERE " + table.getKeyPredicate()), reservation.key);
+    }
     for (int index = 0; index < counters.size(); index++) {
       Counter counter = counters.get(index);
       BigDecimal minimum = counter.lowerBound.subtract(reservation.amounts.get(index));
@@ -169,7 +213,7 @@ final class ReservationPlan implements Plan.Write {
     WriteResult result =
         WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters).result();
     if (result.updateCount() == 0) {
-      if (matchesRow(capture.getSession(), parameters)) {
+      if (!selector.lockRows(capture.getSession(), parameters).isEmpty()) {
         throw Capture.createBoundViolation(table, counters.get(0).columnIndex);
       }
       return result;
@@ -182,32 +226,14 @@ final class ReservationPlan implements Plan.Write {
     return result;
   }
 
-  private WriteResult deferCredit(Capture capture, Reservation reservation, Parameters parameters)
-      throws SQLException {
-    if (!matchesRow(capture.getSession(), parameters)) {
-      return new WriteResult(0, null);
-    }
+  private void deferCredits(Capture capture, Tuple key, List<BigDecimal> amounts) {
     capture.markWritten();
     for (int index = 0; index < counters.size(); index++) {
-      BigDecimal amount = reservation.amounts.get(index);
-      if (amount.signum() > 0) {
+      if (amounts.get(index).signum() > 0) {
         capture
             .getPendingCredits()
-            .deferCredit(counters.get(index).layout, reservation.key, amount);
+            .deferCredit(counters.get(index).layout, key, amounts.get(index));
       }
     }
-    return new WriteResult(1, null);
-  }
-
-  /** A locking read, since a local writer that passed its lock check may yet delete the row. */
-  private boolean matchesRow(Session session, Parameters parameters) throws SQLException {
-    SqlBuilder query =
-        new SqlBuilder("")
-            .appendFragment("", statement.selection().prefix(), parameters)
-            .appendText(" SELECT 1");
-    selector
-        .appendClauses(query, parameters)
-        .appendText(session.getDialect().getLockingClause(null));
-    return session.executeQuery(query, ResultSet::next);
   }
 }

@@ -146,7 +146,7 @@ final class RowSelector {
   }
 
   /** Appends the statement's clauses from FROM on. */
-  SqlBuilder appendClauses(SqlBuilder query, Parameters parameters) throws SQLException {
+  private SqlBuilder appendClauses(SqlBuilder query, Parameters parameters) throws SQLException {
     for (int index = 0; index < selection.sources().size(); index++) {
       query.appendFragment(
           index == 0 ? " FROM " : ", ", selection.sources().get(index), parameters);

@@ -14,7 +14,7 @@ public final class Catalog {
 
   private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
 
-  private record Generation(Schema schema, long version, long creationNanos) {}
+  private record Generation(Schema schema, long version, long verificationNanos) {}
 
   private final Dialect dialect;
   private final Declarations declarations;
@@ -25,28 +25,23 @@ public final class Catalog {
     this.dialect = dialect;
     this.declarations = declarations;
     versionSql = dialect.getSchemaVersionSql().orElse(null);
-    current = createGeneration(UNKNOWN_VERSION);
+    current = new Generation(new Schema(dialect, declarations), UNKNOWN_VERSION, System.nanoTime());
   }
 
   public Schema getSchema() {
     Generation generation = current;
-    if (generation.version == UNKNOWN_VERSION
-        && System.nanoTime() - generation.creationNanos > MAX_AGE_NANOS) {
-      return invalidateSchema();
-    }
-    return generation.schema;
+    return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS
+        ? invalidateSchema()
+        : generation.schema;
   }
 
   /** Discards all definitions and returns the new, empty generation. */
   public Schema invalidateSchema() {
-    Generation generation = createGeneration(UNKNOWN_VERSION);
-    current = generation;
-    return generation.schema;
+    // What is loaded from now on is of the last known version, unless the version has changed.
+    return publishSchema(new Schema(dialect, declarations), current.version);
   }
 
-  /**
-   * Returns definitions of the database's schema version, if it has one, in a write transaction.
-   */
+  /** Returns definitions of the database's schema version, if it has one. */
   public Schema getVerifiedSchema(Session session) throws SQLException {
     if (versionSql == null) {
       return getSchema();
@@ -56,13 +51,15 @@ public final class Catalog {
             new SqlBuilder(versionSql), rows -> rows.next() ? rows.getLong(1) : UNKNOWN_VERSION);
     Generation generation = current;
     if (generation.version != version) {
-      generation = createGeneration(version);
-      current = generation;
+      return publishSchema(new Schema(dialect, declarations), version);
     }
-    return generation.schema;
+    return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS / 2
+        ? publishSchema(generation.schema, version)
+        : generation.schema;
   }
 
-  private Generation createGeneration(long version) {
-    return new Generation(new Schema(dialect, declarations), version, System.nanoTime());
+  private Schema publishSchema(Schema schema, long version) {
+    current = new Generation(schema, version, System.nanoTime());
+    return schema;
   }
 }

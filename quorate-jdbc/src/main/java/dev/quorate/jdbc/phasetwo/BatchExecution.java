@@ -157,7 +157,10 @@ final class BatchExecution {
               || failure instanceof SQLFeatureNotSupportedException
               || kind == FailureKind.CONSTRAINT
               || kind == FailureKind.DUPLICATE_KEY;
-      if (isConflict && (order instanceof Rollback || order instanceof Confirm)) {
+      if (!(order instanceof Rollback || order instanceof Confirm)) {
+        // The order touches only the undo table, so every other order would fail as well.
+        throw failure;
+      } else if (isConflict) {
         LOGGER.error("Transaction {} has a conflict and awaits an operator", transactionId);
         conflicts.add(new Conflict(order.transactionId(), String.valueOf(failure.getMessage())));
       } else {

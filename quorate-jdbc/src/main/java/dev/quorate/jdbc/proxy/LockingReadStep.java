@@ -40,6 +40,7 @@ record LockingReadStep(
   }
 
   private LockingReadPlan getPlan(Capture capture) throws SQLException {
-    return (LockingReadPlan) planner.getPlan(capture, capture.getSchema(), namespace, sql);
+    return (LockingReadPlan)
+        planner.planStatement(capture, capture.getSchema(), namespace, sql).plan();
   }
 }

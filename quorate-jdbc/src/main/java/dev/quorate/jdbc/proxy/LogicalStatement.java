@@ -7,7 +7,6 @@ import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
 import java.lang.reflect.Method;
-import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -124,19 +123,9 @@ final class LogicalStatement extends JdbcProxy {
       return commands.isEmpty()
           ? List.of()
           : execute(proxy, commands, true, preparedKeyRequest).updateCounts();
-    } catch (BatchUpdateException failure) {
-      throw failure;
     } catch (SQLException failure) {
       // No entry counts as applied: a batch that fails midway aborts its transaction.
-      SQLException batchFailure =
-          new BatchUpdateException(
-              failure.getMessage(),
-              failure.getSQLState(),
-              failure.getErrorCode(),
-              new int[0],
-              failure);
-      batchFailure.setNextException(failure);
-      throw batchFailure;
+      throw StatementRouter.createBatchFailure(failure, List.of());
     }
   }
 

@@ -4,11 +4,14 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.LockingReadPlan;
 import dev.quorate.jdbc.capture.Plan;
+import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Parameters.Argument;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.sql.SessionUse;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.transaction.LocalTransaction;
@@ -17,6 +20,7 @@ import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step.Access;
 import dev.quorate.jdbc.transaction.WriteStep;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
+import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -44,43 +48,83 @@ record StatementRouter(
       @Nullable DirectStep directStep) {}
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
-    List<Plan> plans = new ArrayList<>(1);
+    List<PlannedStatement> statements = new ArrayList<>(1);
     boolean areAllCaptured = true;
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
-      Plan plan = getPermittedPlan(command.sql());
-      plans.add(plan);
-      areAllCaptured &= plan instanceof Plan.Write;
+      PlannedStatement planned = planPermittedStatement(command.sql());
+      statements.add(planned);
+      // Each statement of a batch that uses the session must see the effect of the one before it.
+      areAllCaptured &=
+          planned.plan() instanceof Plan.Write
+              && (planned.sessionUse() == SessionUse.NONE || isPrepared || commands.size() == 1);
     }
-    if (areAllCaptured) {
-      return executeWrites(commands, isBatch);
-    } else if (plans.size() == 1) {
-      return executeDirectly(plans.get(0), commands, isBatch);
+    if (!areAllCaptured && statements.size() > 1) {
+      return executeSeparately(commands);
     }
+    SessionHolder holder = connection.getHolder();
+    PlannedStatement first = statements.get(0);
+    try {
+      holder.prepareStatementUse(first.sessionUse());
+    } catch (SQLException failure) {
+      throw connection.recordRefusal(failure);
+    }
+    Execution execution =
+        areAllCaptured
+            ? executeWrites(commands, isBatch)
+            : executeDirectly(first.plan(), commands, isBatch);
+    for (PlannedStatement planned : statements) {
+      holder.recordStatementUse(planned.sessionUse(), planned.statement() instanceof Insert);
+    }
+    return execution;
+  }
+
+  private Execution executeSeparately(List<Command> commands) throws SQLException {
     List<Long> updateCounts = new ArrayList<>();
     for (Command command : commands) {
-      Execution part = executeCommands(List.of(command), true);
-      updateCounts.addAll(part.updateCounts);
-      if (part.directStep != null) {
-        part.directStep.closeCursor();
+      try {
+        Execution part = executeCommands(List.of(command), true);
+        updateCounts.addAll(part.updateCounts);
+        if (part.directStep != null) {
+          part.directStep.closeCursor();
+        }
+      } catch (SQLException failure) {
+        throw createBatchFailure(failure, updateCounts);
       }
     }
     return new Execution(updateCounts, null, null, null);
   }
 
-  private Plan getPermittedPlan(String sql) throws SQLException {
+  /** {@code updateCounts} are those of the entries that stay applied. */
+  static SQLException createBatchFailure(SQLException failure, List<Long> updateCounts) {
+    if (failure instanceof BatchUpdateException) {
+      return failure;
+    }
+    SQLException batchFailure =
+        new BatchUpdateException(
+            failure.getMessage(),
+            failure.getSQLState(),
+            failure.getErrorCode(),
+            updateCounts.stream().mapToLong(Long::longValue).toArray(),
+            failure);
+    batchFailure.setNextException(failure);
+    return batchFailure;
+  }
+
+  private PlannedStatement planPermittedStatement(String sql) throws SQLException {
     Participant participant = connection.getParticipant();
     SessionHolder holder = connection.getHolder();
     try {
-      Plan plan = participant.planner().getPlan(holder, holder.getNamespace(), sql);
-      if (plan instanceof Plan.Uncaptured uncaptured
+      PlannedStatement planned =
+          participant.planner().planStatement(holder, holder.getNamespace(), sql);
+      if (planned.plan() instanceof Plan.Uncaptured uncaptured
           && !uncaptured.isExcluded()
           && TransactionContext.getCurrent() != null) {
         // The reason for the refusal, such as a trigger, may have been removed.
         participant.catalog().invalidateSchema();
-        plan = participant.planner().getPlan(holder, holder.getNamespace(), sql);
+        planned = participant.planner().planStatement(holder, holder.getNamespace(), sql);
       }
-      checkPermitted(plan, participant.isStrict());
-      return plan;
+      checkPermitted(planned.plan(), participant.isStrict());
+      return planned;
     } catch (SQLException refusal) {
       throw connection.recordRefusal(refusal);
     }
@@ -171,7 +215,9 @@ record StatementRouter(
     }
     if (kind == Direct.Kind.ADMINISTRATION) {
       participant.catalog().invalidateSchema();
-    } else if (kind == Direct.Kind.SESSION) {
+    }
+    // DDL can create a temporary table.
+    if (kind == Direct.Kind.SESSION || kind == Direct.Kind.ADMINISTRATION) {
       connection.getHolder().markSessionModified();
     }
   }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.sql.DataSource;
@@ -29,6 +30,7 @@ public final class SessionSource {
       new ConcurrentHashMap<>();
 
   private final Lock probeLock = new ReentrantLock();
+  private volatile boolean isOutageAssumed;
   private long nextProbeNanos = System.nanoTime();
   private volatile @Nullable SQLException connectionFailure;
 
@@ -67,13 +69,14 @@ public final class SessionSource {
   }
 
   /**
-   * Fails at once while the database is unreachable, so that branches take no global locks that
-   * they cannot use. One caller at a time probes the database.
+   * Fails while the database is unreachable, so that branches take no global locks that they cannot
+   * use. One caller at a time probes the database. The others wait briefly for the first probe,
+   * because most connection failures concern one connection only, and not at all for later ones.
    */
   public void checkAvailable() throws SQLException {
-    if (connectionFailure != null && probeLock.tryLock()) {
+    if (connectionFailure != null && tryStartProbe()) {
       try {
-        if (System.nanoTime() - nextProbeNanos >= 0) {
+        if (connectionFailure != null && System.nanoTime() - nextProbeNanos >= 0) {
           probeDatabase();
         }
       } finally {
@@ -87,15 +90,29 @@ public final class SessionSource {
     }
   }
 
+  private boolean tryStartProbe() {
+    try {
+      if (probeLock.tryLock(isOutageAssumed ? 0 : PROBE_INTERVAL_NANOS, TimeUnit.NANOSECONDS)) {
+        return true;
+      }
+      isOutageAssumed = true;
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return false;
+  }
+
   private void probeDatabase() {
     try (Connection connection = pool.getConnection()) {
       if (connection.isValid(PROBE_TIMEOUT_SECONDS)) {
         connectionFailure = null;
+        isOutageAssumed = false;
         return;
       }
     } catch (SQLException failure) {
       connectionFailure = failure;
     }
+    isOutageAssumed = true;
     nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
   }
 

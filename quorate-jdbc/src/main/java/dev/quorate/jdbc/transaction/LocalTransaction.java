@@ -146,7 +146,7 @@ public final class LocalTransaction {
       throw failure;
     }
     endTransaction(vote);
-    holder.refreshNamespace();
+    holder.recordTransactionEnd();
   }
 
   /** Rolls back. If the transaction is a branch that tried to write, the global one rolls back. */
@@ -157,7 +157,7 @@ public final class LocalTransaction {
       } finally {
         endTransaction(hasAttemptedWrite ? BranchVote.FAILED : BranchVote.READ_ONLY);
       }
-      holder.refreshNamespace();
+      holder.recordTransactionEnd();
     }
   }
 

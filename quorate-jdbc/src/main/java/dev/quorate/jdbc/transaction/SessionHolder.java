@@ -2,6 +2,8 @@ package dev.quorate.jdbc.transaction;
 
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.sql.SessionUse;
+import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -35,6 +37,12 @@ public final class SessionHolder implements SessionSupplier {
   private volatile @Nullable Session session;
   private String namespace;
   private boolean isSessionModified;
+  private boolean readsGeneratedKey;
+  private boolean hasRunStatement;
+  private boolean hasLostGeneratedKey;
+
+  /** Whether the last insert belongs to the open transaction, so that a replay repeats it. */
+  private boolean isKeyReplayable;
 
   public SessionHolder(Participant participant) {
     this.participant = participant;
@@ -77,11 +85,37 @@ public final class SessionHolder implements SessionSupplier {
     refreshNamespace();
   }
 
-  /** Reads the namespace if the application may have changed it; the end of a transaction can. */
-  void refreshNamespace() throws SQLException {
+  /** Follows the end of a transaction, which can revert a change of the namespace. */
+  void recordTransactionEnd() throws SQLException {
+    isKeyReplayable = false;
+    refreshNamespace();
+  }
+
+  private void refreshNamespace() throws SQLException {
     Session current = session;
     if (isSessionModified && current != null) {
       namespace = current.getDialect().readNamespace(current.getConnection());
+    }
+  }
+
+  /** Precedes every statement of the application. */
+  public void prepareStatementUse(SessionUse use) throws SQLException {
+    readsGeneratedKey = use == SessionUse.READS_GENERATED_KEY;
+    if (readsGeneratedKey && hasLostGeneratedKey) {
+      throw SqlErrors.createSerializationFailure(
+          "the session's last generated key was lost in a wait for a global lock; use getGeneratedKeys",
+          null);
+    }
+  }
+
+  /** Follows every successful statement of the application. */
+  public void recordStatementUse(SessionUse use, boolean isInsert) throws SQLException {
+    hasRunStatement = true;
+    hasLostGeneratedKey &= !isInsert;
+    Session current = session;
+    isKeyReplayable = current != null && current.isInTransaction() && (isKeyReplayable || isInsert);
+    if (use == SessionUse.CHANGES_STATE) {
+      markSessionModified();
     }
   }
 
@@ -93,8 +127,19 @@ public final class SessionHolder implements SessionSupplier {
     cursors.remove(cursor);
   }
 
+  /**
+   * Returns whether the application has used the session, so that it is kept if there is no wait.
+   */
+  boolean isInUse() {
+    return session != null && (hasRunStatement || isSessionModified);
+  }
+
+  /** Returns whether the session must be kept even through a wait. */
   boolean isPinned() {
-    return session != null && (isSessionModified || cursors.stream().anyMatch(Cursor::pinsSession));
+    return session != null
+        && (isSessionModified
+            || readsGeneratedKey
+            || cursors.stream().anyMatch(Cursor::pinsSession));
   }
 
   /** Rolls back and returns the physical connection, if one is borrowed. */
@@ -116,6 +161,8 @@ public final class SessionHolder implements SessionSupplier {
     } finally {
       cursors.clear();
       session = null;
+      hasLostGeneratedKey |= hasRunStatement && !isKeyReplayable;
+      hasRunStatement = false;
       namespace = defaultNamespace;
       isSessionModified = false;
     }

@@ -81,7 +81,7 @@ final class StepRunner {
       if (!locks.confirmLocks(missing)) {
         resolveConflict(missing);
       }
-    } else if (!holder.isPinned() || !locks.confirmLocks(missing)) {
+    } else if (!holder.isInUse() || !locks.confirmLocks(missing)) {
       awaitLocks(missing);
     }
   }

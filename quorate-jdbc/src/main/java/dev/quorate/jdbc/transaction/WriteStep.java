@@ -82,7 +82,7 @@ public final class WriteStep implements Step {
   }
 
   private Plan.Write getPlan(Capture capture, Command command) throws SQLException {
-    Plan plan = planner.getPlan(capture, capture.getSchema(), namespace, command.sql);
+    Plan plan = planner.planStatement(capture, capture.getSchema(), namespace, command.sql).plan();
     if (plan instanceof Plan.Write write) {
       return write;
     }
