@@ -23,9 +23,10 @@ interface ConnectionSource extends DataSource {
   @Override
   default void setLogWriter(PrintWriter writer) {}
 
+  /** HikariCP waits this many seconds for its threads when it closes. */
   @Override
   default int getLoginTimeout() {
-    return 0;
+    return 5;
   }
 
   @Override

@@ -25,6 +25,9 @@ public final class SqlDatabase {
   private static final int ORDER_TABLE_INDEX = -1;
   private static final int FETCH_ROW_COUNT = 10_000;
 
+  /** Rows are created in advance, and take about 16 bytes each in SQLite. */
+  private static final long MAX_ROW_COUNT = 1_000_000_000;
+
   private final Catalog catalog;
   private final Catalog.Database database;
   private final String jdbcUrl;
@@ -48,6 +51,11 @@ public final class SqlDatabase {
     List<String> statements =
         new ArrayList<>(QuorateSchema.getStatements(product.getDialectName()));
     for (Table table : catalog.listTables(database)) {
+      if (table.rowCount() > MAX_ROW_COUNT) {
+        throw new IllegalArgumentException(
+            "Table %s has row_count %s; SQL participants allow %s, and memory participants any"
+                .formatted(table.name(), table.rowCount(), MAX_ROW_COUNT));
+      }
       String name = product.quoteTable(table);
       statements.add(
           "CREATE TABLE %s (id %s, amount BIGINT NOT NULL)"

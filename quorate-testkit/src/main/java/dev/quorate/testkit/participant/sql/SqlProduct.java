@@ -68,7 +68,7 @@ sealed interface SqlProduct permits SqliteProduct, PostgresqlProduct, MariadbPro
 
   /** Runs {@code sql} on an idle connection and leaves no transaction open. */
   static void executeSessionSql(Connection connection, String sql) throws SQLException {
-    try (java.sql.Statement statement = connection.createStatement()) {
+    try (var statement = connection.createStatement()) {
       statement.execute(sql);
     }
     if (!connection.getAutoCommit()) {
