@@ -1,0 +1,329 @@
+package dev.quorate.jdbc.tcc;
+
+import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CANCEL;
+import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CONFIRM;
+import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.SHIP;
+import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.TRY;
+import static dev.quorate.jdbc.tcc.TccInstance.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.tcc.BranchRecord;
+import dev.quorate.client.tcc.TccOptions;
+import dev.quorate.client.tcc.TccStore;
+import dev.quorate.client.tcc.TryRejectedException;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ScratchDatabase;
+import dev.quorate.jdbc.tcc.ExternalSystem.Call;
+import dev.quorate.jdbc.tcc.ExternalSystem.Operation;
+import dev.quorate.jdbc.tcc.ExternalSystem.Order;
+import dev.quorate.server.EmbeddedCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@ParameterizedClass
+@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
+class TccParticipantTest {
+  private static final TccOptions OPTIONS = new TccOptions(4, TIMEOUT, Duration.ofMillis(1));
+
+  private static EmbeddedCluster cluster;
+  private static QuorateClient initiator;
+
+  @Parameter Engine engine;
+
+  private final ExternalSystem external = new ExternalSystem();
+  private final List<TccInstance> instances = new ArrayList<>();
+  private ScratchDatabase database;
+  private HikariDataSource pool;
+  private TccStore store;
+  private TccInstance instance;
+  private GlobalTransaction transaction;
+  private Order order;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = EmbeddedCluster.start(directory, 1, 1);
+    initiator = TccInstance.connectClient(cluster.getSeeds());
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    initiator.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void beginTransaction() throws Exception {
+    database = new ScratchDatabase(engine);
+    pool = new HikariDataSource();
+    pool.setJdbcUrl(database.getUrl());
+    pool.setMaximumPoolSize(2);
+    pool.setAutoCommit(false);
+    store =
+        JdbcTccStore.open(
+            database.getName(), pool, DataSourceOptions.builder().skipDurabilityCheck().build());
+    instance = startInstance();
+    transaction = initiator.begin(TIMEOUT);
+    order = new Order(transaction.getId(), "it's \"naïve\" 🛒 \\ \0");
+  }
+
+  @AfterEach
+  void stopInstances() throws Exception {
+    transaction.close();
+    instances.forEach(TccInstance::close);
+    pool.close();
+    database.close();
+  }
+
+  @Test
+  void commitConfirmsInOrderAndShipsOnlyThen() {
+    instance.payAndShip(order);
+    assertThat(getOperations()).containsExactly(TRY);
+
+    transaction.commit();
+
+    assertThat(readSettledOperations()).containsExactly(TRY, CONFIRM, SHIP);
+  }
+
+  @Test
+  void rollbackCancelsInReverseOrderAndShipsNothing() {
+    instance.payAndShip(order);
+    instance.payAndShip(order);
+
+    transaction.rollback();
+
+    assertThat(readSettledOperations()).containsExactly(TRY, TRY, CANCEL, CANCEL);
+    List<String> keys = getCalls().stream().map(Call::idempotencyKey).toList();
+    assertThat(keys).containsExactly(keys.get(0), keys.get(1), keys.get(1), keys.get(0));
+    assertThat(keys.get(0)).isNotEqualTo(keys.get(1));
+  }
+
+  @Test
+  void anotherInstanceConfirmsWithTheStoredRequestAndResult() {
+    instance.payAndShip(order);
+    instance.gateway.beforeCall = operation -> throwOutage();
+    transaction.commit();
+    instance.close();
+
+    startInstance();
+
+    assertThat(readSettledOperations()).containsExactly(TRY, CONFIRM, SHIP);
+    Call confirm = getCalls().get(1);
+    assertThat(confirm.order()).isEqualTo(order);
+    assertThat(confirm.result().code()).isEqualTo("code-" + getCalls().get(0).idempotencyKey());
+  }
+
+  @Test
+  void failedConfirmIsRetriedAndDelaysTheShipment() {
+    instance.payAndShip(order);
+    AtomicInteger failureCount = new AtomicInteger();
+    instance.gateway.beforeCall =
+        operation -> {
+          if (operation == CONFIRM && failureCount.getAndIncrement() < 2) {
+            throwOutage();
+          }
+        };
+
+    transaction.commit();
+
+    assertThat(readSettledOperations()).containsExactly(TRY, CONFIRM, SHIP);
+  }
+
+  @Test
+  void duplicateOrderStartsNoCallback() {
+    instance.payAndShip(order);
+    TccInstance other = startInstance();
+    disconnectInstances();
+    List<PhaseTwoReport> concurrentReports = new CopyOnWriteArrayList<>();
+    instance.gateway.beforeCall = operation -> concurrentReports.add(deliverConfirm(other, 1_000));
+
+    deliverConfirm(instance, 1_000);
+    List<Operation> settledOperations = readSettledOperations();
+
+    waitUntil(() -> deliverConfirm(other, 1_000).equals(PhaseTwoReport.ALL_APPLIED));
+    assertThat(getOperations()).isEqualTo(settledOperations).containsExactly(TRY, CONFIRM, SHIP);
+    assertThat(concurrentReports)
+        .hasSize(2)
+        .containsOnly(
+            new PhaseTwoReport.Applied(List.of(transaction.getId()), List.of(), List.of()));
+  }
+
+  @Test
+  void orderOfReplacedLeaderStartsNoCallback() {
+    instance.payAndShip(order);
+    disconnectInstances();
+    instance.beforeStoreAccess =
+        methodName -> {
+          if (methodName.equals("replaceRecord")) {
+            store.raiseTerm(1_001);
+          }
+        };
+
+    deliverConfirm(instance, 1_000);
+
+    waitUntil(() -> store.raiseTerm(0) == 1_001);
+    assertThat(deliverConfirm(instance, 1_000)).isEqualTo(new PhaseTwoReport.Fenced(1_001));
+    assertThat(getOperations()).containsExactly(TRY);
+  }
+
+  @Test
+  void rollbackBeforeTheTryPreventsTryAndCancel() {
+    instance.beforeStoreAccess =
+        methodName -> {
+          if (methodName.equals("insertRecord") && !isWorkerThread()) {
+            transaction.rollback();
+            waitUntil(() -> !readRecords().isEmpty());
+          }
+        };
+
+    assertThatThrownBy(() -> instance.payAndShip(order)).hasMessageContaining("rolled back before");
+
+    assertThat(readSettledOperations()).isEmpty();
+  }
+
+  @Test
+  void tryThatArrivesAfterItsCancelIsCancelledAgain() {
+    instance.gateway.beforeCall = this::rollBackAndWaitForCancel;
+
+    assertThatThrownBy(() -> instance.payAndShip(order)).hasMessageContaining("rolled back during");
+
+    assertThat(readSettledOperations()).startsWith(CANCEL).contains(TRY).endsWith(CANCEL);
+    assertThat(getCalls().get(getCalls().size() - 1).result()).isNotNull();
+  }
+
+  @Test
+  void lateTryOfAnInstanceThatThenDiesIsCancelledAgain() {
+    instance.gateway.beforeCall =
+        operation -> {
+          instance.participant.close();
+          startInstance();
+          rollBackAndWaitForCancel(operation);
+        };
+    instance.gateway.afterCall = operation -> instance.kill();
+
+    assertThatThrownBy(() -> instance.payAndShip(order)).hasMessageContaining("killed");
+
+    waitUntil(() -> getOperations().lastIndexOf(CANCEL) > getOperations().indexOf(TRY));
+    assertThat(readRecords())
+        .extracting(BranchRecord::tryState)
+        .containsExactly(BranchRecord.TryState.RUNNING);
+  }
+
+  @Test
+  void swallowedFailureOfTryRollsBackAndIsCancelledRepeatedly() {
+    instance.gateway.afterCall =
+        operation -> {
+          if (operation == TRY) {
+            throwOutage();
+          }
+        };
+
+    assertThatThrownBy(() -> instance.payAndShip(order)).hasMessage("Intended outage");
+
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    assertThat(readSettledOperations()).hasSize(12).startsWith(TRY).containsOnly(TRY, CANCEL);
+  }
+
+  @Test
+  void rejectedTryRollsBackWithoutCancel() {
+    instance.gateway.afterCall =
+        operation -> {
+          throw new TryRejectedException("Declined");
+        };
+
+    assertThatThrownBy(() -> instance.payAndShip(order)).isInstanceOf(TryRejectedException.class);
+
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    assertThat(readSettledOperations()).containsExactly(TRY);
+  }
+
+  @Test
+  void invalidUseIsRefusedBeforeTheTry() {
+    Order oversized = new Order(transaction.getId(), "x".repeat(70_000));
+
+    assertThatThrownBy(() -> instance.payAndShip(oversized)).hasMessageContaining("limit is 65536");
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    assertThatThrownBy(() -> instance.payAndShip(order)).hasMessageContaining("thread has none");
+    assertThatThrownBy(() -> store.registerCluster("other")).hasMessageContaining("cluster other");
+    assertThat(getOperations()).isEmpty();
+  }
+
+  private TccInstance startInstance() {
+    TccInstance started = new TccInstance(cluster.getSeeds(), store, external, OPTIONS);
+    instances.add(started);
+    return started;
+  }
+
+  /** The real leader must not learn of the invented terms: it would stop its group. */
+  private void disconnectInstances() {
+    instances.forEach(connected -> connected.client.abort());
+  }
+
+  private void rollBackAndWaitForCancel(Operation operation) {
+    if (operation == TRY) {
+      transaction.rollback();
+      waitUntil(() -> getOperations().contains(CANCEL));
+    }
+  }
+
+  private PhaseTwoReport deliverConfirm(TccInstance receiver, long term) {
+    return receiver
+        .phaseTwoHandler
+        .applyBatch(
+            new PhaseTwoBatch(
+                term, List.of(), List.of(transaction.getId()), List.of(), List.of(), false))
+        .toCompletableFuture()
+        .join();
+  }
+
+  private List<Operation> readSettledOperations() {
+    waitUntil(() -> readRecords().isEmpty());
+    return getOperations();
+  }
+
+  private List<BranchRecord> readRecords() {
+    return store.readRecords(transaction.getId());
+  }
+
+  private List<Call> getCalls() {
+    return external.getCalls(transaction.getId());
+  }
+
+  private List<Operation> getOperations() {
+    return external.getOperations(transaction.getId());
+  }
+
+  private static boolean isWorkerThread() {
+    return Thread.currentThread().getName().startsWith("quorate-tcc");
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(5)).until(condition);
+  }
+
+  private static void throwOutage() {
+    throw new IllegalStateException("Intended outage");
+  }
+}
