@@ -27,6 +27,9 @@
     <module>quorate-server</module>
     <module>quorate-testkit</module>
     <module>quorate-cli</module>
+    <module>quorate-sdk</module>
+    <module>quorate-spring-boot-starter</module>
+    <module>quorate-spring-boot-4-tests</module>
   </modules>
 
   <properties>
@@ -82,6 +85,11 @@
       <dependency>
         <groupId>dev.quorate</groupId>
         <artifactId>quorate-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.quorate</groupId>
+        <artifactId>quorate-sdk</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -276,6 +284,19 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.9.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.3.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.12.0</version>
+          <configuration>
+            <doclint>none</doclint>
+            <quiet>true</quiet>
+            <detectOfflineLinks>false</detectOfflineLinks>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>org.xolstice.maven.plugins</groupId>

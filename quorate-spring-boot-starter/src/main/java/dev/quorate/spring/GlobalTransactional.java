@@ -1,0 +1,40 @@
+package dev.quorate.spring;
+
+import java.lang.annotation.Documented;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Inherited;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Runs a bean's method in a global transaction, which encloses any {@code @Transactional} one.
+ *
+ * <p>Any exception, checked or not, rolls the global transaction back. A method that began the
+ * transaction returns only if it committed; otherwise it throws {@link
+ * dev.quorate.client.TransactionRolledBackException} or {@link
+ * dev.quorate.client.OutcomeUnknownException}. As with {@code @Transactional}, a call through
+ * {@code this} is not intercepted.
+ */
+@Documented
+@Inherited
+@Retention(RetentionPolicy.RUNTIME)
+@Target({ElementType.METHOD, ElementType.TYPE})
+public @interface GlobalTransactional {
+  /** The timeout of a transaction that the method begins; 0 is {@code quorate.timeout}. */
+  long timeoutMs() default 0;
+
+  Propagation propagation() default Propagation.REQUIRED;
+
+  /** How a method relates to its caller's global transaction. */
+  enum Propagation {
+    /** Joins it, or begins one if there is none. */
+    REQUIRED,
+    /** Joins it, and fails if there is none, as when a caller has lost the header. */
+    MANDATORY,
+    /** Begins an independent one, which waits for the caller's row locks like any other. */
+    REQUIRES_NEW,
+    /** Runs outside it, so that the method's writes and failed calls do not affect it. */
+    NOT_SUPPORTED
+  }
+}

@@ -1,0 +1,94 @@
+package dev.quorate.spring;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.tcc.BranchAction;
+import dev.quorate.client.tcc.TccParticipant;
+import dev.quorate.client.tcc.TccStore;
+import dev.quorate.spring.executor.ExecutorPostProcessor;
+import dev.quorate.spring.jdbc.DataSourcePostProcessor;
+import dev.quorate.spring.jdbc.ManagedDataSource;
+import dev.quorate.spring.transaction.GlobalTransactionAdvisor;
+import java.sql.SQLException;
+import java.util.List;
+import javax.sql.DataSource;
+import org.springframework.aop.config.AopConfigUtils;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.beans.factory.support.BeanDefinitionRegistryPostProcessor;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.boot.sql.init.dependency.DependsOnDatabaseInitialization;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Lazy;
+import org.springframework.context.annotation.Role;
+import org.springframework.core.env.Environment;
+
+/** Connects to the cluster, and enlists data sources, executors and actions. */
+@AutoConfiguration
+@ConditionalOnBooleanProperty(name = "quorate.enabled", matchIfMissing = true)
+@EnableConfigurationProperties(QuorateProperties.class)
+public final class QuorateAutoConfiguration {
+  @Bean
+  @ConditionalOnMissingBean
+  QuorateClient quorateClient(QuorateProperties properties, Environment environment) {
+    String clientName = environment.getProperty("spring.application.name", "spring");
+    return QuorateClient.connect(properties.createClientConfig(clientName));
+  }
+
+  /** Without a proxy creator, as with {@code spring.aop.auto=false}, no advice would apply. */
+  @Bean
+  static BeanDefinitionRegistryPostProcessor quorateProxyCreatorRegistrar() {
+    return AopConfigUtils::registerAutoProxyCreatorIfNecessary;
+  }
+
+  @Bean
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  static GlobalTransactionAdvisor globalTransactionAdvisor(
+      ObjectProvider<QuorateClient> client, ObjectProvider<QuorateProperties> properties) {
+    return new GlobalTransactionAdvisor(client::getObject, () -> properties.getObject().timeout());
+  }
+
+  @Bean
+  static DataSourcePostProcessor quorateDataSourcePostProcessor(
+      ConfigurableListableBeanFactory beanFactory) {
+    return new DataSourcePostProcessor(beanFactory);
+  }
+
+  @Bean
+  static ExecutorPostProcessor quorateExecutorPostProcessor(
+      ConfigurableListableBeanFactory beanFactory) {
+    return new ExecutorPostProcessor(beanFactory);
+  }
+
+  @Bean
+  @ConditionalOnBean(BranchAction.class)
+  @ConditionalOnMissingBean
+  @DependsOnDatabaseInitialization
+  TccStore quorateTccStore(ObjectProvider<DataSource> dataSources, QuorateProperties properties)
+      throws SQLException {
+    DataSource dataSource = dataSources.getIfUnique();
+    if (dataSource == null || !dataSource.isWrapperFor(ManagedDataSource.class)) {
+      throw new IllegalStateException(
+          "Try-confirm-cancel actions need a TccStore bean, or a primary data source that has a"
+              + " resource name");
+    }
+    return dataSource.unwrap(ManagedDataSource.class).openTccStore(properties.tcc().resourceName());
+  }
+
+  /** It is never lazy, because orders for this service may be pending. */
+  @Bean
+  @Lazy(false)
+  @ConditionalOnBean(BranchAction.class)
+  @ConditionalOnMissingBean
+  TccParticipant quorateTccParticipant(
+      QuorateClient client,
+      TccStore store,
+      List<BranchAction> actions,
+      QuorateProperties properties) {
+    return TccParticipant.start(client, store, actions, properties.tcc().createOptions());
+  }
+}

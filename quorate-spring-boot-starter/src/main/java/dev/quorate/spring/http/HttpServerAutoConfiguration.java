@@ -1,0 +1,77 @@
+package dev.quorate.spring.http;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.spring.QuorateProperties;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.core.Ordered;
+import org.springframework.web.servlet.HandlerExceptionResolver;
+import org.springframework.web.servlet.ModelAndView;
+
+/** Joins incoming requests to their callers' transactions. */
+@AutoConfiguration
+@ConditionalOnBooleanProperty(name = "quorate.enabled", matchIfMissing = true)
+public final class HttpServerAutoConfiguration {
+  /** Before Spring Security and the application's filters, so that it sees their failures. */
+  private static final int FILTER_ORDER = Ordered.HIGHEST_PRECEDENCE + 10;
+
+  private HttpServerAutoConfiguration() {}
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  static class Servlets {
+    @Bean
+    FilterRegistrationBean<Filter> quorateTransactionFilter(
+        QuorateClient client, QuorateProperties properties) {
+      FilterRegistrationBean<Filter> registration =
+          new FilterRegistrationBean<>(
+              new TransactionFilter(client, properties.joinIncomingRequests()));
+      registration.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);
+      registration.setOrder(FILTER_ORDER);
+      return registration;
+    }
+  }
+
+  /** Sees every exception of a controller before an exception handler maps it to a status. */
+  @Configuration(value = "quorateExceptionObserver", proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  @ConditionalOnClass(HandlerExceptionResolver.class)
+  static class ExceptionObserver implements HandlerExceptionResolver, Ordered {
+    @Override
+    public int getOrder() {
+      return HIGHEST_PRECEDENCE;
+    }
+
+    @Override
+    public @Nullable ModelAndView resolveException(
+        HttpServletRequest request,
+        HttpServletResponse response,
+        @Nullable Object handler,
+        Exception exception) {
+      TransactionFilter.markRollbackOnly(request);
+      return null;
+    }
+  }
+
+  /** A WebFlux handler would silently write outside its caller's transaction. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.REACTIVE)
+  @ConditionalOnBooleanProperty(name = "quorate.join-incoming-requests", matchIfMissing = true)
+  static class ReactiveServerRefusal {
+    ReactiveServerRefusal() {
+      throw new IllegalStateException(
+          "A WebFlux server cannot join incoming requests to global transactions. Use a servlet"
+              + " server, or set quorate.join-incoming-requests to false");
+    }
+  }
+}

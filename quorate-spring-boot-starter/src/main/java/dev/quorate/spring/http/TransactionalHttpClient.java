@@ -1,0 +1,165 @@
+package dev.quorate.spring.http;
+
+import dev.quorate.client.TransactionContext;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.Authenticator;
+import java.net.CookieHandler;
+import java.net.ProxySelector;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.PushPromiseHandler;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
+
+/** Propagates the calling thread's global transaction through the JDK's HTTP client. */
+@SuppressWarnings("MissingOverride") // Java 21 added the lifecycle methods.
+public final class TransactionalHttpClient extends HttpClient {
+  private final HttpClient delegate;
+
+  private TransactionalHttpClient(HttpClient delegate) {
+    this.delegate = delegate;
+  }
+
+  /** Returns a client that sends through {@code client}. Beans are wrapped automatically. */
+  public static HttpClient wrap(HttpClient client) {
+    return client instanceof TransactionalHttpClient ? client : new TransactionalHttpClient(client);
+  }
+
+  @Override
+  public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler)
+      throws IOException, InterruptedException {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context == null) {
+      return delegate.send(request, handler);
+    }
+    HttpResponse<T> response = null;
+    try {
+      response = delegate.send(addHeader(request, context), handler);
+      return response;
+    } finally {
+      recordResult(context, response);
+    }
+  }
+
+  @Override
+  public <T> CompletableFuture<HttpResponse<T>> sendAsync(
+      HttpRequest request, BodyHandler<T> handler) {
+    return sendAsync(request, handler, null);
+  }
+
+  @Override
+  public <T> CompletableFuture<HttpResponse<T>> sendAsync(
+      HttpRequest request, BodyHandler<T> handler, @Nullable PushPromiseHandler<T> pushHandler) {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context == null) {
+      return delegate.sendAsync(request, handler, pushHandler);
+    }
+    CompletableFuture<HttpResponse<T>> result =
+        delegate
+            .sendAsync(addHeader(request, context), handler, pushHandler)
+            .whenComplete((response, failure) -> recordResult(context, response));
+    // The caller can fail the result itself, through cancel or orTimeout.
+    var unused = result.whenComplete((response, failure) -> recordResult(context, response));
+    return result;
+  }
+
+  @Override
+  public Optional<CookieHandler> cookieHandler() {
+    return delegate.cookieHandler();
+  }
+
+  @Override
+  public Optional<Duration> connectTimeout() {
+    return delegate.connectTimeout();
+  }
+
+  @Override
+  public Redirect followRedirects() {
+    return delegate.followRedirects();
+  }
+
+  @Override
+  public Optional<ProxySelector> proxy() {
+    return delegate.proxy();
+  }
+
+  @Override
+  public SSLContext sslContext() {
+    return delegate.sslContext();
+  }
+
+  @Override
+  public SSLParameters sslParameters() {
+    return delegate.sslParameters();
+  }
+
+  @Override
+  public Optional<Authenticator> authenticator() {
+    return delegate.authenticator();
+  }
+
+  @Override
+  public Version version() {
+    return delegate.version();
+  }
+
+  @Override
+  public Optional<Executor> executor() {
+    return delegate.executor();
+  }
+
+  @Override
+  public WebSocket.Builder newWebSocketBuilder() {
+    return delegate.newWebSocketBuilder();
+  }
+
+  public void shutdown() {
+    invokeLifecycleMethod("shutdown");
+  }
+
+  public void shutdownNow() {
+    invokeLifecycleMethod("shutdownNow");
+  }
+
+  public boolean isTerminated() {
+    return Objects.equals(invokeLifecycleMethod("isTerminated"), true);
+  }
+
+  public boolean awaitTermination(Duration timeout) {
+    return Objects.equals(invokeLifecycleMethod("awaitTermination", timeout), true);
+  }
+
+  private @Nullable Object invokeLifecycleMethod(String name, Object... arguments) {
+    Method method = ClassUtils.getMethodIfAvailable(HttpClient.class, name, (Class<?>[]) null);
+    return method == null ? null : ReflectionUtils.invokeMethod(method, delegate, arguments);
+  }
+
+  private static HttpRequest addHeader(HttpRequest request, TransactionContext context) {
+    return HttpRequest.newBuilder(request, (name, value) -> true)
+        .setHeader(TransactionContext.TRANSACTION_ID_HEADER, context.getHeaderValue())
+        .build();
+  }
+
+  private static void recordResult(TransactionContext context, @Nullable HttpResponse<?> response) {
+    if (response == null) {
+      context.markRollbackOnly();
+    } else {
+      RemoteCalls.recordResponse(
+          context,
+          response.statusCode(),
+          response.headers().firstValue(TransactionContext.ROLLBACK_ONLY_HEADER).orElse(null));
+    }
+  }
+}

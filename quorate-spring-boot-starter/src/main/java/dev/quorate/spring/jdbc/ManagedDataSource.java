@@ -1,0 +1,103 @@
+package dev.quorate.spring.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.tcc.TccStore;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
+import dev.quorate.protocol.ResourceName;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+
+/**
+ * The bean that replaces a pool. It creates the {@link QuorateDataSource} after schema migration,
+ * because Flyway refuses a new schema that has Quorate's tables, and because migrations may use any
+ * SQL. Its target is the pool, where Spring Boot looks for metrics and connection details.
+ */
+public final class ManagedDataSource extends DelegatingDataSource {
+  private final QuorateClient client;
+  private final ResourceName resourceName;
+  private final DataSourceOptions options;
+  private final BooleanSupplier isMigrationPending;
+  private final Lock creationLock = new ReentrantLock();
+  private volatile @Nullable QuorateDataSource wrapper;
+
+  ManagedDataSource(
+      DataSource pool,
+      QuorateClient client,
+      ResourceName resourceName,
+      DataSourceOptions options,
+      BooleanSupplier isMigrationPending) {
+    super(pool);
+    this.client = client;
+    this.resourceName = resourceName;
+    this.options = options;
+    this.isMigrationPending = isMigrationPending;
+  }
+
+  @Override
+  public Connection getConnection() throws SQLException {
+    return selectSource().getConnection();
+  }
+
+  @Override
+  public Connection getConnection(String username, String password) throws SQLException {
+    return selectSource().getConnection(username, password);
+  }
+
+  /** Opens a store in this database, named {@code storeName} or else after this resource. */
+  public TccStore openTccStore(@Nullable String storeName) throws SQLException {
+    if (resourceName.value().equals(storeName)) {
+      throw new IllegalArgumentException(
+          "quorate.tcc.resource-name must differ from the data source's name " + resourceName);
+    }
+    return JdbcTccStore.open(
+        storeName == null ? resourceName + "-tcc" : storeName, getPool(), options);
+  }
+
+  ResourceName getResourceName() {
+    return resourceName;
+  }
+
+  /** Returns the wrapper. Its creation starts phase two. */
+  QuorateDataSource obtainWrapper() throws SQLException {
+    QuorateDataSource existing = wrapper;
+    if (existing != null) {
+      return existing;
+    }
+    creationLock.lock();
+    try {
+      if (wrapper == null) {
+        wrapper = QuorateDataSource.wrap(client, resourceName.value(), getPool(), options);
+      }
+      return wrapper;
+    } finally {
+      creationLock.unlock();
+    }
+  }
+
+  void closeWrapper() {
+    if (wrapper != null) {
+      wrapper.close();
+    }
+  }
+
+  private DataSource selectSource() throws SQLException {
+    return isMigrationPending.getAsBoolean() && TransactionContext.getCurrent() == null
+        ? getPool()
+        : obtainWrapper();
+  }
+
+  private DataSource getPool() {
+    return requireNonNull(getTargetDataSource());
+  }
+}

@@ -1,0 +1,49 @@
+package dev.quorate.spring.transaction;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.spring.GlobalTransactional;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.aop.support.StaticMethodMatcherPointcutAdvisor;
+import org.springframework.core.Ordered;
+import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.core.annotation.AnnotationUtils;
+import org.springframework.util.ReflectionUtils;
+import org.springframework.util.function.SingletonSupplier;
+
+/** Applies global transactions to the methods and classes that are annotated. */
+public final class GlobalTransactionAdvisor extends StaticMethodMatcherPointcutAdvisor {
+  private static final long serialVersionUID = 1;
+
+  /** Outside {@code @Transactional}, whose local commit must precede the global one. */
+  public static final int ORDER = Ordered.LOWEST_PRECEDENCE - 100;
+
+  /** The arguments are suppliers because advisors are created before ordinary beans. */
+  public GlobalTransactionAdvisor(Supplier<QuorateClient> client, Supplier<Duration> timeout) {
+    super(
+        new GlobalTransactionInterceptor(
+            SingletonSupplier.of(client), SingletonSupplier.of(timeout)));
+    setOrder(ORDER);
+    setClassFilter(type -> AnnotationUtils.isCandidateClass(type, GlobalTransactional.class));
+  }
+
+  @Override
+  public boolean matches(Method method, Class<?> targetClass) {
+    return findAnnotation(method, targetClass) != null;
+  }
+
+  static @Nullable GlobalTransactional findAnnotation(Method method, Class<?> targetClass) {
+    if (ReflectionUtils.isObjectMethod(method)) {
+      return null;
+    }
+    GlobalTransactional annotation =
+        AnnotatedElementUtils.findMergedAnnotation(
+            AopUtils.getMostSpecificMethod(method, targetClass), GlobalTransactional.class);
+    return annotation != null
+        ? annotation
+        : AnnotatedElementUtils.findMergedAnnotation(targetClass, GlobalTransactional.class);
+  }
+}

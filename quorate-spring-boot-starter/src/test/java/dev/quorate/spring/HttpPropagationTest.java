@@ -1,0 +1,251 @@
+package dev.quorate.spring;
+
+import static dev.quorate.client.TransactionContext.ROLLBACK_ONLY_HEADER;
+import static dev.quorate.client.TransactionContext.TRANSACTION_ID_HEADER;
+import static dev.quorate.spring.Applications.readSettledEntries;
+import static java.net.http.HttpResponse.BodyHandlers.ofString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.spring.Transactions.IntendedFailure;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.web.client.RestClient;
+import org.springframework.web.client.RestTemplate;
+import org.springframework.web.reactive.function.client.WebClient;
+import reactor.core.publisher.Mono;
+
+@SuppressWarnings("removal") // Spring Boot 4.2 deprecates RestTemplate.
+class HttpPropagationTest {
+  private static final HttpClient PLAIN_CLIENT = HttpClient.newHttpClient();
+
+  private static ConfigurableApplicationContext participant;
+  private static ConfigurableApplicationContext caller;
+  private static Transactions transactions;
+  private static DataSource database;
+  private static String baseUrl;
+
+  /** Sends a request and returns the body of the response. */
+  interface Sender {
+    String sendRequest(String url) throws Exception;
+  }
+
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Caller {
+    @Bean
+    RestClient restClient() {
+      return RestClient.create();
+    }
+
+    @Bean
+    RestTemplate restTemplate() {
+      return new RestTemplate();
+    }
+
+    @Bean
+    WebClient webClient() {
+      return WebClient.create();
+    }
+
+    @Bean
+    HttpClient httpClient() {
+      return HttpClient.newHttpClient();
+    }
+  }
+
+  @BeforeAll
+  static void startServices(@TempDir Path directory) {
+    participant =
+        Applications.startApplication(
+            ParticipantService.class,
+            "spring.main.web-application-type=servlet",
+            "server.tomcat.threads.max=1",
+            "server.tomcat.threads.min-spare=1",
+            "spring.datasource.url=" + Applications.formatUrl(directory.resolve("participant.db")),
+            "spring.flyway.enabled=true",
+            "quorate.resource-name=participant");
+    caller =
+        Applications.startApplication(
+            Caller.class,
+            "spring.datasource.url=" + Applications.formatUrl(directory.resolve("caller.db")),
+            "quorate.resource-name=caller");
+    transactions = caller.getBean(Transactions.class);
+    database = participant.getBean(DataSource.class);
+    baseUrl = "http://127.0.0.1:" + participant.getEnvironment().getProperty("local.server.port");
+  }
+
+  @AfterAll
+  static void stopServices() {
+    caller.close();
+    participant.close();
+  }
+
+  static Stream<Named<Sender>> listSenders() throws ReflectiveOperationException {
+    // The package of RestTemplateBuilder differs between Spring Boot 3 and 4.
+    Object templateBuilder = caller.getBean("restTemplateBuilder");
+    RestTemplate builtTemplate =
+        (RestTemplate) templateBuilder.getClass().getMethod("build").invoke(templateBuilder);
+    RestClient builtClient = caller.getBean(RestClient.Builder.class).build();
+    RestClient restClient = caller.getBean(RestClient.class);
+    WebClient builtWebClient = caller.getBean(WebClient.Builder.class).build();
+    WebClient webClient = caller.getBean(WebClient.class);
+    HttpClient httpClient = caller.getBean(HttpClient.class);
+    return Stream.of(
+        Named.of("RestClient", url -> restClient.get().uri(url).retrieve().body(String.class)),
+        Named.of(
+            "RestClient.Builder", url -> builtClient.get().uri(url).retrieve().body(String.class)),
+        Named.of(
+            "RestTemplate",
+            url -> caller.getBean(RestTemplate.class).getForObject(url, String.class)),
+        Named.of("RestTemplateBuilder", url -> builtTemplate.getForObject(url, String.class)),
+        Named.of("WebClient", url -> createExchange(webClient, url).block()),
+        Named.of(
+            "second request of a WebClient.Builder chain",
+            url ->
+                createExchange(builtWebClient, baseUrl + "/context")
+                    .flatMap(body -> createExchange(builtWebClient, url))
+                    .toFuture()
+                    .get()),
+        Named.of(
+            "HttpClient", url -> httpClient.send(createRequest(url).build(), ofString()).body()),
+        Named.of(
+            "asynchronous HttpClient",
+            url -> httpClient.sendAsync(createRequest(url).build(), ofString()).get().body()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSenders")
+  void remoteWriteFollowsTheOutcome(Sender sender) throws Exception {
+    String committed = "committed-" + System.identityHashCode(sender);
+
+    transactions.runGlobal(() -> sender.sendRequest(baseUrl + "/insert/" + committed));
+    assertThatThrownBy(
+            () -> transactions.runAndFail(() -> sender.sendRequest(baseUrl + "/insert/undone")))
+        .isInstanceOf(IntendedFailure.class);
+
+    assertThat(readSettledEntries(database)).contains(committed).doesNotContain("undone");
+    assertThat(sender.sendRequest(baseUrl + "/context")).isEqualTo("null");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSenders")
+  void rollbackOnlyHeaderMarksTheCaller(Sender sender) {
+    assertRollback(
+        () -> {
+          assertThat(sender.sendRequest(baseUrl + "/fail-handled")).isEqualTo("handled");
+          assertThat(TransactionContext.getCurrent().isRollbackOnly()).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSenders")
+  void swallowedConnectionFailureRollsBack(Sender sender) throws Exception {
+    try (Socket reservedPort = new Socket()) {
+      reservedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      String url = "http://127.0.0.1:" + reservedPort.getLocalPort();
+
+      assertRollback(() -> assertThat(catchThrowable(() -> sender.sendRequest(url))).isNotNull());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/fail", "/fail-handled", "/fail-async", "/fail-in-filter"})
+  void failureRollsBackEvenIfTheCallerIgnoresTheResponse(String path) throws Exception {
+    assertRollback(
+        () -> {
+          sendPlainRequest("/insert/ignored", TransactionContext.getCurrent().getHeaderValue());
+          sendPlainRequest(path, TransactionContext.getCurrent().getHeaderValue());
+        });
+
+    assertThat(sendPlainRequest("/context", null).body()).isEqualTo("null");
+    assertThat(readSettledEntries(database)).doesNotContain("ignored");
+  }
+
+  @Test
+  void clientErrorWithoutExceptionCommits() throws Exception {
+    HttpResponse<String> response =
+        transactions.callGlobal(
+            () -> sendPlainRequest("/not-found", TransactionContext.getCurrent().getHeaderValue()));
+
+    assertThat(response.statusCode()).isEqualTo(404);
+    assertThat(response.headers().firstValue(ROLLBACK_ONLY_HEADER)).isEmpty();
+  }
+
+  @Test
+  void asynchronousHandlerJoinsTheTransaction() {
+    RestTemplate template = caller.getBean(RestTemplate.class);
+
+    assertThatThrownBy(
+            () ->
+                transactions.runAndFail(
+                    () -> template.getForObject(baseUrl + "/insert-async/async", String.class)))
+        .isInstanceOf(IntendedFailure.class);
+
+    assertThat(readSettledEntries(database)).doesNotContain("async");
+  }
+
+  @Test
+  void bindingThatHandlerLeavesOpenEndsWithItsRequest() throws Exception {
+    sendPlainRequest("/leave-context-bound", null);
+
+    assertThat(sendPlainRequest("/context", null).body()).isEqualTo("null");
+  }
+
+  @Test
+  void malformedHeaderIsRefused() throws Exception {
+    assertThat(sendPlainRequest("/insert/malformed", "not-an-id").statusCode()).isEqualTo(400);
+    assertThat(readSettledEntries(database)).doesNotContain("malformed");
+  }
+
+  @Test
+  void healthCheckCoversTheDatabase() throws Exception {
+    assertThat(sendPlainRequest("/actuator/health", null).body()).contains("\"status\":\"UP\"");
+    assertThat(participant.containsBean("dbHealthContributor")).isTrue();
+  }
+
+  private static void assertRollback(Transactions.Work work) {
+    assertThatThrownBy(() -> transactions.runGlobal(work))
+        .isInstanceOf(TransactionRolledBackException.class);
+  }
+
+  private static Mono<String> createExchange(WebClient client, String url) {
+    return client.get().uri(url).retrieve().bodyToMono(String.class);
+  }
+
+  private static HttpRequest.Builder createRequest(String url) {
+    return HttpRequest.newBuilder(URI.create(url));
+  }
+
+  private static HttpResponse<String> sendPlainRequest(String path, String transactionHeader)
+      throws Exception {
+    HttpRequest.Builder request = createRequest(baseUrl + path);
+    if (transactionHeader != null) {
+      request.header(TRANSACTION_ID_HEADER, transactionHeader);
+    }
+    return PLAIN_CLIENT.send(request.build(), ofString());
+  }
+}

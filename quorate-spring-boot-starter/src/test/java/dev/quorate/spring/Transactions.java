@@ -1,0 +1,66 @@
+package dev.quorate.spring;
+
+import dev.quorate.spring.GlobalTransactional.Propagation;
+import java.util.concurrent.Callable;
+import org.springframework.transaction.annotation.Transactional;
+
+/** A bean that runs a test's code under each combination of annotations. */
+class Transactions {
+  /** Work that may throw a checked exception. */
+  interface Work {
+    void run() throws Exception;
+  }
+
+  @GlobalTransactional
+  public void runGlobal(Work work) throws Exception {
+    work.run();
+  }
+
+  @GlobalTransactional
+  public <T> T callGlobal(Callable<T> work) throws Exception {
+    return work.call();
+  }
+
+  @Transactional
+  @GlobalTransactional
+  public void runGlobalAndLocal(Work work) throws Exception {
+    work.run();
+  }
+
+  @Transactional
+  public void runLocal(Work work) throws Exception {
+    work.run();
+  }
+
+  @GlobalTransactional(timeoutMs = 1_000)
+  public void runWithShortTimeout(Work work) throws Exception {
+    work.run();
+  }
+
+  @GlobalTransactional(propagation = Propagation.MANDATORY)
+  public void runMandatory(Work work) throws Exception {
+    work.run();
+  }
+
+  @GlobalTransactional(propagation = Propagation.REQUIRES_NEW)
+  public void runIndependent(Work work) throws Exception {
+    work.run();
+  }
+
+  @GlobalTransactional(propagation = Propagation.NOT_SUPPORTED)
+  public void runOutside(Work work) throws Exception {
+    work.run();
+  }
+
+  /** Runs {@code work} in a global transaction that then fails. */
+  @GlobalTransactional
+  public void runAndFail(Work work) throws Exception {
+    work.run();
+    throw new IntendedFailure();
+  }
+
+  /** It is checked, so {@code @Transactional} would commit. */
+  static final class IntendedFailure extends Exception {
+    private static final long serialVersionUID = 1;
+  }
+}
