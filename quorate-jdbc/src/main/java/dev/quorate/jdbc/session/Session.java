@@ -191,7 +191,9 @@ public final class Session implements AutoCloseable {
         sql,
         false,
         statement -> {
-          try (ResultSet rows = statement.executeQuery()) {
+          // Connector/J's executeQuery rejects a write with RETURNING.
+          statement.execute();
+          try (ResultSet rows = statement.getResultSet()) {
             return reader.readResult(rows);
           }
         });

@@ -142,6 +142,22 @@ public final class SessionHolder implements SessionSupplier {
             || cursors.stream().anyMatch(Cursor::pinsSession));
   }
 
+  /**
+   * Gives up a connection that failed with {@code failure}, and rethrows that if the application
+   * depends on the connection's state.
+   */
+  void discardSession(SQLException failure) throws SQLException {
+    boolean wasPinned = isPinned();
+    try {
+      releaseSession();
+    } catch (SQLException closeFailure) {
+      failure.addSuppressed(closeFailure);
+    }
+    if (wasPinned) {
+      throw failure;
+    }
+  }
+
   /** Rolls back and returns the physical connection, if one is borrowed. */
   public void releaseSession() throws SQLException {
     Session current = session;

@@ -127,8 +127,14 @@ final class StepRunner {
   private void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
     Session session = holder.findSession();
-    if (session != null) {
-      session.rollback();
+    try {
+      if (session != null) {
+        session.rollback();
+      }
+    } catch (SQLException closed) {
+      // The rollback aborted the connection, or the pool had evicted it, as HikariCP does when
+      // PostgreSQL reports that a schema change invalidated a prepared statement.
+      holder.discardSession(closed);
     }
     if (branch != null) {
       branch.getUndoRecord().truncateStatements(0);

@@ -5,11 +5,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.MethodSource;
 
-/** The base of tests that run once per engine, each on a new database. */
+/**
+ * The base of tests that run once per engine, each on a new database. A subclass lists its engines
+ * with {@code @MethodSource}.
+ */
 @ParameterizedClass
-@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
 abstract class EngineTest {
   @Parameter Engine engine;
 

@@ -20,14 +20,6 @@ final class MysqlCodecs {
   private static final String UTF8_PARAMETER = "CONVERT(CAST(? AS BINARY) USING utf8mb4)";
   private static final SqlTemplate CAST_TO_UNSIGNED = new SqlTemplate("CAST({} AS UNSIGNED)");
 
-  /** The zero TIMESTAMP has the Unix time 0, which no other value has. */
-  private static final ValueCodec TIMESTAMP_CODEC =
-      new DecimalCodec(
-          new SqlTemplate("CAST(UNIX_TIMESTAMP({}) AS DECIMAL(17, 6))"),
-          "REPLACE(FROM_UNIXTIME(CAST(? AS DECIMAL(17, 6))),"
-              + " '1970-01-01 00:00:00.000000', '0000-00-00 00:00:00')",
-          null);
-
   /** Dates, times, UUIDs and addresses, whose text is ASCII and canonical. */
   private static final ValueCodec CANONICAL_TEXT_CODEC =
       new MysqlTextCodec(
@@ -86,7 +78,7 @@ final class MysqlCodecs {
               "CAST(? AS DECIMAL(%d, %d))".formatted(type.precision(), type.scale()),
               new DecimalCodec.Limits(type.precision(), type.scale(), type.isUnsigned()));
       case "float", "double" -> new FloatingPointCodec();
-      case "timestamp" -> TIMESTAMP_CODEC;
+      case "timestamp" -> new TimestampCodec(isKeyColumn);
       case "date", "datetime", "time", "uuid", "inet4", "inet6" -> CANONICAL_TEXT_CODEC;
       case "json" -> JSON_CODEC;
       case "binary" -> new BinaryCodec(SqlTemplate.IDENTITY, type.maxLength(), type.maxLength());

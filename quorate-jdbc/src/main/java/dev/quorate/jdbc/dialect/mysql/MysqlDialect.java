@@ -162,7 +162,10 @@ final class MysqlDialect implements Dialect {
 
   @Override
   public FailureKind classifyFailure(SQLException failure) {
-    return MysqlErrors.classifyFailure(failure);
+    FailureKind kind = MysqlErrors.classifyFailure(failure);
+    return kind == FailureKind.LOCK_TIMEOUT && settings.rollsBackOnLockTimeout()
+        ? FailureKind.TRANSACTION_ROLLBACK
+        : kind;
   }
 
   @Override

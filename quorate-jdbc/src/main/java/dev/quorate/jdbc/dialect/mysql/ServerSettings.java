@@ -17,6 +17,7 @@ record ServerSettings(
     Set<String> sqlModes,
     boolean hasCaseSensitiveTableNames,
     long maxPacketBytes,
+    boolean rollsBackOnLockTimeout,
     boolean usesMariadbDriver) {
 
   static ServerSettings readSettings(ServerProduct product, Connection connection)
@@ -26,7 +27,7 @@ record ServerSettings(
         Queries.queryRows(
                 connection,
                 "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
-                    + " @@max_allowed_packet",
+                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout",
                 row ->
                     new ServerSettings(
                         product,
@@ -34,6 +35,7 @@ record ServerSettings(
                         Set.of(row.getString(2).split(",", -1)),
                         row.getInt(3) == 0,
                         row.getLong(4),
+                        row.getBoolean(5),
                         usesMariadbDriver))
             .get(0);
     if (settings.homeSchema.isEmpty()) {

@@ -10,7 +10,11 @@ public final class SqlStates {
   /** Classifies by the first two characters. A pool reports a closed connection with no state. */
   public static FailureKind classifyFailure(SQLException failure) {
     String state = failure.getSQLState();
-    if (state == null || state.startsWith("08")) {
+    if (state == null) {
+      boolean isClosed = String.valueOf(failure.getMessage()).endsWith("is closed");
+      return isClosed ? FailureKind.CONNECTION : FailureKind.STATEMENT;
+    }
+    if (state.startsWith("08")) {
       return FailureKind.CONNECTION;
     }
     if (state.startsWith("40")) {
