@@ -21,6 +21,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       CertificatesCommand.IssueService.class,
       CertificatesCommand.IssueOperator.class,
+      CertificatesCommand.IssueMonitor.class,
       CertificatesCommand.IssueNode.class,
       CertificatesCommand.CreateAuthority.class
     })
@@ -90,6 +91,17 @@ final class CertificatesCommand {
     @Override
     public Integer call() throws IOException {
       return issueCertificate(name, new Identity.Operator(), List.of());
+    }
+  }
+
+  @Command(name = "monitor", description = "Issue a certificate that only reads the metrics.")
+  static final class IssueMonitor extends IssueSubcommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the files.")
+    private String name = "";
+
+    @Override
+    public Integer call() throws IOException {
+      return issueCertificate(name, new Identity.Monitor(), List.of());
     }
   }
 

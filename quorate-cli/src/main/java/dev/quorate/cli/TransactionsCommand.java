@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
       TransactionsCommand.ListTransactions.class,
       TransactionsCommand.Show.class,
       TransactionsCommand.ListWaits.class,
+      TransactionsCommand.ListHotRows.class,
       TransactionsCommand.ListConflicts.class,
       TransactionsCommand.Resolve.class,
       TransactionsCommand.ListResolutions.class
@@ -127,12 +128,7 @@ final class TransactionsCommand {
 
     @Override
     void runOperation(TransactionAdmin admin) throws IOException {
-      TransactionReport report =
-          admin.inspectTransactions(List.of(TransactionIds.parse(transactionId))).getFirst();
-      if (report.outcome() == null) {
-        throw new IllegalArgumentException(
-            "transaction " + transactionId + " is of another cluster");
-      }
+      TransactionReport report = admin.inspectTransaction(TransactionIds.parse(transactionId));
       printResult(report, () -> printReport(report));
     }
 
@@ -184,6 +180,23 @@ final class TransactionsCommand {
                   "KEY",
                   "WAIT_MS",
                   "BLOCKED_BY"));
+    }
+  }
+
+  @Command(name = "hot-rows", description = "List the rows with the longest lock queues.")
+  static final class ListHotRows extends TransactionSubcommand {
+    @Mixin private final LimitOption limit = new LimitOption();
+
+    @Override
+    void runOperation(TransactionAdmin admin) throws IOException {
+      var keys = admin.listHotKeys(limit.getMaxCount());
+      printResult(
+          keys,
+          () ->
+              printTable(
+                  keys,
+                  each -> List.of(each.resourceName(), each.key(), each.waiterCount(), Math.round(each.holdMs()), each.refusalCount()),
+                  "RESOURCE", "KEY", "WAITERS", "HOLD_MS", "REFUSALS"));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.quorate.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
@@ -51,6 +53,12 @@ final class RawConnection implements AutoCloseable {
   Welcome sendHello(Hello.Builder hello) throws IOException {
     sendFrame(hello.build().toByteArray());
     return Welcome.parseFrom(readFrame());
+  }
+
+  /** Sends a request line and headers, and returns the whole response. */
+  String sendHttpRequest(String head) throws IOException {
+    sendBytes((head + "\r\n\r\n").getBytes(UTF_8));
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
   }
 
   void sendFrame(byte[] payload) throws IOException {

@@ -18,6 +18,11 @@ import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Hello.Purpose;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.AdminException;
+import dev.quorate.server.admin.TransactionAdmin;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.TlsConfig;
@@ -43,6 +48,11 @@ class TlsTest {
   private static CertificateAuthority authority;
   private static TlsConfig operator;
   private static TlsConfig service;
+  private static TlsConfig monitor;
+
+  /** Trusts the cluster, but has a certificate from another authority. */
+  private static TlsConfig stranger;
+
   private static EmbeddedCluster cluster;
   private static Address address;
 
@@ -52,6 +62,15 @@ class TlsTest {
     authority = CertificateAuthority.create(certificates);
     operator = authority.issueOperatorCertificate("operator");
     service = authority.issueServiceCertificate("stock", List.of("stock-*", "wallet"));
+    monitor =
+        authority.issueCertificate(
+            "monitor", new Identity.Monitor(), List.of(), Duration.ofDays(1));
+    TlsConfig foreign =
+        CertificateAuthority.create(directory.resolve("foreign"))
+            .issueOperatorCertificate("foreign");
+    stranger =
+        new TlsConfig(
+            operator.caCertificateFile(), foreign.certificateFile(), foreign.privateKeyFile());
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       authority.issueNodeCertificate(nodeId, HOSTS);
     }
@@ -104,7 +123,8 @@ class TlsTest {
             List.of(
                 readRefusal(node, peerHello.clone().setNodeId(3)),
                 readRefusal(node, createHello(Purpose.CLIENT)),
-                readRefusal(node, createHello(Purpose.ADMIN)),
+                readRefusal(monitor, createHello(Purpose.ADMIN)),
+                readRefusal(monitor, createHello(Purpose.CLIENT)),
                 readRefusal(service, peerHello),
                 readRefusal(service, createHello(Purpose.ADMIN)),
                 readRefusal(operator, peerHello),
@@ -113,16 +133,46 @@ class TlsTest {
   }
 
   @Test
-  void certificateOfAnotherAuthorityIsRefused() throws IOException {
-    TlsConfig foreign =
-        CertificateAuthority.create(directory.resolve("foreign"))
-            .issueOperatorCertificate("foreign");
-    TlsConfig trustingTheCluster =
-        new TlsConfig(
-            operator.caCertificateFile(), foreign.certificateFile(), foreign.privateKeyFile());
+  void callerWithoutATrustedCertificateLearnsNothing() throws IOException {
+    for (Purpose purpose :
+        List.of(Purpose.DISCOVERY, Purpose.CLIENT, Purpose.PEER, Purpose.ADMIN)) {
+      try (RawConnection connection = RawConnection.open(address, stranger, TLS_1_3)) {
+        Welcome welcome = connection.sendHello(createHello(purpose));
+        assertThat(welcome.getRefusal()).contains("from a trusted authority, is required");
+        assertThat(welcome.toBuilder().clearRefusal().build().getSerializedSize()).isZero();
+      }
+    }
+  }
 
-    assertThatIOException()
-        .isThrownBy(() -> readRefusal(trustingTheCluster, createHello(Purpose.DISCOVERY)));
+  @Test
+  void nodeCertificateReadsTheClusterButCannotChangeIt() throws IOException {
+    AdminClient asNode = AdminClient.create(List.of(address), cluster.getConfig(2).tls(), TIMEOUT);
+    TransactionAdmin admin = new TransactionAdmin(asNode, TIMEOUT);
+
+    assertThat(admin.listConflicts(0, 1)).isEmpty();
+    assertThatExceptionOfType(AdminException.class)
+        .isThrownBy(
+            () -> admin.resolveConflict(new ResourceName("wallet"), 1, UndoOrder.Mode.KEEP, ""))
+        .withMessageContaining("Only an operator");
+  }
+
+  @Test
+  void eachRoleReadsOnlyItsOwnHttpPaths() throws IOException {
+    assertThat(getPage(stranger, "/health")).startsWith("HTTP/1.1 200");
+    assertThat(getPage(monitor, "/metrics"))
+        .contains("quorate_certificate_expiry_timestamp_seconds");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> getPage(operator, "/api/details").startsWith("HTTP/1.1 200"));
+    assertThat(
+            List.of(
+                getPage(stranger, "/metrics"),
+                getPage(stranger, "/"),
+                getPage(stranger, "/api/status"),
+                getPage(service, "/metrics"),
+                getPage(service, "/api/status"),
+                getPage(monitor, "/api/details")))
+        .allSatisfy(response -> assertThat(response).startsWith("HTTP/1.1 403"));
   }
 
   @Test
@@ -190,6 +240,12 @@ class TlsTest {
   private static String readRefusal(TlsConfig tls, Hello.Builder hello) throws IOException {
     try (RawConnection connection = RawConnection.open(address, tls, TLS_1_3)) {
       return connection.sendHello(hello).getRefusal();
+    }
+  }
+
+  private static String getPage(TlsConfig tls, String path) throws IOException {
+    try (RawConnection connection = RawConnection.open(address, tls, TLS_1_3)) {
+      return connection.sendHttpRequest("GET " + path + " HTTP/1.1");
     }
   }
 

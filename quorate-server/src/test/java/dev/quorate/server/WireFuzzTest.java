@@ -42,6 +42,7 @@ class WireFuzzTest {
           "{'type':'list_transactions','group_id':0,'after_transaction_id':0,'max_count':10}",
           "{'type':'inspect_transactions','group_id':0,'transaction_ids':[1,-1,0]}",
           "{'type':'list_conflicts','group_id':0,'after_transaction_id':9223372036854775807,'max_count':1}",
+          "{'type':'list_hot_keys','group_id':0,'max_count':1}",
           "{'type':'list_lock_waits','group_id':0,'max_count':1000}",
           "{'type':'resolve_conflict','group_id':0,'resource_name':'stock-0','transaction_id':1,"
               + "'mode':'KEEP','note':''}",

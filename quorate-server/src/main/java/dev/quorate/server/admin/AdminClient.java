@@ -31,7 +31,8 @@ public final class AdminClient {
   /** The nodes of the latest status, so that the cluster is still found when the seeds are down. */
   private volatile List<Address> knownAddresses = List.of();
 
-  private AdminClient(List<Address> seeds, @Nullable TlsCredentials tls, Duration timeout) {
+  /** Like {@link #create}, with credentials that are already loaded. */
+  public AdminClient(List<Address> seeds, @Nullable TlsCredentials tls, Duration timeout) {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("seeds must contain at least one address");
     }

@@ -99,7 +99,7 @@ final class AdminConnection implements Closeable {
       input.readFully(response);
       return response;
     } catch (EOFException e) {
-      throw new IOException("The node closed the connection", e);
+      throw new IOException("The node closed the connection" + TLS_HINT, e);
     }
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.ListTransactions.class, name = "list_transactions"),
   @JsonSubTypes.Type(value = AdminRequest.InspectTransactions.class, name = "inspect_transactions"),
   @JsonSubTypes.Type(value = AdminRequest.ListLockWaits.class, name = "list_lock_waits"),
+  @JsonSubTypes.Type(value = AdminRequest.ListHotKeys.class, name = "list_hot_keys"),
   @JsonSubTypes.Type(value = AdminRequest.ListConflicts.class, name = "list_conflicts"),
   @JsonSubTypes.Type(value = AdminRequest.ListResolutions.class, name = "list_resolutions"),
   @JsonSubTypes.Type(value = AdminRequest.ResolveConflict.class, name = "resolve_conflict"),
@@ -30,6 +31,9 @@ public sealed interface AdminRequest {
   /** The most items in one request or response, which bounds the time taken from a leader. */
   int MAX_PAGE_SIZE = 1_000;
 
+  /** A request that changes the cluster, which only an operator may send. */
+  sealed interface Change extends AdminRequest {}
+
   /** Answered with a {@link NodeStatus}. */
   record GetStatus() implements AdminRequest {}
 
@@ -37,7 +41,7 @@ public sealed interface AdminRequest {
   record DescribeCluster() implements AdminRequest {}
 
   /** Removes a node that hosts no replica from the node list, for good. Answered with true. */
-  record ForgetNode(int nodeId) implements AdminRequest {
+  record ForgetNode(int nodeId) implements Change {
     public ForgetNode {
       requireNodeId(nodeId);
     }
@@ -49,14 +53,14 @@ public sealed interface AdminRequest {
   }
 
   /** Answered with a {@link dev.quorate.raft.MembershipChangeResult}. */
-  record AddReplica(int groupId, int nodeId) implements ToLeader {
+  record AddReplica(int groupId, int nodeId) implements ToLeader, Change {
     public AddReplica {
       requireNodeId(nodeId);
     }
   }
 
   /** Answered with a {@link dev.quorate.raft.MembershipChangeResult}. */
-  record RemoveReplica(int groupId, int nodeId) implements ToLeader {
+  record RemoveReplica(int groupId, int nodeId) implements ToLeader, Change {
     public RemoveReplica {
       requireNodeId(nodeId);
     }
@@ -84,6 +88,13 @@ public sealed interface AdminRequest {
     }
   }
 
+  /** Answered with an array of {@code HotKeyView}. */
+  record ListHotKeys(int groupId, int maxCount) implements ToLeader {
+    public ListHotKeys {
+      requirePage(0, maxCount);
+    }
+  }
+
   /** Answered with an array of {@code ParticipationView}. */
   record ListConflicts(int groupId, long afterTransactionId, int maxCount) implements ToLeader {
     public ListConflicts {
@@ -97,7 +108,7 @@ public sealed interface AdminRequest {
   /** Answered with whether the conflict was parked. {@code note} is logged with the choice. */
   record ResolveConflict(
       int groupId, String resourceName, long transactionId, UndoOrder.Mode mode, String note)
-      implements ToLeader {
+      implements ToLeader, Change {
     public ResolveConflict {
       var _ = new ResourceName(resourceName);
       if (mode == UndoOrder.Mode.UNRECOGNIZED) {

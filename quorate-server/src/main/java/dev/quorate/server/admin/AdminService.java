@@ -103,7 +103,8 @@ public final class AdminService {
         statistics.openTransactionCount(),
         statistics.resolvingTransactionCount() + statistics.getBacklogCount(),
         statistics.resources().stream().map(AdminService::describeResource).toList(),
-        raft.haltReason().orElse(null));
+        raft.haltReason().orElse(null),
+        statistics.counters());
   }
 
   private static ResourceStatus describeResource(GroupStatistics.ResourceStatistics resource) {

@@ -37,6 +37,14 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
         && groups.stream().allMatch(this::hasAllReplicas);
   }
 
+  /** Returns {@code healthy}, {@code degraded} or {@code unavailable}. */
+  public String describeHealth() {
+    if (isHealthy()) {
+      return "healthy";
+    }
+    return isAvailable() ? "degraded" : "unavailable";
+  }
+
   String describeProblems() {
     return "groups without a leader: %s; groups with a missing replica: %s; unreachable nodes: %s"
         .formatted(

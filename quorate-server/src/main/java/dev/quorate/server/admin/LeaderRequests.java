@@ -40,6 +40,8 @@ final class LeaderRequests {
           readState(group, state -> reportTransactions(state, inspect));
       case AdminRequest.ListLockWaits page ->
           readState(group, state -> state.listLockWaits(page.maxCount()));
+      case AdminRequest.ListHotKeys page ->
+          readState(group, state -> state.listHotKeys(page.maxCount()));
       case AdminRequest.ListConflicts page ->
           readState(
               group, state -> state.listConflicts(page.afterTransactionId(), page.maxCount()));

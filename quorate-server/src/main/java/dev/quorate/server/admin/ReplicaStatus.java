@@ -1,7 +1,9 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.coordinator.Counter;
 import dev.quorate.raft.Role;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +27,5 @@ public record ReplicaStatus(
     long openTransactionCount,
     long unsettledTransactionCount,
     List<ResourceStatus> resources,
-    @Nullable String haltReason) {}
+    @Nullable String haltReason,
+    Map<Counter, Long> counters) {}

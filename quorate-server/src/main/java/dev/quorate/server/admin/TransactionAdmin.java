@@ -3,6 +3,7 @@ package dev.quorate.server.admin;
 import static dev.quorate.server.admin.AdminRequest.MAX_PAGE_SIZE;
 import static java.util.Comparator.comparingLong;
 
+import dev.quorate.coordinator.GroupInspector.HotKeyView;
 import dev.quorate.coordinator.GroupInspector.LockWaitView;
 import dev.quorate.coordinator.GroupInspector.ParticipationView;
 import dev.quorate.coordinator.GroupInspector.ResolutionView;
@@ -47,6 +48,15 @@ public final class TransactionAdmin {
     return page;
   }
 
+  /** Throws {@link IllegalArgumentException} if the id names a group that the cluster lacks. */
+  public TransactionReport inspectTransaction(long transactionId) throws IOException {
+    if (TransactionIds.getGroupId(transactionId) >= leaders.getGroupCount()) {
+      throw new IllegalArgumentException(
+          "Transaction " + TransactionIds.format(transactionId) + " is of another cluster");
+    }
+    return inspectTransactions(List.of(transactionId)).getFirst();
+  }
+
   /** Returns one report for each distinct id, in the order given. */
   public List<TransactionReport> inspectTransactions(List<Long> transactionIds) throws IOException {
     List<Long> distinctIds = transactionIds.stream().distinct().toList();
@@ -70,6 +80,16 @@ public final class TransactionAdmin {
             groupId -> new AdminRequest.ListLockWaits(groupId, maxCount), LockWaitView[].class)
         .stream()
         .sorted(comparingLong(LockWaitView::waitMs).reversed())
+        .limit(maxCount)
+        .toList();
+  }
+
+  /** Returns up to {@code maxCount} keys that have a queue, the longest queue first. */
+  public List<HotKeyView> listHotKeys(int maxCount) throws IOException {
+    return callEveryLeader(
+            groupId -> new AdminRequest.ListHotKeys(groupId, maxCount), HotKeyView[].class)
+        .stream()
+        .sorted(comparingLong(HotKeyView::waiterCount).reversed())
         .limit(maxCount)
         .toList();
   }

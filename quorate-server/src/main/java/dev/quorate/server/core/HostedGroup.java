@@ -16,7 +16,9 @@ import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.wire.RouteRecord;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** This node's replica of one group: connects Raft, the coordinator, clients and the router. */
 public final class HostedGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedGroup.class);
+  private static final Set<Role> CATCH_UP_ROLES = EnumSet.of(Role.RECOVERING, Role.LEARNER);
 
   private final int groupId;
   private final int nodeId;
@@ -143,20 +146,11 @@ public final class HostedGroup {
 
     @Override
     public void handleStatusChange(ReplicaStatus status) {
-      if (status.role() != role) {
-        role = status.role();
-        status
-            .haltReason()
-            .ifPresentOrElse(
-                reason -> LOGGER.error("Group {} on node {} halted: {}", groupId, nodeId, reason),
-                () ->
-                    LOGGER.info(
-                        "Group {} on node {} is {} in term {}",
-                        groupId,
-                        nodeId,
-                        role,
-                        status.term()));
+      boolean isCatchingUp = CATCH_UP_ROLES.contains(status.role());
+      if (isCatchingUp != CATCH_UP_ROLES.contains(role)) {
+        LOGGER.info("The replica of group {} is now {}", groupId, status.role());
       }
+      role = status.role();
       isAnnouncementDue = true;
     }
 

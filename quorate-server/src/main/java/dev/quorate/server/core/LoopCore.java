@@ -72,7 +72,7 @@ public final class LoopCore {
     balancer = new LeaderBalancer(config.nodeId(), nextMaintenanceMs);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
-      if (layout.getLoopIndex(options.groupId()) == loopIndex) {
+      if (ownsGroup(options.groupId())) {
         openGroup(options);
       }
     }
@@ -90,7 +90,7 @@ public final class LoopCore {
   /** Starts to serve a client whose Hello names a group of this loop. */
   public ClientSession openClientSession(
       Hello hello, Predicate<ResourceName> authorization, ClientLink link) {
-    if (layout.getLoopIndex(hello.getGroupId()) != loopIndex) {
+    if (!ownsGroup(hello.getGroupId())) {
       throw new IllegalArgumentException(
           "Group " + hello.getGroupId() + " does not belong to loop " + loopIndex);
     }
@@ -191,6 +191,11 @@ public final class LoopCore {
     return directory.isRemoved(nodeId);
   }
 
+  /** Returns whether a replica of {@code groupId} on this node would belong to this loop. */
+  public boolean ownsGroup(int groupId) {
+    return layout.getLoopIndex(groupId) == loopIndex;
+  }
+
   public List<HostedGroup> listGroups() {
     return List.copyOf(groups);
   }
@@ -208,7 +213,7 @@ public final class LoopCore {
     if (!layout.containsGroup(groupId)) {
       return false;
     }
-    if (layout.getLoopIndex(groupId) == loopIndex) {
+    if (ownsGroup(groupId)) {
       return true;
     }
     router.sendToOwningLoop(groupId, message);

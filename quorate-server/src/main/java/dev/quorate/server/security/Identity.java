@@ -13,14 +13,14 @@ import org.bouncycastle.asn1.x509.GeneralName;
 
 /**
  * The role of a certificate's holder. A certificate states it in URI subject alternative names,
- * which any authority can issue: {@code quorate:node:3}, {@code quorate:operator}, or one {@code
- * quorate:service:PATTERN} for each resource pattern.
+ * which any authority can issue: {@code quorate:node:3}, {@code quorate:operator}, {@code
+ * quorate:monitor}, or one {@code quorate:service:PATTERN} for each resource pattern.
  */
 public sealed interface Identity {
   /** Returns the subject alternative names that state this identity. */
   List<String> toUris();
 
-  /** A coordinator node. It may replicate as {@code nodeId}, and nothing else. */
+  /** A coordinator node. It may replicate as {@code nodeId}, and read what its console shows. */
   record Node(int nodeId) implements Identity {
     private static final String PREFIX = "quorate:node:";
 
@@ -39,6 +39,16 @@ public sealed interface Identity {
   /** A person or tool that inspects and administers the cluster, and runs no transactions. */
   record Operator() implements Identity {
     private static final String URI = "quorate:operator";
+
+    @Override
+    public List<String> toUris() {
+      return List.of(URI);
+    }
+  }
+
+  /** A scraper. It reads the metrics, and nothing else. */
+  record Monitor() implements Identity {
+    private static final String URI = "quorate:monitor";
 
     @Override
     public List<String> toUris() {
@@ -103,6 +113,9 @@ public sealed interface Identity {
       if (uris.equals(List.of(Operator.URI))) {
         return new Operator();
       }
+      if (uris.equals(List.of(Monitor.URI))) {
+        return new Monitor();
+      }
       if (uris.equals(List.of(Service.URI))) {
         return new Service(List.of());
       }
@@ -118,7 +131,7 @@ public sealed interface Identity {
     }
     throw new CertificateParsingException(
         "The certificate must state one role in its URI subject alternative names (quorate:node:ID,"
-            + " quorate:operator or quorate:service:PATTERN), but has "
+            + " quorate:operator, quorate:monitor or quorate:service:PATTERN), but has "
             + uris);
   }
 

@@ -8,6 +8,7 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -51,22 +52,29 @@ public final class TlsCredentials {
     return identity;
   }
 
+  public Instant getExpiry() {
+    return chain.getFirst().getNotAfter().toInstant();
+  }
+
   public SSLContext getContext() {
     return context;
   }
 
-  /** Creates an engine that demands the other party's certificate. The caller sets its mode. */
+  /** Creates an engine with {@link #createParameters}. The caller sets its mode. */
   public SSLEngine createEngine() {
     SSLEngine engine = context.createSSLEngine();
     engine.setSSLParameters(createParameters());
     return engine;
   }
 
-  /** Returns parameters that allow only TLS 1.3 with certificates on both sides. */
+  /**
+   * Returns parameters that allow only TLS 1.3. A client may omit its certificate, for a health
+   * probe, so the accepting side must call {@link Identity#readPeer} before it trusts a connection.
+   */
   public SSLParameters createParameters() {
     SSLParameters parameters = context.getDefaultSSLParameters();
     parameters.setProtocols(new String[] {PROTOCOL});
-    parameters.setNeedClientAuth(true);
+    parameters.setWantClientAuth(true);
     return parameters;
   }
 

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -21,15 +22,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * Accepts connections on the node's one port, and admits each according to its Hello. It has a loop
  * of its own, so that neither a burst of connections nor an operator's request delays a group.
  */
 final class Acceptor extends ChannelInboundHandlerAdapter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
   private static final int MAX_HELLO_BYTES = 4 << 10;
   private static final long HELLO_TIMEOUT_MS = 10_000;
   private static final long ACCEPT_RETRY_DELAY_MS = 100;
@@ -41,6 +41,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private final EventLoop loop;
   private final List<GroupLoop> groupLoops;
   private final AdminService adminService;
+  private final HttpGateway http;
+  private final RejectionLog rejections = new RejectionLog();
   private final BufferBudget budget;
   private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
 
@@ -48,7 +50,12 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private final Map<Hello.Purpose, Semaphore> permits = new EnumMap<>(Hello.Purpose.class);
 
   Acceptor(
-      NodeContext context, EventLoop loop, List<GroupLoop> groupLoops, AdminService adminService) {
+      NodeContext context,
+      EventLoop loop,
+      List<GroupLoop> groupLoops,
+      AdminService adminService,
+      HttpGateway http) {
+    this.http = http;
     this.context = context;
     this.loop = loop;
     this.groupLoops = groupLoops;
@@ -80,6 +87,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext serverContext, Object accepted) {
     Channel socket = (Channel) accepted;
     if (!handshakePermits.tryAcquire()) {
+      rejections.reportRejection(socket, "Too many connections are in their handshake");
       socket.unsafe().closeForcibly();
       return;
     }
@@ -90,6 +98,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       socket.unsafe().closeForcibly();
       return;
     }
+    socket.pipeline().addLast(http.createDetector());
     FramedChannel channel = new FramedChannel(socket, loop, FrameListener.IGNORE_ALL);
     channel.setListener(new Handshake(channel));
     channel.register();
@@ -98,28 +107,35 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   /** Out of file descriptors, accepting fails at once, so an immediate retry would spin. */
   @Override
   public void exceptionCaught(ChannelHandlerContext serverContext, Throwable cause) {
-    LOGGER.warn("Cannot accept a connection: {}", cause.toString());
+    rejections.reportRejection(serverContext.channel(), cause.toString());
     serverContext.channel().config().setAutoRead(false);
     loop.scheduleOnce(
         () -> serverContext.channel().config().setAutoRead(true), ACCEPT_RETRY_DELAY_MS);
   }
 
   private void handleHello(FramedChannel channel, Hello hello) throws IOException {
-    Optional<Identity> identity = channel.readIdentity();
+    Optional<Identity> identity;
+    try {
+      identity = channel.readIdentity();
+    } catch (SSLPeerUnverifiedException e) {
+      String reason = "A certificate with a role, from a trusted authority, is required: ";
+      refuseConnection(channel, Welcome.newBuilder().setRefusal(reason + e.getMessage()));
+      return;
+    }
     Optional<String> refusal =
         identity
             .flatMap(role -> findRoleRefusal(hello, role))
             .or(() -> HelloValidator.findRefusal(hello, context.config()));
     Semaphore purposePermits = permits.get(hello.getPurpose());
     if (refusal.isPresent() || purposePermits == null) {
-      refuse(channel, Welcome.newBuilder().setRefusal(refusal.orElseThrow()));
+      refuseConnection(channel, Welcome.newBuilder().setRefusal(refusal.orElseThrow()));
     } else if (purposePermits.tryAcquire()) {
       channel.getChannel().closeFuture().addListener(_ -> purposePermits.release());
       channel.getChannel().attr(ChannelCustomizer.CLIENT_NAME).set(hello.getClientName());
       channel.getChannel().attr(ChannelCustomizer.PURPOSE).set(hello.getPurpose());
-      admit(channel, hello, identity);
+      admitConnection(channel, hello, identity);
     } else {
-      refuse(
+      refuseConnection(
           channel,
           Welcome.newBuilder()
               .setRefusal(
@@ -133,7 +149,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         switch (hello.getPurpose()) {
           case CLIENT -> identity instanceof Identity.Service;
           case PEER -> identity instanceof Identity.Node node && node.nodeId() == hello.getNodeId();
-          case ADMIN -> identity instanceof Identity.Operator;
+          case ADMIN -> identity instanceof Identity.Operator || identity instanceof Identity.Node;
           case DISCOVERY, PURPOSE_UNSPECIFIED, UNRECOGNIZED -> true;
         };
     return isPermitted
@@ -143,7 +159,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                 .formatted(identity.toUris(), hello.getPurpose()));
   }
 
-  private void admit(FramedChannel channel, Hello hello, Optional<Identity> identity) {
+  private void admitConnection(FramedChannel channel, Hello hello, Optional<Identity> identity) {
     switch (hello.getPurpose()) {
       case CLIENT -> {
         Identity.Service service =
@@ -174,10 +190,10 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private static void admitPeer(FramedChannel channel, GroupLoop target, Hello hello) {
+  private void admitPeer(FramedChannel channel, GroupLoop target, Hello hello) {
     if (target.getCore().isNodeRemoved(hello.getNodeId())) {
       String refusal = "Node " + hello.getNodeId() + " was removed from the cluster";
-      refuse(channel, Welcome.newBuilder().setRefusal(refusal));
+      refuseConnection(channel, Welcome.newBuilder().setRefusal(refusal));
     } else {
       channel.setListener(new PeerListener(channel, target.getCore(), hello.getNodeId()));
       channel.sendFrame(target.getCore().createWelcome());
@@ -195,7 +211,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private static void refuse(FramedChannel channel, Welcome.Builder refusal) {
+  private void refuseConnection(FramedChannel channel, Welcome.Builder refusal) {
+    rejections.reportRejection(channel.getChannel(), refusal.getRefusal());
     channel.sendFrame(refusal.build());
     channel.closeAfterFlush();
   }
@@ -231,6 +248,10 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     @Override
     public void handleClosed() {
       handshakePermits.release();
+      SslHandler tls = channel.getChannel().pipeline().get(SslHandler.class);
+      if (tls != null && tls.handshakeFuture().cause() instanceof SSLException failure) {
+        rejections.reportRejection(channel.getChannel(), String.valueOf(failure.getMessage()));
+      }
     }
   }
 }

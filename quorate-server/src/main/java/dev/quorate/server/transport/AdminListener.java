@@ -2,7 +2,9 @@ package dev.quorate.server.transport;
 
 import dev.quorate.server.admin.AdminCodec;
 import dev.quorate.server.admin.AdminException;
+import dev.quorate.server.admin.AdminRequest;
 import dev.quorate.server.admin.AdminService;
+import dev.quorate.server.security.Identity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletionException;
@@ -32,15 +34,19 @@ final class AdminListener implements FrameListener {
     frame.get(json);
     channel.setReadingPaused(true);
     try {
+      AdminRequest request = AdminCodec.decodeRequest(json);
+      if (request instanceof AdminRequest.Change
+          && !channel.readIdentity().map(Identity.Operator.class::isInstance).orElse(true)) {
+        throw new AdminException("Only an operator's certificate permits a change");
+      }
       var _ =
           service
-              .handleRequest(
-                  AdminCodec.decodeRequest(json), channel.readSubject().orElse("operator"))
+              .handleRequest(request, channel.readSubject().orElse("operator"))
               .thenApplyAsync(AdminCodec::encodeResult, loop)
               .exceptionally(failure -> AdminCodec.encodeFailure(unwrapFailure(failure)))
               .thenAcceptAsync(this::sendResponse, loop);
-    } catch (AdminException invalidRequest) {
-      sendResponse(AdminCodec.encodeFailure(invalidRequest));
+    } catch (AdminException refusal) {
+      sendResponse(AdminCodec.encodeFailure(refusal));
     }
   }
 

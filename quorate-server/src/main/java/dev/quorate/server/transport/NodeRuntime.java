@@ -7,10 +7,13 @@ import dev.quorate.server.core.DataDirectory;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import dev.quorate.server.core.LoopLayout;
+import dev.quorate.server.monitoring.HttpRoutes;
+import dev.quorate.server.monitoring.RunningNode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -70,7 +73,14 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     // Every loop has its first task queued before any loop can send it another.
     groupLoops.forEach(loop -> loop.execute(() -> loop.openCore(dataDirectory)));
     AdminService adminService = new AdminService(context.config(), this);
-    new Acceptor(context, acceptorLoop, groupLoops, adminService).bind(listenAddress);
+    RunningNode node =
+        new RunningNode(
+            context.config(),
+            this,
+            dataDirectory.getStorage()::getStatistics,
+            () -> Optional.ofNullable(credentials).map(ReloadingCredentials::getCurrent));
+    HttpGateway http = new HttpGateway(new HttpRoutes(node), context.backgroundExecutor());
+    new Acceptor(context, acceptorLoop, groupLoops, adminService, http).bind(listenAddress);
     groupLoops.forEach(loop -> loop.getEventLoop().start());
     ReloadingCredentials reloading = credentials;
     if (reloading != null) {

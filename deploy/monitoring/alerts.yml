@@ -1,0 +1,74 @@
+# Prometheus alert rules for one cluster whose scrape job is named "quorate".
+# docs/monitoring.md says what to do about each alert.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateGroupWithoutLeader
+        expr: max by (group) (quorate_replica_role{role="leader"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has no leader and refuses all work"}
+      - alert: QuorateGroupHalted
+        expr: max by (group) (quorate_replica_role{role="halted"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has lost committed entries and is halted"}
+      - alert: QuorateConflictParked
+        expr: max by (resource) (quorate_resource_parked_conflicts) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} transactions hold locks in {{ $labels.resource }} until an operator decides"}
+      - alert: QuorateUndoRecordMissing
+        expr: sum(increase(quorate_missing_undo_records_total[1h])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A database has lost a branch that it had committed"}
+      - alert: QuoratePhaseTwoStalled
+        expr: >-
+          max by (resource) (quorate_resource_backlog_orders) > 0
+          and (max by (resource) (quorate_resource_failing) == 1 or max by (resource) (quorate_resource_instances) == 0)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.resource }} does not apply its {{ $value }} pending orders"}
+      - alert: QuorateBacklogHigh
+        expr: max by (resource) (quorate_resource_backlog_orders) > 1000000
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.resource }} has {{ $value }} pending orders"}
+      - alert: QuorateNodeDown
+        expr: up{job="quorate"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: QuorateReplicaMissing
+        expr: >-
+          min by (group) (quorate_follower_reachable) == 0
+          or max by (group) (quorate_replica_role{role=~"recovering|learner"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} runs with fewer voters than it should"}
+      - alert: QuorateFrequentElections
+        expr: max by (group) (changes(quorate_replica_term[10m])) > 4
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} keeps changing its leader"}
+      - alert: QuorateRefusingWork
+        expr: sum(rate(quorate_overload_refusals_total[1m])) + sum(rate(quorate_backlog_refusals_total[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster refuses {{ $value | humanize }} requests per second"}
+      - alert: QuorateTransactionsTimingOut
+        expr: sum(rate(quorate_transactions_timed_out_total[5m])) > 0.05 * sum(rate(quorate_transactions_begun_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "More than 5% of the transactions time out"}
+      - alert: QuorateSlowDisk
+        expr: rate(quorate_log_sync_seconds_total[5m]) / rate(quorate_log_syncs_total[5m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "An fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}"}
+      - alert: QuorateDiskAlmostFull
+        expr: quorate_disk_free_bytes < 2 * 2^30 + 2 * quorate_snapshot_bytes
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free, and stops on a full disk"}
+      - alert: QuorateCertificateExpiring
+        expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"}

@@ -1,0 +1,64 @@
+package dev.quorate.server.monitoring;
+
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import dev.quorate.server.security.Identity;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who may read which path. Nothing that is served over HTTP changes any state. */
+public final class HttpRoutes {
+  private final RunningNode node;
+  private final NodeMetrics metrics;
+  private final Console console;
+
+  public HttpRoutes(RunningNode node) {
+    this.node = node;
+    this.metrics = new NodeMetrics(node);
+    this.console = new Console(node);
+  }
+
+  /**
+   * Answers a GET request. It blocks, so it must not run on an event loop.
+   *
+   * @param caller null for a caller without a certificate, such as a load balancer's probe
+   */
+  public HttpReply answerRequest(String path, @Nullable Identity caller) {
+    boolean isOperator = caller instanceof Identity.Operator;
+    try {
+      return switch (path) {
+        case "/health" -> checkHealth();
+        case "/ready" -> checkReadiness();
+        case "/metrics" ->
+            isOperator || caller instanceof Identity.Monitor
+                ? metrics.scrapeMetrics()
+                : refuseCaller("a monitor's or an operator's");
+        default -> isOperator ? console.answerRequest(path) : refuseCaller("an operator's");
+      };
+    } catch (IllegalArgumentException e) {
+      return HttpReply.createText(HTTP_BAD_REQUEST, String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      return HttpReply.createText(HTTP_UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private HttpReply checkHealth() throws IOException {
+    var _ = node.readEveryLoop(core -> List.of());
+    return HttpReply.createText(HTTP_OK, "healthy");
+  }
+
+  private HttpReply checkReadiness() throws IOException {
+    List<Integer> groupIds = node.listUnreadyGroupIds();
+    return groupIds.isEmpty()
+        ? HttpReply.createText(HTTP_OK, "ready")
+        : HttpReply.createText(HTTP_UNAVAILABLE, "Not ready in the groups " + groupIds);
+  }
+
+  private static HttpReply refuseCaller(String expectedRole) {
+    return HttpReply.createText(HTTP_FORBIDDEN, "This path needs " + expectedRole + " certificate");
+  }
+}

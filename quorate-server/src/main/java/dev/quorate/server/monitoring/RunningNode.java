@@ -1,0 +1,72 @@
+package dev.quorate.server.monitoring;
+
+import dev.quorate.protocol.wire.GroupRoute;
+import dev.quorate.raft.ReplicaStatus;
+import dev.quorate.raft.Role;
+import dev.quorate.raft.storage.StorageStatistics;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.core.HostedGroup;
+import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.LoopDispatcher;
+import dev.quorate.server.security.TlsCredentials;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * What monitoring reads from a node.
+ *
+ * @param credentials the current ones, or empty without TLS
+ */
+public record RunningNode(
+    NodeConfig config,
+    LoopDispatcher loops,
+    Supplier<StorageStatistics> storageStatistics,
+    Supplier<Optional<TlsCredentials>> credentials) {
+  private static final long LOOP_TIMEOUT_S = 5;
+
+  /** Runs {@code reader} on every loop, waits for all, and concatenates their results. */
+  <T> List<T> readEveryLoop(Function<LoopCore, List<T>> reader) throws IOException {
+    try {
+      return loops.callOnEveryLoop(reader).get(LOOP_TIMEOUT_S, TimeUnit.SECONDS).stream()
+          .flatMap(List::stream)
+          .toList();
+    } catch (TimeoutException | ExecutionException e) {
+      throw new IOException("An event loop did not answer within " + LOOP_TIMEOUT_S + " s", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The node is stopping");
+    }
+  }
+
+  /** Returns the groups in which this node is not yet the voter that the cluster counts on. */
+  List<Integer> listUnreadyGroupIds() throws IOException {
+    return readEveryLoop(
+        core -> {
+          List<GroupRoute> routes = core.createWelcome().getTopology().getGroupsList();
+          return IntStream.range(0, routes.size())
+              .filter(core::ownsGroup)
+              .filter(groupId -> !isReady(core, groupId, routes.get(groupId)))
+              .boxed()
+              .toList();
+        });
+  }
+
+  private boolean isReady(LoopCore core, int groupId, GroupRoute route) {
+    HostedGroup group = core.findGroup(groupId);
+    if (group == null) {
+      return route.getLeaderNodeId() != 0
+          && !route.getReplicaNodeIdsList().contains(config.nodeId());
+    }
+    ReplicaStatus status = group.getReplica().getStatus();
+    return status.leaderNodeId() != 0
+        && (status.role() == Role.LEADER || status.role() == Role.FOLLOWER);
+  }
+}

@@ -1,0 +1,185 @@
+import { createElement, createTable, createTransactionLink, formatNumber, showContent } from './elements.js';
+import { Plot } from './plot.js';
+
+const STATUS_INTERVAL_MS = 1_000;
+const DETAILS_INTERVAL_MS = 3_000;
+
+const throughputPlot = new Plot('throughput-plot', ['committed', 'rolled back']);
+const latencyPlot = new Plot('latency-plot', ['mean']);
+const backlogPlot = new Plot('backlog-plot', ['undecided', 'phase-two backlog']);
+let previousSample = null;
+
+async function fetchJson(path) {
+  const response = await fetch(path);
+  if (!response.ok) {
+    throw new Error(await response.text());
+  }
+  return response.json();
+}
+
+function sumOver(items, getValue) {
+  return items.reduce((sum, item) => sum + getValue(item), 0);
+}
+
+function showHealth(health) {
+  Object.assign(document.getElementById('health'), { textContent: health, className: `badge ${health}` });
+}
+
+async function refreshStatus() {
+  const { health, cluster } = await fetchJson('api/status').catch((failure) => {
+    showHealth('unknown');
+    throw failure;
+  });
+  showHealth(health);
+  showContent('cluster-id', `Cluster ${cluster.cluster_id}`);
+  showReplicas(cluster);
+  showResources(cluster.groups.flatMap((group) => group.resources));
+  plotSample(cluster, performance.now());
+}
+
+function showReplicas({ nodes, groups }) {
+  const createRole = (node, group) => {
+    const replica = node.replicas.find((each) => each.group_id === group.group_id);
+    if (!replica) {
+      const isMember = [...group.voter_node_ids, ...group.learner_node_ids].includes(node.node_id);
+      return isMember ? createElement('span', 'error', '?') : '';
+    }
+    const role = replica.role.toLowerCase();
+    const mark = createElement('span', role, role === 'learner' ? 'N' : replica.role[0]);
+    mark.title = `${role} in term ${replica.term} ${replica.halt_reason ?? ''}`;
+    return mark;
+  };
+  const createState = (node) =>
+    Object.assign(createElement('span', node.failure ? 'error' : 'healthy', node.failure ? 'down' : 'up'), {
+      title: node.failure ?? '',
+    });
+  const columns = [
+    ['Node', (node) => String(node.node_id)],
+    ['Address', (node) => node.address],
+    ['State', createState],
+    ...groups.map((group) => [String(group.group_id), (node) => createRole(node, group)]),
+  ];
+  const leaderlessIds = groups.filter((group) => group.leader_node_id === 0).map((group) => group.group_id);
+  showContent(
+    'replicas',
+    createTable(nodes, columns, ''),
+    createElement('p', 'error', leaderlessIds.length > 0 ? `No leader in groups ${leaderlessIds.join(', ')}` : ''),
+    createElement('p', 'muted', 'L leader, F follower, C candidate, N learner, R recovering, H halted, ? no answer'));
+}
+
+function showResources(resources) {
+  resources.sort((a, b) =>
+    b.conflict_count - a.conflict_count || b.backlog_count - a.backlog_count || a.name.localeCompare(b.name));
+  const createProblem = (resource) => {
+    const isUnserved = resource.instance_count === 0 && resource.backlog_count > 0;
+    const conflicts = resource.conflict_count > 0 ? `${resource.conflict_count} parked` : '';
+    return createElement('span', 'error', resource.last_failure ?? (isUnserved ? 'no instance' : conflicts));
+  };
+  showContent('resources', createTable(resources, [
+    ['Database', (resource) => resource.name],
+    ['Backlog', (resource) => resource.backlog_count],
+    ['Locks', (resource) => resource.lock_count],
+    ['Waiters', (resource) => resource.waiter_count],
+    ['Instances', (resource) => resource.instance_count],
+    ['Problem', createProblem],
+  ], 'No service has connected a database yet.'));
+}
+
+/** Counters are per replica and restart at zero, so only replicas in both samples contribute. */
+function plotSample({ nodes, groups }, timeMs) {
+  const counters = new Map(nodes.flatMap((node) => node.replicas)
+    .map((replica) => [`${replica.node_id}/${replica.group_id}`, replica.counters]));
+  if (previousSample) {
+    const getIncrease = (name) => sumOver([...counters], ([key, values]) =>
+      Math.max(0, values[name] - (previousSample.counters.get(key) ?? values)[name]));
+    const elapsedS = (timeMs - previousSample.timeMs) / 1000;
+    const commitCount = getIncrease('TRANSACTIONS_COMMITTED');
+    throughputPlot.addSample(timeMs, [commitCount / elapsedS, getIncrease('TRANSACTIONS_ROLLED_BACK') / elapsedS]);
+    latencyPlot.addSample(timeMs, [getIncrease('COMMIT_DURATION_MS') / Math.max(1, commitCount)]);
+    backlogPlot.addSample(timeMs, [
+      sumOver(groups, (group) => group.open_transaction_count),
+      sumOver(groups.flatMap((group) => group.resources), (resource) => resource.backlog_count),
+    ]);
+  }
+  previousSample = { timeMs, counters };
+}
+
+async function refreshDetails() {
+  const details = await fetchJson('api/details');
+  showContent('conflicts', createTable(details.conflicts, [
+    ['Transaction', (each) => createTransactionLink(each.transaction_id)],
+    ['Database', (each) => each.resource_name],
+    ['Conflict', (each) => each.conflict],
+    ['Resolve with', (each) => createElement(
+      'code', '', `quorate transactions resolve ${each.transaction_id} ${each.resource_name} retry|restore|keep`)],
+  ], 'No transaction waits for an operator.'));
+  showContent('hot-keys', createTable(details.hot_keys, [
+    ['Database', (each) => each.resource_name],
+    ['Row', (each) => createElement('code', '', each.key)],
+    ['Waiters', (each) => each.waiter_count],
+    ['Held, ms', (each) => each.hold_ms],
+    ['Refused', (each) => each.refusal_count],
+  ], 'No row has a queue.'));
+  showContent('lock-waits', createTable(details.lock_waits, [
+    ['Transaction', (each) => createTransactionLink(each.transaction_id)],
+    ['Waits for', (each) => each.blocker_transaction_ids.slice(0, 1).map(createTransactionLink)],
+    ['Database', (each) => each.resource_name],
+    ['Row', (each) => createElement('code', '', each.key)],
+    ['Waited, ms', (each) => each.wait_ms],
+  ], 'Nobody waits for a lock.'));
+}
+
+async function refreshTransaction() {
+  const transactionId = location.hash.slice(1);
+  document.getElementById('transaction-panel').hidden = transactionId === '';
+  if (transactionId === '') {
+    return;
+  }
+  const content = await fetchJson(`api/transactions/${encodeURIComponent(transactionId)}`)
+    .then(describeTransaction, (failure) => [createElement('p', 'error', failure.message)]);
+  if (transactionId === location.hash.slice(1)) {
+    showContent('transaction-title', `Transaction ${transactionId}`);
+    showContent('transaction', ...content);
+  }
+}
+
+function describeTransaction({ outcome, transaction, participations }) {
+  const age = transaction
+    ? `, ${formatNumber(transaction.age_ms)} ms old, with a timeout of ${formatNumber(transaction.timeout_ms)} ms`
+    : '';
+  return [
+    createElement('p', '', createElement('strong', '', outcome), age),
+    createTable(transaction?.branches ?? [], [
+      ['Branch', (each) => createElement('code', '', each.branch_id)],
+      ['Resource group', (each) => String(each.resource_group_id)],
+      ['Vote', (each) => (each.vote === 'VOTE_UNSPECIFIED' ? 'none yet' : each.vote)],
+    ], 'Its home group keeps no branch of it.'),
+    createTable(participations, [
+      ['Database', (each) => each.resource_name],
+      ['State', (each) => each.state],
+      ['Locks', (each) => each.locked_key_count],
+      ['Conflict', (each) => each.conflict ?? ''],
+    ], 'It holds no lock.'),
+  ];
+}
+
+/** Waits for each refresh before the next, and asks nothing while the page is not visible. */
+async function refreshRepeatedly(refresh, intervalMs, errorElementId) {
+  const error = document.getElementById(errorElementId);
+  for (;;) {
+    if (!document.hidden) {
+      await refresh().then(
+        () => Object.assign(error, { hidden: true }),
+        (failure) => Object.assign(error, { hidden: false, textContent: `Not current: ${failure.message}` }));
+    }
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  }
+}
+
+document.getElementById('search').addEventListener('submit', (event) => {
+  event.preventDefault();
+  location.hash = document.getElementById('search-id').value.trim();
+});
+window.addEventListener('hashchange', () => refreshTransaction().then(() => window.scrollTo(0, 0)));
+refreshRepeatedly(refreshStatus, STATUS_INTERVAL_MS, 'status-error');
+refreshRepeatedly(() => refreshTransaction().then(refreshDetails), DETAILS_INTERVAL_MS, 'details-error');

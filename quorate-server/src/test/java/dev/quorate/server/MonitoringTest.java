@@ -1,0 +1,120 @@
+package dev.quorate.server;
+
+import static dev.quorate.server.CheckoutDriver.TIMEOUT;
+import static dev.quorate.server.CheckoutDriver.configureClient;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.quorate.protocol.TransactionIds;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MonitoringTest {
+  private static final Pattern METRIC_NAME = Pattern.compile("\\b(quorate|jvm|process)_[a-z_]+");
+  private static final Path MONITORING_FILES = Path.of("..", "deploy", "monitoring");
+
+  @TempDir Path directory;
+  private EmbeddedCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = EmbeddedCluster.start(directory, 3, 3);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void nodeInAMinorityIsHealthyButNotReady() throws IOException {
+    await().atMost(TIMEOUT).until(() -> getPage(1, "/ready").startsWith("HTTP/1.1 200"));
+    cluster.killNode(2);
+    cluster.killNode(3);
+
+    await().atMost(TIMEOUT).until(() -> getPage(1, "/ready").contains("groups [0, 1, 2]"));
+    assertThat(getPage(1, "/ready")).startsWith("HTTP/1.1 503");
+    assertThat(getPage(1, "/health")).startsWith("HTTP/1.1 200");
+    assertThat(getPage(1, "/api/status")).contains("\"health\":\"unavailable\"");
+  }
+
+  @Test
+  void metricsCountEachCommitOnceAndCoverTheAlertsAndTheDashboard() throws IOException {
+    try (CheckoutDriver driver = new CheckoutDriver(configureClient(cluster.getSeeds()))) {
+      driver.commitTransactions(7);
+    }
+    String metrics = getPage(1, "/metrics") + getPage(2, "/metrics") + getPage(3, "/metrics");
+
+    assertThat(
+            metrics
+                .lines()
+                .filter(line -> line.startsWith("quorate_transactions_committed_total{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .sum())
+        .isEqualTo(7);
+    String queries =
+        Files.readString(MONITORING_FILES.resolve("alerts.yml"))
+            + Files.readString(MONITORING_FILES.resolve("dashboard.json"));
+    // The certificate's expiry exists only with TLS, where TlsTest checks it.
+    assertThat(findMetricNames(metrics + " quorate_certificate_expiry_timestamp_seconds"))
+        .containsAll(findMetricNames(queries));
+  }
+
+  @Test
+  void everyNodeShowsTheWholeCluster() throws IOException {
+    try (CheckoutDriver driver = new CheckoutDriver(configureClient(cluster.getSeeds()))) {
+      driver.commitTransactions(1);
+      String id = TransactionIds.format(driver.getCommittedIds().iterator().next());
+
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        int askedNodeId = nodeId;
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(
+                () -> {
+                  assertThat(getPage(askedNodeId, "/api/status"))
+                      .contains("stock-0", "stock-1", "stock-2");
+                  assertThat(getPage(askedNodeId, "/api/details")).contains("\"conflicts\":[]");
+                  assertThat(getPage(askedNodeId, "/api/transactions/" + id)).contains("COMMITTED");
+                });
+      }
+    }
+  }
+
+  @Test
+  void invalidRequestsAreRefused() throws IOException {
+    assertThat(getPage(1, "/")).startsWith("HTTP/1.1 200").contains("content-security-policy");
+    assertThat(getPage(1, "/../jvm.options")).startsWith("HTTP/1.1 404");
+    assertThat(getPage(1, "/api/transactions/<b>"))
+        .startsWith("HTTP/1.1 400")
+        .doesNotContain("<b>");
+    assertThat(sendRequest(1, "POST /metrics HTTP/1.1\r\nHost: localhost"))
+        .startsWith("HTTP/1.1 405");
+    assertThat(sendRequest(1, "GET / HTTP/1.1\r\nHost: localhost.example"))
+        .startsWith("HTTP/1.1 403");
+    assertThat(sendRequest(1, "NONSENSE")).startsWith("HTTP/1.1 400");
+  }
+
+  private static List<String> findMetricNames(String text) {
+    return METRIC_NAME.matcher(text).results().map(MatchResult::group).distinct().toList();
+  }
+
+  private String getPage(int nodeId, String path) throws IOException {
+    return sendRequest(nodeId, "GET " + path + " HTTP/1.1\r\nHost: localhost");
+  }
+
+  private String sendRequest(int nodeId, String head) throws IOException {
+    try (RawConnection connection =
+        RawConnection.open(cluster.getConfig(nodeId).getAdvertisedAddress())) {
+      return connection.sendHttpRequest(head);
+    }
+  }
+}
