@@ -34,9 +34,7 @@ final class StatusCommand extends Subcommand {
     if (printsJson) {
       output.println(AdminCodec.formatJson(status));
     } else {
-      String health =
-          status.isHealthy() ? "healthy" : status.isAvailable() ? "degraded" : "unavailable";
-      output.println("Cluster " + status.clusterId() + " is " + health + ".");
+      output.println("Cluster " + status.clusterId() + " is " + status.describeHealth() + ".");
       printNodes(status, output);
       printGroups(status, output);
       printBacklogs(status, output);

@@ -195,8 +195,18 @@ final class TransactionsCommand {
           () ->
               printTable(
                   keys,
-                  each -> List.of(each.resourceName(), each.key(), each.waiterCount(), Math.round(each.holdMs()), each.refusalCount()),
-                  "RESOURCE", "KEY", "WAITERS", "HOLD_MS", "REFUSALS"));
+                  each ->
+                      List.of(
+                          each.resourceName(),
+                          each.key(),
+                          each.waiterCount(),
+                          Math.round(each.holdMs()),
+                          each.refusalCount()),
+                  "RESOURCE",
+                  "KEY",
+                  "WAITERS",
+                  "HOLD_MS",
+                  "REFUSALS"));
     }
   }
 

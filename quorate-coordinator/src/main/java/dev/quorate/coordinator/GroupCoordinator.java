@@ -135,7 +135,8 @@ public final class GroupCoordinator {
         table.getUndecidedCount(),
         table.getTransactions().size() - table.getUndecidedCount(),
         state.getResources().stream().map(this::getStatistics).toList(),
-        counters.toMap());
+        counters.toMap(),
+        counters.copyCommitDurationCounts());
   }
 
   /** Returns the operator's view. Only a leader has one. */

@@ -53,13 +53,8 @@ class MonitoringTest {
     }
     String metrics = getPage(1, "/metrics") + getPage(2, "/metrics") + getPage(3, "/metrics");
 
-    assertThat(
-            metrics
-                .lines()
-                .filter(line -> line.startsWith("quorate_transactions_committed_total{"))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
-                .sum())
-        .isEqualTo(7);
+    assertThat(sumSeries(metrics, "quorate_transactions_committed_total{")).isEqualTo(7);
+    assertThat(sumSeries(metrics, "quorate_commit_duration_seconds_count ")).isEqualTo(7);
     String queries =
         Files.readString(MONITORING_FILES.resolve("alerts.yml"))
             + Files.readString(MONITORING_FILES.resolve("dashboard.json"));
@@ -101,6 +96,14 @@ class MonitoringTest {
     assertThat(sendRequest(1, "GET / HTTP/1.1\r\nHost: localhost.example"))
         .startsWith("HTTP/1.1 403");
     assertThat(sendRequest(1, "NONSENSE")).startsWith("HTTP/1.1 400");
+  }
+
+  private static double sumSeries(String metrics, String prefix) {
+    return metrics
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+        .sum();
   }
 
   private static List<String> findMetricNames(String text) {

@@ -177,7 +177,7 @@ final class HomeLeader implements HomeObserver {
   private void countDecision(Transaction transaction) {
     if (transaction.phase() == Transaction.Phase.COMMITTED) {
       context.counters.increment(Counter.TRANSACTIONS_COMMITTED);
-      context.counters.add(Counter.COMMIT_DURATION_MS, table.getTimeMs() - transaction.beginMs());
+      context.counters.recordCommitDuration(table.getTimeMs() - transaction.beginMs());
     } else {
       context.counters.increment(Counter.TRANSACTIONS_ROLLED_BACK);
       if (table.getTimeMs() >= transaction.deadlineMs()) {

@@ -104,7 +104,8 @@ public final class AdminService {
         statistics.resolvingTransactionCount() + statistics.getBacklogCount(),
         statistics.resources().stream().map(AdminService::describeResource).toList(),
         raft.haltReason().orElse(null),
-        statistics.counters());
+        statistics.counters(),
+        statistics.commitDurationCounts());
   }
 
   private static ResourceStatus describeResource(GroupStatistics.ResourceStatistics resource) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsettledTransactionCount decided transactions whose outcome a resource group still lacks,
  *     plus the backlogs of this group's resources
  * @param haltReason why the role is {@code HALTED}, or null
+ * @param commitDurationCounts see {@link dev.quorate.coordinator.GroupStatistics}
  */
 public record ReplicaStatus(
     int groupId,
@@ -28,4 +29,5 @@ public record ReplicaStatus(
     long unsettledTransactionCount,
     List<ResourceStatus> resources,
     @Nullable String haltReason,
-    Map<Counter, Long> counters) {}
+    Map<Counter, Long> counters,
+    List<Long> commitDurationCounts) {}

@@ -15,12 +15,18 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +74,7 @@ final class NodeMetrics {
 
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     metrics.listSnapshots().forEach(snapshots::metricSnapshot);
+    snapshots.metricSnapshot(sumCommitDurations(groups));
     getProcessMetrics().scrape().forEach(snapshots::metricSnapshot);
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, snapshots.build());
@@ -144,16 +151,34 @@ final class NodeMetrics {
   }
 
   private static void addCounter(MetricSet metrics, Labels group, Counter counter, long value) {
-    if (counter == Counter.COMMIT_DURATION_MS) {
-      metrics.addCounter(
-          "commit_duration_seconds",
-          "Time from begin to commit, summed",
-          group,
-          value / MILLISECONDS_PER_SECOND);
-    } else {
+    if (counter != Counter.COMMIT_DURATION_MS) {
       String name = counter.name().toLowerCase(Locale.ROOT);
       metrics.addCounter(name, "Count of " + name.replace('_', ' ') + " as leader", group, value);
     }
+  }
+
+  private static HistogramSnapshot sumCommitDurations(List<GroupSample> groups) {
+    SortedMap<Double, Long> countsByBound = new TreeMap<>(Map.of(Double.POSITIVE_INFINITY, 0L));
+    long totalMs = 0;
+    for (GroupSample group : groups) {
+      totalMs += group.statistics().counters().getOrDefault(Counter.COMMIT_DURATION_MS, 0L);
+      List<Long> counts = group.statistics().commitDurationCounts();
+      for (int bucket = 0; bucket < counts.size(); bucket++) {
+        countsByBound.merge(
+            (1L << bucket) / MILLISECONDS_PER_SECOND, counts.get(bucket), Long::sum);
+      }
+    }
+    return HistogramSnapshot.builder()
+        .name("quorate_commit_duration_seconds")
+        .help("Time from begin to the commit decision")
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(
+                    ClassicHistogramBuckets.of(
+                        List.copyOf(countsByBound.keySet()), List.copyOf(countsByBound.values())))
+                .sum(totalMs / MILLISECONDS_PER_SECOND)
+                .build())
+        .build();
   }
 
   private void addNode(MetricSet metrics) {

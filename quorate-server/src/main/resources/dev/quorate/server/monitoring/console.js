@@ -5,7 +5,7 @@ const STATUS_INTERVAL_MS = 1_000;
 const DETAILS_INTERVAL_MS = 3_000;
 
 const throughputPlot = new Plot('throughput-plot', ['committed', 'rolled back']);
-const latencyPlot = new Plot('latency-plot', ['mean']);
+const latencyPlot = new Plot('latency-plot', ['p50', 'p99']);
 const backlogPlot = new Plot('backlog-plot', ['undecided', 'phase-two backlog']);
 let previousSample = null;
 
@@ -87,21 +87,36 @@ function showResources(resources) {
 
 /** Counters are per replica and restart at zero, so only replicas in both samples contribute. */
 function plotSample({ nodes, groups }, timeMs) {
-  const counters = new Map(nodes.flatMap((node) => node.replicas)
-    .map((replica) => [`${replica.node_id}/${replica.group_id}`, replica.counters]));
-  if (previousSample) {
-    const getIncrease = (name) => sumOver([...counters], ([key, values]) =>
-      Math.max(0, values[name] - (previousSample.counters.get(key) ?? values)[name]));
-    const elapsedS = (timeMs - previousSample.timeMs) / 1000;
-    const commitCount = getIncrease('TRANSACTIONS_COMMITTED');
-    throughputPlot.addSample(timeMs, [commitCount / elapsedS, getIncrease('TRANSACTIONS_ROLLED_BACK') / elapsedS]);
-    latencyPlot.addSample(timeMs, [getIncrease('COMMIT_DURATION_MS') / Math.max(1, commitCount)]);
+  const replicas = new Map(nodes.flatMap((node) => node.replicas)
+    .map((replica) => [`${replica.node_id}/${replica.group_id}`, replica]));
+  if (previousSample && replicas.size > 0) {
+    const getIncrease = (getCount) => sumOver([...replicas], ([key, replica]) =>
+      Math.max(0, getCount(replica) - getCount(previousSample.replicas.get(key) ?? replica)));
+    const getRate = (name) =>
+      (1000 * getIncrease((replica) => replica.counters[name])) / (timeMs - previousSample.timeMs);
+    const durationCounts = [...replicas.values()][0].commit_duration_counts
+      .map((_, bucket) => getIncrease((replica) => replica.commit_duration_counts[bucket]));
+    throughputPlot.addSample(timeMs, [getRate('TRANSACTIONS_COMMITTED'), getRate('TRANSACTIONS_ROLLED_BACK')]);
+    latencyPlot.addSample(timeMs, [estimateQuantile(durationCounts, 0.5), estimateQuantile(durationCounts, 0.99)]);
     backlogPlot.addSample(timeMs, [
       sumOver(groups, (group) => group.open_transaction_count),
       sumOver(groups.flatMap((group) => group.resources), (resource) => resource.backlog_count),
     ]);
   }
-  previousSample = { timeMs, counters };
+  previousSample = { timeMs, replicas };
+}
+
+/** Interpolates within a bucket, as Prometheus does. Bucket `i` ends at 2^i ms. */
+function estimateQuantile(bucketCounts, quantile) {
+  let remainingCount = quantile * sumOver(bucketCounts, (count) => count);
+  for (const [bucket, count] of bucketCounts.entries()) {
+    if (count > 0 && remainingCount <= count) {
+      const startMs = bucket === 0 ? 0 : 2 ** (bucket - 1);
+      return startMs + ((2 ** bucket - startMs) * remainingCount) / count;
+    }
+    remainingCount -= count;
+  }
+  return 0;
 }
 
 async function refreshDetails() {
