@@ -12,6 +12,7 @@ import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.ParsedStatement.InsertRow;
+import dev.quorate.jdbc.sql.SqlFragment;
 import java.sql.SQLException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -90,11 +91,11 @@ final class InsertRows {
   void appendComparison(
       SqlBuilder query, InsertRow row, ColumnList columns, int position, Parameters parameters)
       throws SQLException {
+    SqlFragment value = row.valueTexts().get(positions[columns.getIndex(position)]);
+    String converted = columns.getColumn(position).conversion().formatSql("(" + value.text() + ")");
     query
         .appendText(columns.getColumnSql(position))
-        .appendFragment(
-            " = (", row.valueTexts().get(positions[columns.getIndex(position)]), parameters)
-        .appendText(")");
+        .appendFragment(" = ", new SqlFragment(converted, value.parameterIndexes()), parameters);
   }
 
   /** Returns the statement for one {@code row}, or for all, up to its RETURNING clause. */

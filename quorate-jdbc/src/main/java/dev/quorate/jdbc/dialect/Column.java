@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  * A column of a table, or an expression over its columns that a unique index covers.
  *
  * @param expression the SQL text of such an expression, with unqualified column names
+ * @param conversion converts an expression to the value that assigning it would store, so that a
+ *     comparison with the column finds exactly the rows that an insert conflicts with
  */
 public record Column(
-    String name, ValueCodec codec, Set<Trait> traits, @Nullable String expression) {
+    String name,
+    ValueCodec codec,
+    Set<Trait> traits,
+    @Nullable String expression,
+    SqlTemplate conversion) {
   /** A property that affects capture or undo. */
   public enum Trait {
     NOT_NULL,
@@ -34,12 +40,13 @@ public record Column(
   }
 
   public Column(String name, ValueCodec codec, Set<Trait> traits) {
-    this(name, codec, traits, null);
+    this(name, codec, traits, null, SqlTemplate.IDENTITY);
   }
 
   /** Creates the hidden column for an indexed expression, which also serves as its name. */
   public static Column createExpression(String expression, ValueCodec codec) {
-    return new Column(expression, codec, Set.of(Trait.GENERATED, Trait.HIDDEN), expression);
+    return new Column(
+        expression, codec, Set.of(Trait.GENERATED, Trait.HIDDEN), expression, SqlTemplate.IDENTITY);
   }
 
   public boolean hasTrait(Trait trait) {

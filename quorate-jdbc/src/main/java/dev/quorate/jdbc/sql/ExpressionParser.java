@@ -174,6 +174,15 @@ final class ExpressionParser {
     return new Operand.Literal(isLong ? Long.valueOf(number.longValue()) : number);
   }
 
+  /** Returns whether the word is a character set introducer, as in {@code _latin1 x'E9'}. */
+  private static boolean isLiteralPrefix(Tokens tokens, int index) {
+    return index == 0
+        && tokens.size() > 1
+        && tokens.getToken(0).text().startsWith("_")
+        && !tokens.hasType(1, Token.Type.SYMBOL)
+        && (tokens.size() == 2 || tokens.hasType(2, Token.Type.STRING));
+  }
+
   /** Accepts literals, parameters, operators, casts and a few deterministic functions. */
   private static boolean isConstant(Tokens tokens) {
     return !tokens.containsMatch(
@@ -182,6 +191,7 @@ final class ExpressionParser {
                 && !tokens.isKeyword(index, CONSTANT_WORDS)
                 && !tokens.isSymbol(index - 1, ":")
                 && !tokens.isKeyword(index - 1, "AS")
-                && !tokens.hasType(index + 1, Token.Type.STRING));
+                && !tokens.hasType(index + 1, Token.Type.STRING)
+                && !isLiteralPrefix(tokens, index));
   }
 }

@@ -173,6 +173,13 @@ final class Lexer {
       offset++;
       skipDigits();
     }
+    int exponentLength = peek(1) == '+' || peek(1) == '-' ? 2 : 1;
+    if (Character.toLowerCase(peek(0)) == 'e' && isDigit(peek(exponentLength))) {
+      offset += exponentLength;
+      skipDigits();
+      addToken(Token.Type.OPAQUE_LITERAL, start);
+      return;
+    }
     // A suffix is a token of its own: a database may read "1WHERE" as a number and a keyword.
     addToken(Token.Type.NUMBER, start);
   }

@@ -99,6 +99,18 @@ class StatementShapeTest extends EngineTest {
   }
 
   @Test
+  void upsertConflictsOnValueAsColumnStoresIt() throws Exception {
+    database.execute(
+        "CREATE TABLE price (code VARCHAR(9), amount DECIMAL(5, 2), uses INT, PRIMARY KEY (code, amount))",
+        "INSERT INTO price VALUES ('07', 1.5, 1), ('8', 1.5, 1)");
+    wrapped.assertUndone(
+        "price",
+        "INSERT INTO price VALUES (7, 1.5, 1), ('8', 1.501, 1) "
+            + chooseSql("ON CONFLICT (code, amount) DO UPDATE SET", "ON DUPLICATE KEY UPDATE")
+            + " uses = 2");
+  }
+
+  @Test
   void insertThatSkipsDuplicatesKeepsExistingRow() throws Exception {
     createStock();
     wrapped.assertUndone(

@@ -153,6 +153,7 @@ final class MysqlCatalog {
     return CatalogRows.createColumn(
         row.name(),
         codec,
+        row.type().getConversion(),
         Map.of(
             Trait.NOT_NULL, !row.isNullable(),
             Trait.HAS_DEFAULT, hasDefault,

@@ -2,14 +2,13 @@ package dev.quorate.jdbc.dialect.mysql;
 
 import static dev.quorate.jdbc.dialect.mysql.MysqlTextCodec.UNRESTORABLE_SQL;
 
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.dialect.support.BinaryCodec;
 import dev.quorate.jdbc.dialect.support.DecimalCodec;
 import dev.quorate.jdbc.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.dialect.support.ParameterConverter;
-import dev.quorate.jdbc.dialect.support.SqlTemplate;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +110,7 @@ final class MysqlCodecs {
   }
 
   private ValueCodec createStringCodec(MysqlType type, boolean isKeyColumn) {
-    String characterSet = Objects.requireNonNullElse(type.characterSet(), "binary");
-    String collation = Objects.requireNonNullElse(type.collation(), "binary");
-    boolean isComparedByBytes = collation.endsWith("_bin");
+    boolean isComparedByBytes = type.collation() != null && type.collation().endsWith("_bin");
     // PAD_CHAR_TO_FULL_LENGTH would make a CHAR depend on the session.
     String text =
         "CONVERT(" + (type.name().equals("char") ? "RTRIM({})" : "{}") + " USING utf8mb4)";
@@ -121,7 +118,7 @@ final class MysqlCodecs {
         new SqlTemplate(
             "IF({} IS NULL, NULL, COALESCE(%s, %s))"
                 .formatted(formatRestorableBytes(type, text), UNRESTORABLE_SQL)),
-        "CONVERT(%s USING `%s`) COLLATE `%s`".formatted(UTF8_PARAMETER, characterSet, collation),
+        type.formatTextConversion(UTF8_PARAMETER),
         isKeyColumn && !isComparedByBytes ? ParameterConverter.NONE : createStringConverter(type),
         "a %s value that is invalid, exceeds max_allowed_packet or has no exact Unicode form"
             .formatted(type.name().toUpperCase(Locale.ROOT)),

@@ -13,12 +13,8 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL fragments and session settings of MariaDB and MySQL. */
@@ -108,20 +104,6 @@ final class MysqlDialect implements Dialect {
   @Override
   public String getGeneratedKeyLabel(Column column) {
     return settings.usesMariadbDriver() ? "insert_id" : "GENERATED_KEY";
-  }
-
-  /** The optimizers do not always use an index for a list of tuples, and a scan locks every row. */
-  @Override
-  public String formatTuplePredicate(
-      List<String> columns, List<String> placeholders, int tupleCount) {
-    if (columns.size() == 1) {
-      return Dialect.super.formatTuplePredicate(columns, placeholders, tupleCount);
-    }
-    String conjunction =
-        IntStream.range(0, columns.size())
-            .mapToObj(index -> columns.get(index) + " = " + placeholders.get(index))
-            .collect(Collectors.joining(" AND ", "(", ")"));
-    return "(" + String.join(" OR ", Collections.nCopies(tupleCount, conjunction)) + ")";
   }
 
   @Override

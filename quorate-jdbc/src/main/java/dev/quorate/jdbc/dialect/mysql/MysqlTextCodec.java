@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.dialect.mysql;
 
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.dialect.support.ParameterConverter;
-import dev.quorate.jdbc.dialect.support.SqlTemplate;
 import dev.quorate.jdbc.dialect.support.TextKeys;
 import dev.quorate.protocol.LockKey;
 import java.nio.ByteBuffer;

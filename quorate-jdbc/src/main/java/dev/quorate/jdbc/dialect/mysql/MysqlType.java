@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.dialect.mysql;
 
+import dev.quorate.jdbc.dialect.SqlTemplate;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,32 @@ record MysqlType(
       case "bigint" -> 64;
       default -> 0;
     };
+  }
+
+  /** Without it, the server compares a number with text as numbers, and does not round or pad. */
+  SqlTemplate getConversion() {
+    String arguments = definition.substring(name.length()).replaceFirst(" .*", "");
+    return new SqlTemplate(
+        switch (name) {
+          case "decimal", "binary", "date", "time", "datetime" ->
+              "CAST({} AS " + name + arguments + ")";
+          case "timestamp" -> "CAST({} AS DATETIME" + arguments + ")";
+          case "float" -> "CAST({} AS FLOAT)";
+          case "varbinary", "tinyblob", "blob", "mediumblob", "longblob" -> "CAST({} AS BINARY)";
+          case "char" -> formatTextConversion("RTRIM({})");
+          case "varchar", "tinytext", "text", "mediumtext", "longtext" ->
+              formatTextConversion("{}");
+          default -> "{}";
+        });
+  }
+
+  /** Returns {@code expression} in the column's character set and collation. */
+  String formatTextConversion(String expression) {
+    return "CONVERT(%s USING `%s`) COLLATE `%s`"
+        .formatted(
+            expression,
+            Objects.requireNonNullElse(characterSet, "binary"),
+            Objects.requireNonNullElse(collation, "binary"));
   }
 
   boolean isExactNumeric() {

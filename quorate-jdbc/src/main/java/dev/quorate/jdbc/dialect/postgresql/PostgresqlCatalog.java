@@ -3,13 +3,13 @@ package dev.quorate.jdbc.dialect.postgresql;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.dialect.support.CatalogRows;
 import dev.quorate.jdbc.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.dialect.support.Queries;
-import dev.quorate.jdbc.dialect.support.SqlTemplate;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -60,6 +60,7 @@ final class PostgresqlCatalog {
         a.attidentity <> '' OR pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\\([^()]*\\)$'
           AS is_auto_increment,
         t.typname, format('%I.%I', n.nspname, t.typname) AS type_sql, t.typtype, r.modifier,
+        format_type(t.oid, r.modifier) AS modified_type_sql,
         element.typname AS element_name, l.collisdeterministic IS NOT FALSE AS is_deterministic
       FROM resolved r
       JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
@@ -224,7 +225,8 @@ final class PostgresqlCatalog {
   private static Column markEqualNulls(Column column) {
     Set<Trait> traits = EnumSet.of(Trait.NULLS_NOT_DISTINCT);
     traits.addAll(column.traits());
-    return new Column(column.name(), column.codec(), traits, column.expression());
+    return new Column(
+        column.name(), column.codec(), traits, column.expression(), column.conversion());
   }
 
   private List<Column> readAttributes(Connection connection, String relationOid)
@@ -242,6 +244,8 @@ final class PostgresqlCatalog {
                 row.getInt("modifier"),
                 row.getString("element_name"),
                 row.getBoolean("is_deterministic")));
+    String castType = row.getString(row.getInt("modifier") < 0 ? "type_sql" : "modified_type_sql");
+    SqlTemplate conversion = new SqlTemplate("CAST({} AS " + castType + ")");
     Map<Trait, Boolean> hasTrait =
         Map.of(
             Trait.NOT_NULL, row.getBoolean("attnotnull"),
@@ -249,7 +253,7 @@ final class PostgresqlCatalog {
             Trait.AUTO_INCREMENT, row.getBoolean("is_auto_increment"),
             Trait.GENERATED, row.getBoolean("is_generated"),
             Trait.EXACT_NUMERIC, PostgresqlCodecs.isExactNumeric(codec));
-    return CatalogRows.createColumn(row.getString("attname"), codec, hasTrait);
+    return CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait);
   }
 
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)

@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.dialect.support.BinaryCodec;
 import dev.quorate.jdbc.dialect.support.DecimalCodec;
 import dev.quorate.jdbc.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.dialect.support.ParameterConverter;
-import dev.quorate.jdbc.dialect.support.SqlTemplate;
 import java.util.Objects;
 import java.util.Set;
 

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.dialect.sqlite;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.sqlite.SqliteCodec.Affinity;
@@ -167,6 +168,7 @@ final class SqliteCatalog {
     return CatalogRows.createColumn(
         row.name,
         codec,
+        SqlTemplate.IDENTITY,
         Map.of(
             Trait.NOT_NULL,
             row.isNotNull || isRowId,

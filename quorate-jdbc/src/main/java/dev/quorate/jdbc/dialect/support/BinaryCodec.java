@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.support;
 
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.protocol.LockKey;
 import java.sql.PreparedStatement;

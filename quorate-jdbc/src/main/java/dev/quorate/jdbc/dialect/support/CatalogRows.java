@@ -2,6 +2,7 @@ package dev.quorate.jdbc.dialect.support;
 
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -17,7 +18,8 @@ public final class CatalogRows {
   private CatalogRows() {}
 
   /** Creates a column with the traits that {@code hasTrait} maps to true. */
-  public static Column createColumn(String name, ValueCodec codec, Map<Trait, Boolean> hasTrait) {
+  public static Column createColumn(
+      String name, ValueCodec codec, SqlTemplate conversion, Map<Trait, Boolean> hasTrait) {
     Set<Trait> traits = EnumSet.noneOf(Trait.class);
     hasTrait.forEach(
         (trait, isPresent) -> {
@@ -25,7 +27,7 @@ public final class CatalogRows {
             traits.add(trait);
           }
         });
-    return new Column(name, codec, traits);
+    return new Column(name, codec, traits, null, conversion);
   }
 
   /** Groups the parts of indexes or constraints, and keeps the order of groups and of parts. */

@@ -1,4 +1,4 @@
-package dev.quorate.jdbc.dialect.support;
+package dev.quorate.jdbc.dialect;
 
 /** SQL text in which each {@code {}} stands for one and the same expression. */
 public record SqlTemplate(String text) {
