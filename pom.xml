@@ -30,6 +30,7 @@
     <module>quorate-sdk</module>
     <module>quorate-spring-boot-starter</module>
     <module>quorate-spring-boot-4-tests</module>
+    <module>examples/checkout</module>
   </modules>
 
   <properties>

@@ -1,0 +1,6 @@
+CREATE TABLE IF NOT EXISTS purchase (
+  id TEXT NOT NULL PRIMARY KEY,
+  customer TEXT NOT NULL,
+  product TEXT NOT NULL,
+  quantity INTEGER NOT NULL
+);
