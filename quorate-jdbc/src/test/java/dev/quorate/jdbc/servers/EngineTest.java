@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,8 +20,12 @@ abstract class EngineTest {
 
   @BeforeEach
   void createDatabase() throws Exception {
-    wrapped = new WrappedDatabase(engine);
+    wrapped = new WrappedDatabase(new ScratchDatabase(engine), pool -> {}, createOptions());
     database = wrapped.getDatabase();
+  }
+
+  DataSourceOptions.Builder createOptions() {
+    return DataSourceOptions.builder();
   }
 
   @AfterEach

@@ -2,8 +2,11 @@ package dev.quorate.jdbc.servers;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.server.admin.ResourceStatus;
+import dev.quorate.server.admin.TransactionAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,6 +38,13 @@ final class TestCluster {
         .filter(resource -> resource.name().equals(resourceName))
         .findFirst()
         .orElse(new ResourceStatus(resourceName, 0, 0, 0, 0, 0, null));
+  }
+
+  /** Returns false if the transaction is not parked. */
+  static boolean resolveConflict(String resourceName, long transactionId, UndoOrder.Mode mode)
+      throws IOException {
+    return new TransactionAdmin(CLUSTER.getAdminClient(), TIMEOUT)
+        .resolveConflict(new ResourceName(resourceName), transactionId, mode, "test");
   }
 
   private static EmbeddedCluster startCluster() {

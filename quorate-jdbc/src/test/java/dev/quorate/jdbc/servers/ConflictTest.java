@@ -1,0 +1,130 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.protocol.wire.UndoOrder;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Undo after a writer that bypasses the wrapper, and the operator's choices. */
+final class ConflictTest extends EngineTest {
+  private GlobalTransaction transaction;
+
+  @BeforeEach
+  void changeTwoRows() throws SQLException {
+    createStock();
+    transaction = wrapped.beginTransaction();
+    wrapped.execute(
+        transaction,
+        "UPDATE stock SET quantity = 9 WHERE id = 1",
+        "DELETE FROM stock WHERE id = 2");
+  }
+
+  @Test
+  void conflictShowsThreeVersionsAndChangesNothing() throws Exception {
+    database.execute("UPDATE stock SET quantity = 50 WHERE id = 1");
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict())
+        .contains(
+            "before: {id=1, quantity=10}",
+            "after: {id=1, quantity=9}",
+            "current: {id=1, quantity=50}");
+    assertThat(readStock()).containsExactly("1,50,1", "3,30,2");
+    assertThat(wrapped.readStatus().lockCount()).isEqualTo(2);
+  }
+
+  @Test
+  void writeThatRestoresBeforeImageIsConflict() throws Exception {
+    database.execute("UPDATE stock SET quantity = quantity + 1 WHERE id = 1");
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("current: {id=1, quantity=10}");
+  }
+
+  @Test
+  void writeToAnotherColumnSurvivesUndo() throws Exception {
+    database.execute("UPDATE stock SET depot = 7 WHERE id = 1");
+    wrapped.rollBack(transaction);
+
+    assertThat(readStock()).containsExactly("1,10,7", "2,20,2", "3,30,2");
+  }
+
+  @Test
+  void conflictStaysParkedWhileOtherTransactionsSettle() throws Exception {
+    database.execute("UPDATE stock SET quantity = 50 WHERE id = 1");
+    transaction.rollback();
+    wrapped.waitForConflict();
+    database.execute("UPDATE stock SET quantity = 9 WHERE id = 1");
+    GlobalTransaction other = wrapped.beginTransaction();
+    wrapped.execute(other, "DELETE FROM stock WHERE id = 3");
+    other.rollback();
+
+    createWait().untilAsserted(() -> assertThat(readStock()).containsExactly("1,9,1", "3,30,2"));
+    resolveConflict(UndoOrder.Mode.VERIFY);
+    assertThat(readStock()).containsExactly("1,10,1", "2,20,2", "3,30,2");
+  }
+
+  @Test
+  void restoreOverwritesChangedAndRecreatedRows() throws Exception {
+    database.execute(
+        "UPDATE stock SET quantity = 50 WHERE id = 1", "INSERT INTO stock VALUES (2, 0, 0)");
+    transaction.rollback();
+    resolveConflict(UndoOrder.Mode.RESTORE);
+
+    assertThat(readStock()).containsExactly("1,10,1", "2,20,2", "3,30,2");
+  }
+
+  @Test
+  void keepResolvesUnreadableRecord() throws Exception {
+    database.execute("UPDATE quorate_undo SET payload = " + chooseSql("x'09'", "'\\x09'", "x'09'"));
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("its version is 9");
+    resolveConflict(UndoOrder.Mode.KEEP);
+    assertThat(readStock()).containsExactly("1,9,1", "3,30,2");
+  }
+
+  @Test
+  void uniqueValueTakenOutsideWrapperIsConflict() throws Exception {
+    database.execute(
+        "CREATE TABLE alias (id INT PRIMARY KEY, code INT UNIQUE)",
+        "INSERT INTO alias VALUES (1, 5)");
+    wrapped.execute(transaction, "DELETE FROM alias WHERE id = 1");
+    database.execute("INSERT INTO alias VALUES (2, 5)");
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("alias cannot be restored");
+    assertThat(readStock()).containsExactly("1,9,1", "3,30,2");
+  }
+
+  @Test
+  void undoNeverCascadesToRowOfAnotherWriter() throws Exception {
+    database.execute(
+        "CREATE TABLE purchase (id INT PRIMARY KEY)",
+        "CREATE TABLE line (id INT PRIMARY KEY, purchase_id INT,"
+            + " FOREIGN KEY (purchase_id) REFERENCES purchase (id) ON DELETE CASCADE)");
+    wrapped.execute(
+        transaction, "INSERT INTO purchase VALUES (1)", "INSERT INTO line VALUES (1, 1)");
+    database.execute("INSERT INTO line VALUES (2, 1)");
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("Row [2] of", "line was written outside");
+    assertThat(database.queryRows("SELECT id FROM line ORDER BY id")).containsExactly("1", "2");
+  }
+
+  private void resolveConflict(UndoOrder.Mode mode) {
+    createWait()
+        .until(() -> TestCluster.resolveConflict(database.getName(), transaction.getId(), mode));
+    createWait().until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
+  }
+
+  private List<String> readStock() throws SQLException {
+    return database.queryRows("SELECT * FROM stock ORDER BY id");
+  }
+}

@@ -1,0 +1,148 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.QuorateDataSource;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Branches whose database connection fails. The failures are injected around a SQLite pool. */
+final class DatabaseFailureTest {
+  private static final String UPDATE = "UPDATE stock SET quantity = 0 WHERE id = 1";
+
+  private final AtomicBoolean refusesConnections = new AtomicBoolean();
+  private final AtomicBoolean losesCommitReply = new AtomicBoolean();
+  private final AtomicInteger connectionRequestCount = new AtomicInteger();
+  private final HikariDataSource pool = new HikariDataSource();
+  private final QuorateClient client = TestCluster.connectClient();
+  private ScratchDatabase database;
+  private QuorateDataSource dataSource;
+
+  @BeforeEach
+  void wrapDatabase() throws Exception {
+    database = new ScratchDatabase(Engine.SQLITE);
+    database.execute(
+        "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT)",
+        "INSERT INTO stock VALUES (1, 10)");
+    pool.setJdbcUrl(database.getUrl());
+    dataSource =
+        QuorateDataSource.wrap(
+            client, database.getName(), injectFailures(DataSource.class, pool, ""));
+  }
+
+  @AfterEach
+  void closeDatabase() throws Exception {
+    dataSource.close();
+    client.abort();
+    pool.close();
+    database.close();
+  }
+
+  @Test
+  void branchesFailBeforeTheyLockUntilProbeSucceeds() throws Exception {
+    commitUpdate();
+    refusesConnections.set(true);
+    assertThatThrownBy(this::commitUpdate).hasMessage("Connection refused");
+
+    try (GlobalTransaction ignored = client.begin(TestCluster.TIMEOUT);
+        Connection connection = dataSource.getConnection()) {
+      createWait().until(() -> TestCluster.readStatus(database.getName()).lockCount() == 0);
+      connection.setAutoCommit(false);
+      assertThatThrownBy(() -> executeSql(connection, UPDATE))
+          .hasMessage("The database is unreachable: Connection refused");
+      assertThat(TestCluster.readStatus(database.getName()).lockCount()).isZero();
+    }
+    refusesConnections.set(false);
+    createWait()
+        .ignoreException(SQLTransientConnectionException.class)
+        .untilAsserted(this::commitUpdate);
+  }
+
+  @Test
+  void localCommitWithUnknownResultIsUndone() throws Exception {
+    try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT);
+        Connection connection = dataSource.getConnection()) {
+      connection.setAutoCommit(false);
+      executeSql(connection, UPDATE);
+      losesCommitReply.set(true);
+
+      assertThatThrownBy(connection::commit).hasMessage("Connection reset");
+      assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    }
+    createWait().until(() -> TestCluster.readStatus(database.getName()).lockCount() == 0);
+    assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("10");
+  }
+
+  @Test
+  void connectionBorrowsNothingBeforeItsFirstStatement() throws Exception {
+    int initialCount = connectionRequestCount.get();
+    try (Connection connection = dataSource.getConnection();
+        PreparedStatement statement = connection.prepareStatement(UPDATE)) {
+      connection.setAutoCommit(false);
+      connection.setTransactionIsolation(connection.getTransactionIsolation());
+      statement.setQueryTimeout(5);
+      assertThat(statement.getQueryTimeout()).isEqualTo(5);
+      connection.commit();
+    }
+    assertThat(connectionRequestCount).hasValue(initialCount);
+  }
+
+  @Test
+  void closedWrappersLeaveNoConnectionAndFewThreads() throws Exception {
+    int initialThreadCount = Thread.activeCount();
+    for (int index = 0; index < 1_000; index++) {
+      QuorateDataSource.wrap(client, database.getName(), pool).close();
+    }
+
+    assertThat(pool.getHikariPoolMXBean().getActiveConnections()).isEqualTo(1);
+    createWait().until(() -> Thread.activeCount() < initialThreadCount + 10);
+  }
+
+  private void commitUpdate() throws SQLException {
+    try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT);
+        Connection connection = dataSource.getConnection()) {
+      executeSql(connection, UPDATE);
+      transaction.commit();
+    }
+  }
+
+  private <T> T injectFailures(Class<T> type, Object target, String sql) {
+    return Interceptors.createProxy(
+        type,
+        target,
+        (method, arguments, invocation) -> {
+          if (method.getName().equals("getConnection")) {
+            connectionRequestCount.incrementAndGet();
+            if (refusesConnections.get()) {
+              throw new SQLException("Connection refused", "08001");
+            }
+          }
+          Object result = invocation.call();
+          if (sql.equals("COMMIT")
+              && method.getName().startsWith("execute")
+              && losesCommitReply.getAndSet(false)) {
+            throw new SQLException("Connection reset", "08006");
+          } else if (result instanceof Connection) {
+            return injectFailures(Connection.class, result, "");
+          }
+          return result instanceof PreparedStatement
+              ? injectFailures(PreparedStatement.class, result, (String) arguments[0])
+              : result;
+        });
+  }
+}

@@ -1,0 +1,212 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
+import dev.quorate.client.PhaseTwoBatch.Undo;
+import dev.quorate.client.PhaseTwoBatch.UndoMode;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.QuorateSchema.UndoEntry;
+import dev.quorate.jdbc.RowKey;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The contract of an order batch. The tests deliver the batches themselves. */
+final class PhaseTwoTest extends EngineTest {
+  /** Above every term of the test cluster. */
+  private static final long TERM = 1_000;
+
+  private ServiceInstance instance;
+
+  @BeforeEach
+  void stopClusterDeliveries() throws SQLException {
+    createStock();
+    instance = wrapped.getInstance();
+    instance.stopClusterDeliveries();
+  }
+
+  @Test
+  void branchesAreUndoneInReverseOrderOfTheirWrites() throws Exception {
+    int branchCount = 20;
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    for (int index = 0; index < branchCount; index++) {
+      wrapped.execute(transaction, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
+    }
+
+    assertThat(applyUndo(instance, createUndo(transaction, branchCount), true).join())
+        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
+    assertThat(readQuantity()).isEqualTo("10");
+  }
+
+  @Test
+  void concurrentDeliveriesOfOneUndoHaveOneEffect() throws Exception {
+    List<ServiceInstance> instances =
+        List.of(instance, wrapped.startInstance(), wrapped.startInstance());
+    instances.forEach(ServiceInstance::stopClusterDeliveries);
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "DELETE FROM stock WHERE id = 1");
+
+    List<CompletableFuture<PhaseTwoReport>> reports =
+        instances.stream().map(each -> applyUndo(each, createUndo(transaction, 1), false)).toList();
+
+    // A delivery may time out behind another one, and is then repeated.
+    assertThat(reports)
+        .extracting(CompletableFuture::join)
+        .contains(PhaseTwoReport.ALL_APPLIED)
+        .allMatch(
+            report ->
+                !(report instanceof PhaseTwoReport.Applied applied)
+                    || applied.conflicts().isEmpty());
+    assertThat(readQuantity()).isEqualTo("10");
+    assertThat(listUndoRecords()).isEmpty();
+  }
+
+  @Test
+  void barrierFailsLateCommitAndLastsUntilBranchHasEnded() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          connection.unwrap(QuorateConnection.class).lockRows(List.of(RowKey.of("stock", 1)));
+          applyUndo(instance, createUnvotedUndo(transaction), true).join();
+          executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 1");
+          assertThatThrownBy(connection::commit)
+              .hasMessageContaining("rolled back before this branch");
+        });
+    assertThat(readQuantity()).isEqualTo("10");
+
+    applyCleanup(TERM, List.of(transaction.getId()), List.of());
+    assertThat(listUndoRecords()).singleElement().matches(UndoEntry::isBarrier);
+    applyCleanup(
+        TERM, List.of(), List.of(new EndedBranch(transaction.getId(), instance.getLastBranchId())));
+    assertThat(listUndoRecords()).isEmpty();
+  }
+
+  @Test
+  void unvotedBranchThatCommittedIsUndoneAndSurvivesEndReport() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 0 WHERE id = 1");
+    applyCleanup(
+        TERM, List.of(), List.of(new EndedBranch(transaction.getId(), instance.getLastBranchId())));
+
+    assertThat(applyUndo(instance, createUnvotedUndo(transaction), true).join())
+        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
+    assertThat(readQuantity()).isEqualTo("10");
+    assertThat(listUndoRecords()).isEmpty();
+  }
+
+  @Test
+  void lowerTermIsFencedAndChangesNothing() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 0 WHERE id = 1");
+    applyCleanup(TERM + 1, List.of(), List.of());
+
+    PhaseTwoReport fenced = new PhaseTwoReport.Fenced(TERM + 1);
+    assertThat(applyUndo(instance, createUnvotedUndo(transaction), true).join()).isEqualTo(fenced);
+    assertThat(applyCleanup(TERM, List.of(transaction.getId()), List.of())).isEqualTo(fenced);
+    assertThat(readQuantity()).isEqualTo("0");
+    assertThat(listUndoRecords()).singleElement().matches(entry -> !entry.isBarrier());
+  }
+
+  @Test
+  void onlyFirstDeliveryReportsMissingRecords() throws Exception {
+    GlobalTransaction committed = wrapped.beginTransaction();
+    GlobalTransaction undone = wrapped.beginTransaction();
+    wrapped.execute(committed, "DELETE FROM stock WHERE id = 2");
+    wrapped.execute(undone, "DELETE FROM stock WHERE id = 3");
+    List<Long> unknownIds = LongStream.rangeClosed(1, 600).map(index -> -index).boxed().toList();
+
+    assertThat(
+            applyCleanup(
+                TERM,
+                Stream.concat(unknownIds.stream(), Stream.of(committed.getId())).toList(),
+                List.of()))
+        .isEqualTo(new PhaseTwoReport.Applied(List.of(), List.of(), unknownIds));
+    assertThat(applyUndo(instance, createUndo(undone, 2), true).join())
+        .isEqualTo(new PhaseTwoReport.Applied(List.of(), List.of(), List.of(undone.getId())));
+    assertThat(applyUndo(instance, createUndo(undone, 2), false).join())
+        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
+    assertThat(listUndoRecords()).isEmpty();
+  }
+
+  @Test
+  void conflictDoesNotKeepOtherOrdersOfItsBatchFromApplying() throws Exception {
+    List<Undo> undos = new ArrayList<>();
+    for (int id = 1; id <= 3; id++) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "UPDATE stock SET quantity = 0 WHERE id = " + id);
+      undos.add(createUndo(transaction, 1));
+    }
+    database.execute("UPDATE stock SET quantity = 7 WHERE id = 2");
+
+    PhaseTwoReport.Applied report =
+        (PhaseTwoReport.Applied)
+            instance
+                .applyBatch(new PhaseTwoBatch(TERM, List.of(), List.of(), undos, List.of(), true))
+                .join();
+
+    assertThat(report.conflicts())
+        .extracting(PhaseTwoReport.Conflict::transactionId)
+        .containsExactly(undos.get(1).transactionId());
+    assertThat(report.missingRecordTransactionIds()).isEmpty();
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id"))
+        .containsExactly("10", "7", "30");
+  }
+
+  @Test
+  void databaseOfAnotherResourceAcceptsNeitherWrapperNorBatch() throws Exception {
+    assertThatThrownBy(
+            () -> QuorateDataSource.wrap(instance.getClient(), "other", instance.getPool()))
+        .hasMessageContaining("identifies this database as resource " + database.getName());
+
+    database.execute("UPDATE quorate_resource SET cluster_id = 'other'");
+    assertThat(applyCleanup(TERM, List.of(1L), List.of()))
+        .isInstanceOfSatisfying(
+            PhaseTwoReport.Failed.class,
+            failed -> assertThat(failed.description()).contains("of cluster other"));
+  }
+
+  private static Undo createUndo(GlobalTransaction transaction, int preparedBranchCount) {
+    return new Undo(transaction.getId(), List.of(), preparedBranchCount, UndoMode.VERIFY);
+  }
+
+  private Undo createUnvotedUndo(GlobalTransaction transaction) {
+    return new Undo(transaction.getId(), List.of(instance.getLastBranchId()), 0, UndoMode.VERIFY);
+  }
+
+  private static CompletableFuture<PhaseTwoReport> applyUndo(
+      ServiceInstance target, Undo undo, boolean isFirstDelivery) {
+    return target.applyBatch(
+        new PhaseTwoBatch(TERM, List.of(), List.of(), List.of(undo), List.of(), isFirstDelivery));
+  }
+
+  private PhaseTwoReport applyCleanup(
+      long term, List<Long> transactionIds, List<EndedBranch> endedBranches) {
+    return instance
+        .applyBatch(
+            new PhaseTwoBatch(term, transactionIds, List.of(), List.of(), endedBranches, true))
+        .join();
+  }
+
+  private List<UndoEntry> listUndoRecords() throws SQLException {
+    return QuorateSchema.listUndoRecords(database.getConnection());
+  }
+
+  private String readQuantity() throws SQLException {
+    return database.queryRows("SELECT quantity FROM stock WHERE id = 1").get(0);
+  }
+}

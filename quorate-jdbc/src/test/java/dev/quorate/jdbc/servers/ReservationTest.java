@@ -1,0 +1,208 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.dialect.support.Queries.queryString;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reservable columns. */
+final class ReservationTest extends EngineTest {
+  private static final String DEBIT = "UPDATE wallet SET cents = cents - 4 WHERE id = 1";
+  private static final String CREDIT = "UPDATE wallet SET cents = cents + 100 WHERE id = 1";
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return DataSourceOptions.builder()
+        .addReservableColumn("wallet", "cents", 0)
+        .addReservableColumn("quota", "used", 0);
+  }
+
+  @BeforeEach
+  void createWallet() throws SQLException {
+    database.execute(
+        "CREATE TABLE wallet (id INT PRIMARY KEY, owner VARCHAR(20) UNIQUE,"
+            + " cents BIGINT NOT NULL CHECK (cents >= 0), note INT)",
+        "INSERT INTO wallet VALUES (1, 'ada', 10, 0)");
+  }
+
+  @Test
+  void concurrentDebitsStopAtLowerBoundAndReturnedUnitsSellAgain() throws Exception {
+    GlobalTransaction first = executeInNewTransaction(DEBIT);
+    GlobalTransaction second =
+        executeInNewTransaction("UPDATE wallet SET cents = cents + -4 WHERE owner = 'ada'");
+    assertThatThrownBy(() -> executeInNewTransaction(DEBIT))
+        .extracting("SQLState")
+        .isEqualTo("23514");
+    assertThat(readCents()).isEqualTo(2);
+
+    first.rollback();
+    createWait().until(() -> readCents() == 6);
+    executeInNewTransaction(DEBIT).commit();
+    second.commit();
+    wrapped.waitUntilSettled();
+    assertThat(readCents()).isEqualTo(2);
+  }
+
+  @Test
+  void failedGuardAndMissingRowCountZero() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          try (Statement statement = connection.createStatement()) {
+            statement.addBatch("UPDATE wallet SET cents = cents - 11 WHERE id = 1 AND cents >= 11");
+            statement.addBatch("UPDATE wallet SET cents = cents - 1 WHERE id = 2");
+            statement.addBatch("UPDATE wallet SET cents = cents + 1 WHERE id = 2");
+            statement.addBatch("UPDATE wallet SET cents = cents - 0 WHERE id = 1");
+            assertThat(statement.executeBatch()).containsExactly(0, 0, 0, 1);
+          }
+        });
+    transaction.commit();
+    wrapped.waitUntilSettled();
+    assertThat(readCents()).isEqualTo(10);
+  }
+
+  @Test
+  void creditCannotBeSpentBeforeCommit() throws Exception {
+    GlobalTransaction committed = executeInNewTransaction(CREDIT);
+    GlobalTransaction undone = executeInNewTransaction(CREDIT);
+    assertThatThrownBy(
+            () -> executeInNewTransaction("UPDATE wallet SET cents = cents - 11 WHERE id = 1"))
+        .extracting("SQLState")
+        .isEqualTo("23514");
+
+    committed.commit();
+    wrapped.rollBack(undone);
+    assertThat(readCents()).isEqualTo(110);
+  }
+
+  @Test
+  void repeatedConfirmAppliesCreditOnce() throws Exception {
+    wrapped.getInstance().stopClusterDeliveries();
+    List<Long> transactionIds = List.of(executeInNewTransaction(CREDIT, CREDIT).getId());
+    PhaseTwoBatch batch =
+        new PhaseTwoBatch(1_000, List.of(), transactionIds, List.of(), List.of(), false);
+
+    assertThat(wrapped.getInstance().applyBatch(batch).join())
+        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
+    assertThat(wrapped.getInstance().applyBatch(batch).join())
+        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
+    assertThat(readCents()).isEqualTo(210);
+  }
+
+  @Test
+  void writeLockAndReservationWaitForEachOther() throws Exception {
+    wrapped.assertWaits(DEBIT, "UPDATE wallet SET cents = 0 WHERE id = 1");
+    wrapped.assertWaits(CREDIT, "UPDATE wallet SET cents = cents - 1, note = 1 WHERE id = 1");
+    wrapped.assertWaits("UPDATE wallet SET note = 1 WHERE id = 1", DEBIT);
+    wrapped.assertDoesNotWait(CREDIT, DEBIT);
+    assertThat(readCents()).isEqualTo(10);
+  }
+
+  @Test
+  void writeLockAppliesOwnCreditsFirst() throws Exception {
+    String[] statements = {
+      CREDIT, DEBIT, "UPDATE wallet SET cents = cents * 2 WHERE id = 1", CREDIT, DEBIT
+    };
+    wrapped.assertUndone("wallet", statements);
+    wrapped.assertUndone("wallet", CREDIT, "DELETE FROM wallet WHERE id = 1");
+
+    executeInNewTransaction(statements).commit();
+    wrapped.waitUntilSettled();
+    assertThat(readCents()).isEqualTo((10 + 100 - 4) * 2 + 100 - 4);
+  }
+
+  @Test
+  void lockingReadSeesCreditOfSameBranchAndSavepointDefersItAgain() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          executeSql(connection, CREDIT);
+          Savepoint savepoint = connection.setSavepoint("before the read");
+          assertThat(queryString(connection, "SELECT cents FROM wallet WHERE id = 1 FOR UPDATE"))
+              .isEqualTo("110");
+          connection.rollback(savepoint);
+          connection.commit();
+        });
+    assertThat(readCents()).isEqualTo(10);
+    transaction.commit();
+    wrapped.waitUntilSettled();
+    assertThat(readCents()).isEqualTo(110);
+  }
+
+  @Test
+  void lowerBoundAlsoHoldsUnderWriteLock() throws Exception {
+    database.execute(
+        "CREATE TABLE quota (id INT PRIMARY KEY, used INT)", "INSERT INTO quota VALUES (1, 1)");
+
+    assertThatThrownBy(() -> executeInNewTransaction("UPDATE quota SET used = -1"))
+        .extracting("SQLState")
+        .isEqualTo("23514");
+    assertThat(database.queryRows("SELECT used FROM quota")).containsExactly("1");
+  }
+
+  @Test
+  void columnWithUpperBoundIsRefused() throws Exception {
+    database.execute("CREATE TABLE quota (id INT PRIMARY KEY, used INT CHECK (used <= 5))");
+
+    wrapped.assertRefused(
+        "quota", "UPDATE quota SET used = used + 1 WHERE id = 1", "not a constant lower bound");
+  }
+
+  @Test
+  void manyThreadsNeverOversell() throws Exception {
+    database.execute("UPDATE wallet SET cents = 100");
+    AtomicInteger saleCount = new AtomicInteger();
+    List<CompletableFuture<?>> buyers = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      boolean commits = index % 3 != 0;
+      buyers.add(
+          wrapped
+              .executeAsync(transaction, DEBIT)
+              .handle(
+                  (result, failure) -> {
+                    if (failure != null) {
+                      assertThat(failure.getCause()).extracting("SQLState").isEqualTo("23514");
+                    } else if (commits) {
+                      transaction.commit();
+                      saleCount.incrementAndGet();
+                    }
+                    transaction.close();
+                    return null;
+                  }));
+    }
+    buyers.forEach(CompletableFuture::join);
+    wrapped.waitUntilSettled();
+
+    assertThat(saleCount.get()).isBetween(5, 25);
+    assertThat(readCents()).isEqualTo(100 - 4L * saleCount.get());
+  }
+
+  private GlobalTransaction executeInNewTransaction(String... statements) throws SQLException {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, statements);
+    return transaction;
+  }
+
+  private long readCents() throws SQLException {
+    return Long.parseLong(database.queryRows("SELECT cents FROM wallet").get(0));
+  }
+}
