@@ -75,7 +75,14 @@ public final class ColumnList {
   public String formatPredicate(
       Dialect dialect, String qualifier, ColumnList source, int tupleCount) {
     List<String> columns =
-        IntStream.range(0, size()).mapToObj(index -> qualifier + getColumnSql(index)).toList();
+        IntStream.range(0, size())
+            .mapToObj(
+                index ->
+                    source
+                        .getColumn(index)
+                        .codec()
+                        .formatReference(qualifier + getColumnSql(index), getColumn(index).codec()))
+            .toList();
     List<String> placeholders =
         IntStream.range(0, size())
             .mapToObj(index -> source.getColumn(index).codec().getPlaceholder())

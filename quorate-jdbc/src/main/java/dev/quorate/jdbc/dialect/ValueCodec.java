@@ -20,6 +20,14 @@ public interface ValueCodec {
     return columnSql;
   }
 
+  /**
+   * Returns an expression that equals a value of this column whenever the foreign-key column {@code
+   * childSql}, whose codec is {@code childCodec}, references that value.
+   */
+  default String formatReference(String childSql, ValueCodec childCodec) {
+    return childSql;
+  }
+
   /** Returns the expression, with one parameter, that turns an image value into a column value. */
   default String getPlaceholder() {
     return "?";

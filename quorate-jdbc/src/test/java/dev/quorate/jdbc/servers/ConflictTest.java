@@ -10,8 +10,10 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Undo after a writer that bypasses the wrapper, and the operator's choices. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
 final class ConflictTest extends EngineTest {
   private GlobalTransaction transaction;
 

@@ -21,8 +21,10 @@ import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The behaviour of connections and statements, and the ways around the wrapper that it closes. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
 final class ConnectionContractTest extends EngineTest {
   private static final String UPDATE = "UPDATE stock SET quantity = 0 WHERE id = 1";
 

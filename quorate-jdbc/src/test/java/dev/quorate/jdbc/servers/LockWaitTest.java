@@ -24,8 +24,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a local transaction does when a global lock is held by another transaction. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
 final class LockWaitTest extends EngineTest {
   private static final String DEBIT_FIRST_ROW =
       "UPDATE stock SET quantity = quantity - 1 WHERE id = 1";

@@ -23,8 +23,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The contract of an order batch. The tests deliver the batches themselves. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
 final class PhaseTwoTest extends EngineTest {
   /** Above every term of the test cluster. */
   private static final long TERM = 1_000;

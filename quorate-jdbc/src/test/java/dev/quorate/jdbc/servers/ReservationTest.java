@@ -19,8 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Reservable columns. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
 final class ReservationTest extends EngineTest {
   private static final String DEBIT = "UPDATE wallet SET cents = cents - 4 WHERE id = 1";
   private static final String CREDIT = "UPDATE wallet SET cents = cents + 100 WHERE id = 1";

@@ -87,6 +87,18 @@ final class SqliteTest {
   }
 
   @Test
+  void cascadeFindsChildrenByCollationOfParent() throws Exception {
+    database.execute(
+        "CREATE TABLE member (name TEXT COLLATE NOCASE PRIMARY KEY)",
+        "CREATE TABLE card (id INTEGER PRIMARY KEY, name TEXT REFERENCES member ON DELETE CASCADE)",
+        "INSERT INTO member VALUES ('ada'), ('bob')",
+        "INSERT INTO card VALUES (1, 'ADA'), (2, 'Bob')");
+
+    wrapped.assertUndone(
+        List.of("member", "card"), connection -> executeSql(connection, "DELETE FROM member"));
+  }
+
+  @Test
   void numberedAndNamedParametersKeepTheirIndexes() throws Exception {
     database.execute(
         "CREATE TABLE pair (a INT, b INT, c INT, PRIMARY KEY (a, b))",

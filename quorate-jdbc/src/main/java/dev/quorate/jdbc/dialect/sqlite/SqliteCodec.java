@@ -31,6 +31,29 @@ record SqliteCodec(Affinity affinity, boolean isCaseFolded, boolean isRightTrimm
     BLOB
   }
 
+  /** A foreign key compares with the affinity and the collation of its parent column. */
+  @Override
+  public String formatReference(String childSql, ValueCodec childCodec) {
+    SqliteCodec child = (SqliteCodec) childCodec;
+    String converted = childSql;
+    if (affinity != child.affinity && affinity != Affinity.BLOB) {
+      String cast = "CAST(" + childSql + (affinity == Affinity.TEXT ? " AS TEXT)" : " AS NUMERIC)");
+      String condition =
+          affinity == Affinity.TEXT
+              ? "typeof(" + childSql + ") <> 'blob'"
+              : cast + " = " + childSql;
+      converted = "CASE WHEN " + condition + " THEN " + cast + " ELSE " + childSql + " END";
+    }
+    boolean hasSameCollation =
+        isCaseFolded == child.isCaseFolded && isRightTrimmed == child.isRightTrimmed;
+    if (hasSameCollation && converted.equals(childSql)) {
+      return childSql;
+    }
+    return converted
+        + " COLLATE "
+        + (isCaseFolded ? "NOCASE" : isRightTrimmed ? "RTRIM" : "BINARY");
+  }
+
   @Override
   public @Nullable Object readValue(ResultSet row, int columnIndex) throws SQLException {
     Object value = Parameters.normalizeValue(row.getObject(columnIndex));
