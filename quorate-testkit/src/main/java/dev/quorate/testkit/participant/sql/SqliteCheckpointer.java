@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SqliteCheckpointer implements Runnable {
   static final long INTERVAL_MS = 250;
-  static final int THRESHOLD_PAGE_COUNT = 8_000;
+  static final int THRESHOLD_PAGE_COUNT = 20_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SqliteCheckpointer.class);
 

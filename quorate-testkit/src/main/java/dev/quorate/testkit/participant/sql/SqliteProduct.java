@@ -21,7 +21,7 @@ final class SqliteProduct implements SqlProduct {
   private static final int PAGE_BYTES = 1024;
 
   /** The size at which a commit checkpoints because {@link SqliteCheckpointer} fell behind. */
-  private static final int MAX_WAL_PAGE_COUNT = 8 * SqliteCheckpointer.THRESHOLD_PAGE_COUNT;
+  private static final int MAX_WAL_PAGE_COUNT = 3 * SqliteCheckpointer.THRESHOLD_PAGE_COUNT;
 
   private static final int BUSY_TIMEOUT_MS = 5_000;
 
