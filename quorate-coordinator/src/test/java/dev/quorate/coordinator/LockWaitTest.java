@@ -8,6 +8,7 @@ import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,47 @@ class LockWaitTest {
 
     assertThat(first.getStatus()).isEqualTo(Status.OK);
     assertThat(second.isAnswered()).isFalse();
+  }
+
+  @Test
+  void waiterWithEarlierBranchPassesThoseWithout() {
+    long holder = stock.prepare(1);
+    Call withoutBranch = stock.lock(cluster.begin(), 1);
+    Call withBranch = stock.lock(cluster.connectInstance(2).prepare(1), 1);
+
+    cluster.commit(holder);
+
+    assertThat(withBranch.getStatus()).isEqualTo(Status.OK);
+    assertThat(withoutBranch.isAnswered()).isFalse();
+  }
+
+  @Test
+  void waiterIsPassedOnlyABoundedNumberOfTimes() {
+    TestInstance orders = cluster.connectInstance(2);
+    long holder = stock.prepare(1);
+    Call passed = stock.lock(cluster.begin(), 1);
+    int passCount = 0;
+    while (!passed.isAnswered() && passCount < 1_000) {
+      long next = orders.prepare(passCount++);
+      stock.lock(next, 1);
+      stock.vote(holder, Vote.PREPARED);
+      cluster.commit(holder);
+      holder = next;
+    }
+
+    assertThat(passed.getStatus()).isEqualTo(Status.OK);
+    assertThat(passCount).isEqualTo(256);
+  }
+
+  @Test
+  void priorityOfUnreachableHomeGroupIsNotAwaited() {
+    stock.prepare(1);
+    long waiter = cluster.begin();
+    cluster.unreachableGroupIds = Set.of(0);
+    stock.lock(waiter, 1);
+    cluster.runFor(20);
+
+    assertThat(stock.getStatistics().waiterCount()).isOne();
   }
 
   @Test

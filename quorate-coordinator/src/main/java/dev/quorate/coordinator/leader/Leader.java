@@ -101,7 +101,7 @@ public final class Leader {
         context.proposals.add(delivery.getSerializedSize()).addDeliveries(delivery);
       }
     }
-    resource.handleDeadlockMessages(message);
+    resource.handleLockMessages(message);
   }
 
   public void handleLeaderChange(int groupId) {

@@ -22,11 +22,13 @@ import java.util.List;
 final class LockService {
   private final LeaderContext context;
   private final WaitMonitor waitMonitor;
+  private final PriorityQueries priorityQueries;
   private final ArrayDeque<PendingAcquire> unapplied = new ArrayDeque<>();
 
-  LockService(LeaderContext context, WaitMonitor waitMonitor) {
+  LockService(LeaderContext context, WaitMonitor waitMonitor, PriorityQueries priorityQueries) {
     this.context = context;
     this.waitMonitor = waitMonitor;
+    this.priorityQueries = priorityQueries;
   }
 
   void handleAcquire(ClientSession session, AcquireRequest acquire) {
@@ -39,18 +41,33 @@ final class LockService {
     }
     long[] writeKeys = KeyHashes.hashAll(acquire.getWriteKeysList(), LongArrays.EMPTY_ARRAY);
     PendingAcquire pending = new PendingAcquire(request, resource, acquire, context.nowMs);
-    if (acquire.getWaitMs() != 0 && !admitToQueues(pending, writeKeys)) {
+    if (acquire.getWaitMs() != 0 && isContended(pending, writeKeys)) {
+      priorityQueries.findPriority(
+          acquire.getTransactionId(), priority -> handlePriority(pending, writeKeys, priority));
+    } else {
+      submitAcquire(pending, writeKeys);
+    }
+  }
+
+  private void handlePriority(PendingAcquire pending, long[] writeKeys, int priority) {
+    pending.priority = priority;
+    if (admitToQueues(pending, writeKeys)) {
+      submitAcquire(pending, writeKeys);
+    } else {
       context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
       pending.answer(Status.LOCK_QUEUE_FULL);
-      return;
     }
-    append(acquire, writeKeys, KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys));
+  }
+
+  private void submitAcquire(PendingAcquire pending, long[] writeKeys) {
+    AcquireRequest acquire = pending.message;
+    append(pending, writeKeys, KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys));
     unapplied.add(pending);
     // The sync leaves after the append and does not wait for the commit. Any outcome that follows
     // its acceptance therefore comes later in this log than the branch does (R1).
     Branch branch =
         Branch.newBuilder()
-            .setResourceId(resource.id)
+            .setResourceId(pending.resource.id)
             .setTransactionId(acquire.getTransactionId())
             .setBranchId(acquire.getBranchId())
             .build();
@@ -94,7 +111,8 @@ final class LockService {
     LockTable locks = resource.state.getLocks();
     if (pending.hotKey == null
         && pending.findBlockedKey(locks, waiter, /* isWrite= */ true) instanceof ByteString key) {
-      pending.hotKey = resource.admission.join(KeyHashes.hash(key), key, context.nowMs);
+      pending.hotKey =
+          resource.admission.join(KeyHashes.hash(key), key, pending.priority, context.nowMs);
     }
     waitMonitor.watch(pending);
   }
@@ -163,29 +181,45 @@ final class LockService {
     return true;
   }
 
+  /** Returns whether the request would probably queue, as far as the log is applied. */
+  private static boolean isContended(PendingAcquire pending, long[] writeKeys) {
+    LockTable locks = pending.resource.state.getLocks();
+    for (long key : writeKeys) {
+      if ((locks.isLocked(key) || pending.resource.admission.find(key) != null)
+          && !locks.isHeldBy(key, pending.message.getTransactionId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean admitToQueues(PendingAcquire pending, long[] writeKeys) {
     AttachedResource resource = pending.resource;
     for (long key : writeKeys) {
       HotKey hotKey = resource.admission.find(key);
       if (hotKey != null
           && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
-        if (!hotKey.admit(pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
+        if (!hotKey.admit(
+            pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
           return false;
         }
         if (pending.hotKey == null) {
-          pending.hotKey = resource.admission.join(key, hotKey.key, context.nowMs);
+          pending.hotKey =
+              resource.admission.join(key, hotKey.key, pending.priority, context.nowMs);
         }
       }
     }
     return true;
   }
 
-  private void append(AcquireRequest acquire, long[] writeKeys, long[] reservationKeys) {
+  private void append(PendingAcquire pending, long[] writeKeys, long[] reservationKeys) {
+    AcquireRequest acquire = pending.message;
     Acquire.Builder command =
         Acquire.newBuilder()
             .setResourceId(acquire.getResourceId())
             .setTransactionId(acquire.getTransactionId())
             .setBranchId(acquire.getBranchId())
+            .setPriority(pending.priority)
             .setMayWait(acquire.getWaitMs() != 0);
     for (long key : writeKeys) {
       command.addWriteKeys(key);

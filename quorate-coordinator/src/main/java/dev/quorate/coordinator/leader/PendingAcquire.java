@@ -18,6 +18,9 @@ final class PendingAcquire {
   final AcquireRequest message;
   final long arrivalMs;
 
+  /** See {@link PriorityQueries}. It is final before the request joins a queue. */
+  int priority;
+
   /** Set once the request is queued in the lock table. */
   @Nullable Waiter waiter;
 
@@ -91,7 +94,7 @@ final class PendingAcquire {
       waiter = null;
     }
     if (hotKey != null) {
-      resource.admission.leave(hotKey);
+      resource.admission.leave(hotKey, priority);
       hotKey = null;
     }
   }

@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.resource.LockRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
@@ -30,6 +31,7 @@ final class QueueAdmission {
     final long hash;
     final ByteString key;
     final long queuedSinceMs;
+    final int[] waiterCountsByPriority = new int[LockRequest.MAX_PRIORITY + 1];
     int waiterCount;
     double holdMs = INITIAL_HOLD_MS;
     long lastGrantMs;
@@ -42,11 +44,18 @@ final class QueueAdmission {
       this.lastGrantMs = nowMs;
     }
 
-    /** Returns whether one more request, prepared to wait {@code waitMs}, may queue. */
-    boolean admit(long waitMs, long nowMs) {
+    /**
+     * Returns whether a request that will wait {@code waitMs} may queue. It passes lower
+     * priorities.
+     */
+    boolean admit(int priority, long waitMs, long nowMs) {
+      int aheadCount = 0;
+      for (int level = priority; level <= LockRequest.MAX_PRIORITY; level++) {
+        aheadCount += waiterCountsByPriority[level];
+      }
       boolean isStanding = nowMs - queuedSinceMs > BURST_DURATION_MS;
       long limitMs = isStanding ? Math.min(waitMs / 2, STANDING_QUEUE_DELAY_MS) : waitMs / 2;
-      boolean isAdmitted = waiterCount < ALWAYS_ADMITTED_COUNT || waiterCount * holdMs <= limitMs;
+      boolean isAdmitted = aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * holdMs <= limitMs;
       refusalCount += isAdmitted ? 0 : 1;
       return isAdmitted;
     }
@@ -67,13 +76,15 @@ final class QueueAdmission {
   }
 
   /** Counts a waiter until {@link #leave}. */
-  HotKey join(long hash, ByteString key, long nowMs) {
+  HotKey join(long hash, ByteString key, int priority, long nowMs) {
     HotKey hotKey = hotKeys.computeIfAbsent(hash, _ -> new HotKey(hash, key, nowMs));
     hotKey.waiterCount++;
+    hotKey.waiterCountsByPriority[priority]++;
     return hotKey;
   }
 
-  void leave(HotKey hotKey) {
+  void leave(HotKey hotKey, int priority) {
+    hotKey.waiterCountsByPriority[priority]--;
     if (--hotKey.waiterCount == 0) {
       hotKeys.remove(hotKey.hash);
     }

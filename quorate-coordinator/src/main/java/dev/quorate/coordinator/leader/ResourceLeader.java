@@ -21,6 +21,7 @@ final class ResourceLeader implements ResourceObserver {
   private final LeaderContext context;
   private final DeadlockDetector deadlockDetector;
   private final WaitMonitor waitMonitor;
+  private final PriorityQueries priorityQueries;
   private final OrphanSweep orphanSweep;
   private final ArrayDeque<Consumer<Boolean>> unappliedResolutions = new ArrayDeque<>();
 
@@ -29,7 +30,8 @@ final class ResourceLeader implements ResourceObserver {
     this.resources = new AttachedResources(context);
     this.deadlockDetector = new DeadlockDetector(context, resources);
     this.waitMonitor = new WaitMonitor(context, resources, deadlockDetector);
-    this.locks = new LockService(context, waitMonitor);
+    this.priorityQueries = new PriorityQueries(context);
+    this.locks = new LockService(context, waitMonitor, priorityQueries);
     this.votes = new VoteRelay(context);
     this.orphanSweep = new OrphanSweep(context);
   }
@@ -48,7 +50,8 @@ final class ResourceLeader implements ResourceObserver {
     }
   }
 
-  void handleDeadlockMessages(GroupMessage message) {
+  void handleLockMessages(GroupMessage message) {
+    priorityQueries.handleMessage(message);
     message.getProbesList().forEach(deadlockDetector::handleProbe);
     message.getDeadlockVictimsList().forEach(waitMonitor::handleVictim);
   }
@@ -59,6 +62,7 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   void flush() {
+    priorityQueries.flush();
     waitMonitor.flush();
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {

@@ -49,15 +49,17 @@ public final class LockTable {
     return reservers.size() == 1 ? reservers.iterator().nextLong() : NO_TRANSACTION;
   }
 
-  /** Returns whether {@code request} can be granted without passing waiters before that id. */
-  boolean isGrantable(LockRequest request, long waiterId) {
+  /**
+   * Returns whether {@code request} can be granted without passing waiters before that position.
+   */
+  boolean isGrantable(LockRequest request, long position) {
     for (long key : request.writeKeys()) {
-      if (!isGrantable(key, true, request.transactionId(), waiterId)) {
+      if (!isGrantable(key, true, request.transactionId(), position)) {
         return false;
       }
     }
     for (long key : request.reservationKeys()) {
-      if (!isGrantable(key, false, request.transactionId(), waiterId)) {
+      if (!isGrantable(key, false, request.transactionId(), position)) {
         return false;
       }
     }
@@ -66,7 +68,7 @@ public final class LockTable {
 
   /** Returns whether {@code waiter} cannot have {@code key} now. */
   public boolean isBlockedOn(Waiter waiter, long key, boolean isWrite) {
-    return !isGrantable(key, isWrite, waiter.getTransactionId(), waiter.id());
+    return !isGrantable(key, isWrite, waiter.getTransactionId(), waiter.getPosition());
   }
 
   /** Returns about {@code maxCount} at most of the transactions that {@code waiter} waits for. */
@@ -123,7 +125,7 @@ public final class LockTable {
     }
   }
 
-  private boolean isGrantable(long key, boolean isWrite, long transactionId, long waiterId) {
+  private boolean isGrantable(long key, boolean isWrite, long transactionId, long position) {
     long writer = writerByKey.get(key);
     if (writer != NO_TRANSACTION) {
       return writer == transactionId;
@@ -134,7 +136,7 @@ public final class LockTable {
       return !isWrite || reservers.size() == 1;
     }
     return (!isWrite || reservers.isEmpty())
-        && queues.findConflictAhead(key, isWrite, waiterId) == null;
+        && queues.findConflictAhead(key, isWrite, position) == null;
   }
 
   private void addBlockers(
@@ -150,7 +152,8 @@ public final class LockTable {
           each.hasNext() && blockers.size() < maxCount; ) {
         blockers.add(each.nextLong());
       }
-    } else if (queues.findConflictAhead(key, isWrite, waiter.id()) instanceof Waiter ahead) {
+    } else if (queues.findConflictAhead(key, isWrite, waiter.getPosition())
+        instanceof Waiter ahead) {
       blockers.add(ahead.getTransactionId());
     }
   }

@@ -89,7 +89,7 @@ public final class Resource {
       observer.onAcquireAnswered(Status.LIMIT_EXCEEDED);
       return;
     }
-    if (locks.isGrantable(request, nextWaiterId)) {
+    if (locks.isGrantable(request, WaitQueues.LAST_POSITION)) {
       grant(holder, request);
       observer.onAcquireAnswered(Status.OK);
       grantWaitersOf(transactionId);
@@ -101,6 +101,11 @@ public final class Resource {
       Waiter waiter = new Waiter(nextWaiterId++, request);
       queues.add(waiter);
       observer.onAcquireQueued(waiter);
+      if (request.priority() > 0) {
+        // It may have passed the only waiters that blocked it.
+        markChanged(request.getAllKeys());
+        advanceQueues();
+      }
     } else {
       observer.onAcquireAnswered(mayWait ? Status.LOCK_QUEUE_FULL : Status.LOCK_CONFLICT);
     }
@@ -320,7 +325,7 @@ public final class Resource {
       return;
     }
     for (Waiter waiter : queues.copyWaitersOf(transactionId)) {
-      if (locks.isGrantable(waiter.request(), waiter.id())) {
+      if (locks.isGrantable(waiter.request(), waiter.getPosition())) {
         grantWaiter(waiter);
         grantWaitersOf(transactionId);
         return;
@@ -339,7 +344,7 @@ public final class Resource {
       return null;
     }
     for (WaitQueues.Slot slot : queues.getQueue(key)) {
-      if (locks.isGrantable(slot.waiter().request(), slot.waiter().id())) {
+      if (locks.isGrantable(slot.waiter().request(), slot.waiter().getPosition())) {
         return slot.waiter();
       }
       if (slot.isWrite()) {

@@ -3,20 +3,23 @@ package dev.quorate.coordinator.resource;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The waiters of one resource, first in, first out for each key. A waiter joins the queues of all
- * its keys in one step, so the queues agree on the order and cannot deadlock among themselves.
+ * The waiters of one resource, ordered by {@link Waiter#getPosition} for each key. A waiter joins
+ * the queues of all its keys in one step, so the queues agree on the order and cannot deadlock
+ * among themselves.
  */
 public final class WaitQueues {
+  /** The position of a request that has not queued, which passes no waiter. */
+  static final long LAST_POSITION = Long.MAX_VALUE;
+
   private final Long2ObjectMap<Waiter> waitersById = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<List<Waiter>> waitersByTransaction = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectMap<ArrayDeque<Slot>> slotsByKey = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<List<Slot>> slotsByKey = new Long2ObjectOpenHashMap<>();
 
   record Slot(Waiter waiter, boolean isWrite) {}
 
@@ -60,16 +63,16 @@ public final class WaitQueues {
 
   /** Returns a live view of the queue of {@code key}. */
   Collection<Slot> getQueue(long key) {
-    ArrayDeque<Slot> queue = slotsByKey.get(key);
+    List<Slot> queue = slotsByKey.get(key);
     return queue == null ? List.of() : queue;
   }
 
-  /** Returns the first waiter for {@code key} before {@code waiterId} that conflicts with it. */
-  @Nullable Waiter findConflictAhead(long key, boolean isWrite, long waiterId) {
-    ArrayDeque<Slot> queue = slotsByKey.get(key);
+  /** Returns the first waiter for {@code key} before {@code position} that conflicts with it. */
+  @Nullable Waiter findConflictAhead(long key, boolean isWrite, long position) {
+    List<Slot> queue = slotsByKey.get(key);
     if (queue != null) {
       for (Slot slot : queue) {
-        if (slot.waiter().id() >= waiterId) {
+        if (slot.waiter().getPosition() >= position) {
           break;
         }
         if (isWrite || slot.isWrite()) {
@@ -82,7 +85,13 @@ public final class WaitQueues {
 
   private void addSlots(long[] keys, Slot slot) {
     for (long key : keys) {
-      slotsByKey.computeIfAbsent(key, _ -> new ArrayDeque<>(2)).add(slot);
+      List<Slot> queue = slotsByKey.computeIfAbsent(key, _ -> new ArrayList<>(2));
+      int index = queue.size();
+      while (index > 0
+          && queue.get(index - 1).waiter().getPosition() > slot.waiter().getPosition()) {
+        index--;
+      }
+      queue.add(index, slot);
     }
   }
 

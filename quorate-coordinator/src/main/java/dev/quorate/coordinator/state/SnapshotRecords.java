@@ -97,6 +97,7 @@ final class SnapshotRecords {
             Acquire.newBuilder()
                 .setTransactionId(request.transactionId())
                 .setBranchId(request.branchId())
+                .setPriority(request.priority())
                 .addAllWriteKeys(LongArrayList.wrap(request.writeKeys()))
                 .addAllReservationKeys(LongArrayList.wrap(request.reservationKeys())))
         .build();
