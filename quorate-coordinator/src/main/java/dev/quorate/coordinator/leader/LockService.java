@@ -199,8 +199,8 @@ final class LockService {
       HotKey hotKey = resource.admission.find(key);
       if (hotKey != null
           && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
-        if (!hotKey.admit(
-            pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
+        if (!resource.admission.admit(
+            hotKey, pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
           return false;
         }
         if (pending.hotKey == null) {

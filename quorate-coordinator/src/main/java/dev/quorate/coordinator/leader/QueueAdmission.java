@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.resource.LockRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * long is refused before it costs a log entry.
  *
  * <p>A burst may queue for half of the caller's wait time. A queue that never empties serves no
- * more requests by being long, so it is kept short.
+ * more requests by being long, so it is kept short. So are all queues of the resource for a second
+ * after it has had to refuse for that reason, or one that drains would admit a new burst.
  */
 final class QueueAdmission {
   private static final long BURST_DURATION_MS = 1_000;
@@ -25,6 +27,7 @@ final class QueueAdmission {
   private static final double MAX_SAMPLE_GROWTH = 4;
 
   private final Long2ObjectMap<HotKey> hotKeys = new Long2ObjectLinkedOpenHashMap<>();
+  private long overloadEndMs;
 
   /** A key with waiters, counting those whose command is not applied yet. */
   static final class HotKey {
@@ -44,20 +47,9 @@ final class QueueAdmission {
       this.lastGrantMs = nowMs;
     }
 
-    /**
-     * Returns whether a request that will wait {@code waitMs} may queue. It passes lower
-     * priorities.
-     */
-    boolean admit(int priority, long waitMs, long nowMs) {
-      int aheadCount = 0;
-      for (int level = priority; level <= LockRequest.MAX_PRIORITY; level++) {
-        aheadCount += waiterCountsByPriority[level];
-      }
-      boolean isStanding = nowMs - queuedSinceMs > BURST_DURATION_MS;
-      long limitMs = isStanding ? Math.min(waitMs / 2, STANDING_QUEUE_DELAY_MS) : waitMs / 2;
-      boolean isAdmitted = aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * holdMs <= limitMs;
-      refusalCount += isAdmitted ? 0 : 1;
-      return isAdmitted;
+    /** Counts the waiters that a request of {@code priority} would not pass. */
+    private int countWaitersAhead(int priority) {
+      return Arrays.stream(waiterCountsByPriority, priority, waiterCountsByPriority.length).sum();
     }
 
     void recordGrant(long nowMs) {
@@ -69,6 +61,21 @@ final class QueueAdmission {
 
   @Nullable HotKey find(long hash) {
     return hotKeys.get(hash);
+  }
+
+  /** Returns whether one more request, prepared to wait {@code waitMs}, may queue for the key. */
+  boolean admit(HotKey hotKey, int priority, long waitMs, long nowMs) {
+    boolean isStanding = nowMs < overloadEndMs || nowMs - hotKey.queuedSinceMs > BURST_DURATION_MS;
+    long limitMs = isStanding ? Math.min(waitMs / 2, STANDING_QUEUE_DELAY_MS) : waitMs / 2;
+    int aheadCount = hotKey.countWaitersAhead(priority);
+    if (aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * hotKey.holdMs <= limitMs) {
+      return true;
+    }
+    hotKey.refusalCount++;
+    if (isStanding) {
+      overloadEndMs = nowMs + BURST_DURATION_MS;
+    }
+    return false;
   }
 
   Collection<HotKey> getHotKeys() {
