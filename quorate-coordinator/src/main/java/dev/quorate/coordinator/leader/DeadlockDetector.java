@@ -2,63 +2,122 @@ package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.format.Probe;
 import dev.quorate.coordinator.format.WaitStep;
+import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.Waiter;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 
 /**
- * Prevents deadlocks by wait-die: a waiter that is younger than an undecided holder is refused. A
- * probe visits the waiter's home group and then the holder's, for the two begin times.
+ * Finds deadlocks across groups by edge chasing. A probe goes from a waiter to the home group of
+ * the lock's holder, which knows where that holder has unfinished branches, and from there to the
+ * holder's own waits. Nothing is logged: a wrong or lost probe costs a rollback or a delay.
  */
 final class DeadlockDetector {
+  /** Longer cycles, and holders beyond the first few, are left to the lock wait timeout. */
+  private static final int MAX_PATH_LENGTH = 16;
+
   private static final int MAX_BLOCKER_COUNT = 16;
 
-  private final LeaderContext context;
+  private static final long AGE_RESOLUTION_MS = 1_000;
 
-  DeadlockDetector(LeaderContext context) {
+  /**
+   * The youngest transaction comes first. Probes measure ages at different moments, so only large
+   * differences count; every probe of one cycle then picks the same victim.
+   */
+  private static final Comparator<WaitStep> VICTIM_ORDER =
+      Comparator.comparingInt(
+              (WaitStep step) -> -Long.numberOfLeadingZeros(step.getAgeMs() / AGE_RESOLUTION_MS))
+          .thenComparingLong(step -> HashCommon.murmurHash3(step.getTransactionId()));
+
+  private final LeaderContext context;
+  private final AttachedResources resources;
+
+  /** Bounds the work when shared holders make probes multiply. */
+  private final SliceBudget budget = new SliceBudget();
+
+  DeadlockDetector(LeaderContext context, AttachedResources resources) {
     this.context = context;
+    this.resources = resources;
   }
 
   void startProbe(AttachedResource resource, Waiter waiter) {
-    WaitStep origin =
-        WaitStep.newBuilder()
-            .setTransactionId(waiter.getTransactionId())
-            .setGroupId(context.groupId)
-            .setResourceId(resource.id)
-            .setWaiterId(waiter.id())
-            .build();
-    for (long blocker :
-        resource.state.getLocks().findBlockers(waiter, MAX_BLOCKER_COUNT).toLongArray()) {
-      if (resource.state.find(blocker) instanceof Participation.Pending) {
-        resource.dispatcher.expedite(blocker);
-      } else {
-        context
-            .getHomeChannel(waiter.getTransactionId())
-            .getMessage()
-            .addProbes(Probe.newBuilder().setOrigin(origin).setTargetTransactionId(blocker));
+    sendToBlockers(
+        resource, waiter, Probe.newBuilder().setOriginTransactionId(waiter.getTransactionId()));
+  }
+
+  void handleProbe(Probe probe) {
+    if (!budget.tryConsume(context.nowMs)) {
+      return;
+    }
+    if (!probe.hasTargetResourceId()) {
+      sendToMembers(probe);
+    } else if (resources.find(probe.getTargetResourceId()) instanceof AttachedResource resource) {
+      for (Waiter waiter :
+          resource.state.getLocks().getQueues().copyWaitersOf(probe.getTargetTransactionId())) {
+        if (resource.waiting.containsKey(waiter.id())) {
+          followWait(resource, waiter, probe);
+        }
       }
     }
   }
 
-  void handleProbe(Probe probe) {
-    WaitStep origin = probe.getOrigin();
-    long holderId = probe.getTargetTransactionId();
-    if (!probe.hasOriginBeginMs()) {
-      if (context.state.getTransactions().find(origin.getTransactionId())
-          instanceof Transaction waiter) {
+  private void sendToMembers(Probe probe) {
+    Transaction target = context.state.getTransactions().find(probe.getTargetTransactionId());
+    if (target == null || target.isDecided()) {
+      return;
+    }
+    LongSet visitedResourceIds = new LongOpenHashSet();
+    for (Member member : target.members()) {
+      if (!member.hasVoted() && visitedResourceIds.add(member.resourceId())) {
         context
-            .getHomeChannel(holderId)
+            .channels
+            .get(member.groupId())
             .getMessage()
-            .addProbes(probe.toBuilder().setOriginBeginMs(waiter.beginMs()));
+            .addProbes(
+                probe.toBuilder()
+                    .setTargetResourceId(member.resourceId())
+                    .setTargetAgeMs(context.nowMs - target.beginMs()));
       }
-    } else if (context.state.getTransactions().find(holderId) instanceof Transaction holder
-        && holder.phase() == Transaction.Phase.OPEN) {
-      boolean isWaiterYounger =
-          probe.getOriginBeginMs() == holder.beginMs()
-              ? origin.getTransactionId() > holderId
-              : probe.getOriginBeginMs() > holder.beginMs();
-      if (isWaiterYounger) {
-        context.channels.get(origin.getGroupId()).getMessage().addDeadlockVictims(origin);
+    }
+  }
+
+  private void followWait(AttachedResource resource, Waiter waiter, Probe probe) {
+    Probe.Builder extended =
+        probe.toBuilder()
+            .clearTargetResourceId()
+            .addPath(
+                WaitStep.newBuilder()
+                    .setTransactionId(waiter.getTransactionId())
+                    .setAgeMs(probe.getTargetAgeMs())
+                    .setGroupId(context.groupId)
+                    .setResourceId(resource.id)
+                    .setWaiterId(waiter.id()));
+    if (waiter.getTransactionId() == probe.getOriginTransactionId()) {
+      WaitStep victim = Collections.min(extended.getPathList(), VICTIM_ORDER);
+      context.channels.get(victim.getGroupId()).getMessage().addDeadlockVictims(victim);
+    } else if (extended.getPathCount() < MAX_PATH_LENGTH) {
+      sendToBlockers(resource, waiter, extended);
+    }
+  }
+
+  private void sendToBlockers(AttachedResource resource, Waiter waiter, Probe.Builder probe) {
+    Resource state = resource.state;
+    List<WaitStep> path = probe.getPathList();
+    for (long blocker : state.getLocks().findBlockers(waiter, MAX_BLOCKER_COUNT).toLongArray()) {
+      if (state.find(blocker) instanceof Participation.Pending) {
+        resource.dispatcher.expedite(blocker);
+      } else if (path.stream().noneMatch(step -> step.getTransactionId() == blocker)) {
+        context
+            .getHomeChannel(blocker)
+            .getMessage()
+            .addProbes(probe.setTargetTransactionId(blocker).build());
       }
     }
   }

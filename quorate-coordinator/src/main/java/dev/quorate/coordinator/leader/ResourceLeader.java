@@ -28,7 +28,7 @@ final class ResourceLeader implements ResourceObserver {
   ResourceLeader(LeaderContext context) {
     this.context = context;
     this.resources = new AttachedResources(context);
-    this.deadlockDetector = new DeadlockDetector(context);
+    this.deadlockDetector = new DeadlockDetector(context, resources);
     this.waitMonitor = new WaitMonitor(context, resources, deadlockDetector);
     this.priorityQueries = new PriorityQueries(context);
     this.locks = new LockService(context, waitMonitor, priorityQueries);
