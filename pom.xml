@@ -320,6 +320,15 @@
   </build>
 
   <profiles>
+    <!-- The Apache Seata driver, which scripts/bench-seata builds. -->
+    <profile>
+      <id>seata</id>
+      <modules>
+        <module>seata-comparison/server</module>
+        <module>seata-comparison/driver</module>
+      </modules>
+    </profile>
+
     <!-- Maven on an older JDK compiles and tests with an installed JDK 25. -->
     <profile>
       <id>toolchain</id>

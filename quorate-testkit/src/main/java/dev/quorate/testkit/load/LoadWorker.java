@@ -26,9 +26,9 @@ public final class LoadWorker implements AutoCloseable {
   private static final long IDLE_POLL_INTERVAL_NS = 10_000_000;
   private static final long OUTCOME_TIMEOUT_US = 30_000_000;
 
-  private final Catalog catalog;
   private final List<QuorateClient> clients;
-  private final List<TransactionPlanner> planners;
+  private final List<ArrivalGenerator> generators;
+  private final int totalGeneratorCount;
   private final TransactionRun.Environment environment;
   private final ClusterProber prober;
   private volatile boolean isStopped;
@@ -40,7 +40,6 @@ public final class LoadWorker implements AutoCloseable {
       ClientFactory clientFactory,
       BranchCaller branchCaller,
       Path historyDirectory) {
-    this.catalog = catalog;
     String workerName = "load-" + spec.workerIndex();
     int totalClientCount =
         Math.max(catalog.getWorkload().services().getFirst().instanceCount(), spec.workerCount());
@@ -53,11 +52,11 @@ public final class LoadWorker implements AutoCloseable {
             .toList();
     SourcePool sourcePool = new SourcePool(catalog.getWorkload());
     int firstGeneratorIndex = spec.workerIndex() * spec.generatorCount();
-    int totalGeneratorCount = spec.workerCount() * spec.generatorCount();
-    planners =
+    totalGeneratorCount = spec.workerCount() * spec.generatorCount();
+    generators =
         IntStream.range(firstGeneratorIndex, firstGeneratorIndex + spec.generatorCount())
             .mapToObj(
-                index -> new TransactionPlanner(catalog, sourcePool, index, totalGeneratorCount))
+                index -> new ArrivalGenerator(catalog, sourcePool, index, totalGeneratorCount))
             .toList();
     environment =
         new TransactionRun.Environment(
@@ -77,11 +76,11 @@ public final class LoadWorker implements AutoCloseable {
     isStopped = false;
     Executor threads = task -> Thread.ofPlatform().name("arrivals").daemon().start(task);
     return CompletableFuture.allOf(
-        planners.stream()
+        generators.stream()
             .map(
-                planner ->
+                generator ->
                     CompletableFuture.runAsync(
-                        () -> generateArrivals(planner, phases, startTimeUs), threads))
+                        () -> generateArrivals(generator, phases, startTimeUs), threads))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -127,29 +126,20 @@ public final class LoadWorker implements AutoCloseable {
     environment.recorder().close();
   }
 
-  /** A generator that falls behind catches up, and latency still counts from the schedule. */
-  private void generateArrivals(TransactionPlanner planner, List<Phase> phases, long startTimeUs) {
-    int clientIndex = planners.indexOf(planner) * clients.size() / planners.size();
-    for (int phaseIndex = 0; phaseIndex < phases.size(); phaseIndex++) {
-      Phase phase = phases.get(phaseIndex);
-      TrafficMix mix = new TrafficMix(catalog.getWorkload(), phase, phaseIndex);
-      double ratePerS = phase.getRatePerS();
-      double offsetUs = phase.startMs() * 1e3 + planner.drawGapUs(ratePerS);
-      for (;
-          offsetUs < phase.getEndMs() * 1e3 && !isStopped;
-          offsetUs += planner.drawGapUs(ratePerS)) {
-        long arrivalTimeUs = startTimeUs + (long) offsetUs;
-        sleepUntil(arrivalTimeUs);
-        TransactionPlan plan = planner.planTransaction(mix, (long) offsetUs / 1_000);
-        clientIndex = (clientIndex + 1) % clients.size();
-        new TransactionRun(environment, plan, arrivalTimeUs).start(clients.get(clientIndex));
-      }
-    }
+  private void generateArrivals(ArrivalGenerator generator, List<Phase> phases, long startTimeUs) {
+    generator.generateArrivals(
+        phases,
+        startTimeUs,
+        () -> isStopped,
+        (plan, arrivalTimeUs) ->
+            new TransactionRun(environment, plan, arrivalTimeUs).start(selectClient(plan)));
   }
 
-  private static void sleepUntil(long timeUs) {
-    for (long nowUs = HistoryClock.getTimeUs(); nowUs < timeUs; nowUs = HistoryClock.getTimeUs()) {
-      LockSupport.parkNanos((timeUs - nowUs) * 1_000);
-    }
+  /** Each generator cycles through all clients. */
+  private QuorateClient selectClient(TransactionPlan plan) {
+    long position =
+        plan.serialNumber() / totalGeneratorCount
+            + plan.serialNumber() % generators.size() * clients.size() / generators.size();
+    return clients.get((int) (position % clients.size()));
   }
 }

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The committed transactions that {@code source_transaction} may select. It is thread-safe. */
-final class SourcePool {
+public final class SourcePool {
   /** Past this size a new candidate replaces a random one, which keeps the selection random. */
   private static final int MAX_CANDIDATE_COUNT = 1_000_000;
 
@@ -27,14 +27,14 @@ final class SourcePool {
   private final BitSet sourceTypeIndexes = new BitSet();
   private final RandomGenerator random;
 
-  SourcePool(Workload workload) {
+  public SourcePool(Workload workload) {
     random = new SplittableRandom(workload.seed());
     workload
         .transactionTypes()
         .forEach(type -> type.sourceTypeIndex().ifPresent(sourceTypeIndexes::set));
   }
 
-  void addCommitted(TransactionPlan plan) {
+  public void addCommitted(TransactionPlan plan) {
     if (sourceTypeIndexes.get(plan.typeIndex())) {
       synchronized (this) {
         List<List<LongList>> unselected = getCandidates(plan.typeIndex()).unselected;

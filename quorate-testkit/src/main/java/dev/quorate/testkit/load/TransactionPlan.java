@@ -13,7 +13,7 @@ import java.util.List;
  * @param lacksSource whether it needs a source transaction and none had committed
  * @param rowsByEntry the rows of each entry of the type's {@code branches}, for {@code source:N}
  */
-record TransactionPlan(
+public record TransactionPlan(
     long serialNumber,
     int typeIndex,
     int phaseIndex,
@@ -25,7 +25,7 @@ record TransactionPlan(
     List<PlannedBranch> branches,
     List<LongList> rowsByEntry) {
 
-  record PlannedBranch(BranchWrite write, long thinkTimeUs, long localCommitDelayUs) {}
+  public record PlannedBranch(BranchWrite write, long thinkTimeUs, long localCommitDelayUs) {}
 
   long sumDelaysUs() {
     long delayUs = 0;

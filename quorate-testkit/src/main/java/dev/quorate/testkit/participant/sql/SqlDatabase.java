@@ -108,6 +108,11 @@ public final class SqlDatabase {
     }
   }
 
+  /** Returns the application's statements for {@code table}, which run on any JDBC connection. */
+  public TableStatements createStatements(Table table) {
+    return new TableStatements(table, product, settings.participant());
+  }
+
   Connection openConnection() throws SQLException {
     return product.openConnection(jdbcUrl, settings.sync());
   }

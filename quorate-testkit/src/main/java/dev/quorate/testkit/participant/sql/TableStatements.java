@@ -13,7 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 
 /** The application code of a service for one table: plain JDBC that knows nothing of Quorate. */
-final class TableStatements {
+public final class TableStatements {
   private static final String CHECK_VIOLATION = "23514";
 
   private final Table table;
@@ -45,7 +45,7 @@ final class TableStatements {
   }
 
   /** Runs {@code write} as one statement or one batch, whose locks take a single request. */
-  BranchResult executeWrite(Connection connection, BranchWrite write) throws SQLException {
+  public BranchResult executeWrite(Connection connection, BranchWrite write) throws SQLException {
     LongList rows = write.rows();
     int[] updateCounts;
     try (PreparedStatement statement = connection.prepareStatement(getSql(write))) {
@@ -70,7 +70,7 @@ final class TableStatements {
     return BranchResult.SUCCEEDED;
   }
 
-  BranchResult classifyFailure(SQLException failure) {
+  public BranchResult classifyFailure(SQLException failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof SQLException sqlFailure) {
         if (CHECK_VIOLATION.equals(sqlFailure.getSQLState())) {

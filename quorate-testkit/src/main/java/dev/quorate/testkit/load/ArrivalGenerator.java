@@ -1,0 +1,53 @@
+package dev.quorate.testkit.load;
+
+import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.history.HistoryClock;
+import dev.quorate.testkit.workload.Phase;
+import dev.quorate.testkit.workload.Workload;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
+
+/** One of {@code generatorCount} equal streams of open-loop Poisson arrivals, for one thread. */
+public final class ArrivalGenerator {
+  private final Workload workload;
+  private final TransactionPlanner planner;
+
+  public ArrivalGenerator(
+      Catalog catalog, SourcePool sourcePool, int generatorIndex, int generatorCount) {
+    workload = catalog.getWorkload();
+    planner = new TransactionPlanner(catalog, sourcePool, generatorIndex, generatorCount);
+  }
+
+  /**
+   * Passes each plan and its scheduled {@link HistoryClock} time to {@code handler}, and returns
+   * after the last one. A generator that falls behind catches up. A later call continues with new
+   * keys.
+   */
+  public void generateArrivals(
+      List<Phase> phases,
+      long startTimeUs,
+      BooleanSupplier isStopped,
+      ObjLongConsumer<TransactionPlan> handler) {
+    for (int phaseIndex = 0; phaseIndex < phases.size(); phaseIndex++) {
+      Phase phase = phases.get(phaseIndex);
+      TrafficMix mix = new TrafficMix(workload, phase, phaseIndex);
+      double ratePerS = phase.getRatePerS();
+      double offsetUs = phase.startMs() * 1e3 + planner.drawGapUs(ratePerS);
+      for (;
+          offsetUs < phase.getEndMs() * 1e3 && !isStopped.getAsBoolean();
+          offsetUs += planner.drawGapUs(ratePerS)) {
+        long arrivalTimeUs = startTimeUs + (long) offsetUs;
+        sleepUntil(arrivalTimeUs);
+        handler.accept(planner.planTransaction(mix, (long) offsetUs / 1_000), arrivalTimeUs);
+      }
+    }
+  }
+
+  private static void sleepUntil(long timeUs) {
+    for (long nowUs = HistoryClock.getTimeUs(); nowUs < timeUs; nowUs = HistoryClock.getTimeUs()) {
+      LockSupport.parkNanos((timeUs - nowUs) * 1_000);
+    }
+  }
+}
