@@ -3,14 +3,23 @@ package dev.quorate.server;
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.CheckoutDriver.configureClient;
 import static dev.quorate.server.RawConnection.createHello;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Hello.Purpose;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.RuntimeConfig;
@@ -18,7 +27,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +82,37 @@ class ConnectionLimitsTest {
     connection.sendLengthPrefix(sizeBytes);
 
     assertThat(connection.waitUntilClosed()).isZero();
+  }
+
+  @Test
+  void frameOfMillionsOfEmptyRequestsClosesTheConnection() throws IOException {
+    RawConnection connection = openClient();
+    connection.sendFrame(
+        RequestBatch.newBuilder()
+            .addAllBegins(Collections.nCopies(2_000_000, BeginRequest.getDefaultInstance()))
+            .build()
+            .toByteArray());
+
+    assertThat(connection.waitUntilClosed()).isZero();
+  }
+
+  @Test
+  void requestWithTheMostAndLongestKeysIsServed() {
+    List<LockKey> keys =
+        IntStream.range(0, Limits.MAX_KEY_COUNT)
+            .mapToObj(
+                row ->
+                    LockKey.inNamespace("t".repeat(Limits.MAX_KEY_BYTES)).addInteger(row).build())
+            .toList();
+    try (QuorateClient client = QuorateClient.connect(configureClient(cluster.getSeeds()).build());
+        GlobalTransaction transaction = client.begin(TIMEOUT)) {
+      Resource resource =
+          client.openResource(
+              new ResourceName("wide"), _ -> completedFuture(PhaseTwoReport.ALL_APPLIED));
+      resource.openBranch(transaction.getContext()).acquire(keys, List.of());
+
+      assertThat(resource.areUnlocked(List.of(keys.getLast()))).isFalse();
+    }
   }
 
   @Test

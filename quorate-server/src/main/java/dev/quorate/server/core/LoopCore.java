@@ -46,6 +46,7 @@ public final class LoopCore {
 
   private final List<HostedGroup> groups = new ArrayList<>();
   private final @Nullable HostedGroup[] groupsById;
+  private final List<HostedGroup> groupsToHandOver = new ArrayList<>();
   private final BitSet deletingGroupIds = new BitSet();
 
   private long nextMaintenanceMs;
@@ -123,7 +124,10 @@ public final class LoopCore {
   public void tick() {
     for (HostedGroup group : groups) {
       group.getReplica().tick();
-      if (isHandingOver && group.getReplica().isLeading()) {
+    }
+    if (isHandingOver) {
+      groupsToHandOver.removeIf(group -> group.getReplica().getLeaderNodeId() != config.nodeId());
+      for (HostedGroup group : groupsToHandOver) {
         var _ = group.getReplica().transferLeadership(0);
       }
     }
@@ -150,13 +154,17 @@ public final class LoopCore {
   }
 
   /**
-   * Gives away every leadership of this loop from now on, ahead of a shutdown.
+   * Starts to give away the groups that this loop leads, ahead of a shutdown. Each is given away
+   * once, because nodes that stop together would otherwise pass it back and forth.
    *
    * @return whether a group remains that this node leads and another voter could take over
    */
   public boolean handOverLeadership() {
-    isHandingOver = true;
-    return groups.stream()
+    if (!isHandingOver) {
+      isHandingOver = true;
+      groupsToHandOver.addAll(groups);
+    }
+    return groupsToHandOver.stream()
         .map(group -> group.getReplica().getStatus())
         .flatMap(status -> status.followers().stream())
         .anyMatch(ReplicaStatus.Follower::isReachable);
@@ -285,6 +293,7 @@ public final class LoopCore {
   private void deleteGroup(HostedGroup group) {
     int groupId = group.getGroupId();
     groups.remove(group);
+    groupsToHandOver.remove(group);
     groupsById[groupId] = null;
     deletingGroupIds.set(groupId);
     group.getClients().redirectAllSessions();

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
@@ -249,7 +250,9 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     public void handleClosed() {
       handshakePermits.release();
       SslHandler tls = channel.getChannel().pipeline().get(SslHandler.class);
-      if (tls != null && tls.handshakeFuture().cause() instanceof SSLException failure) {
+      Throwable failure = tls == null ? null : tls.handshakeFuture().cause();
+      // Browsers and probes open connections and abandon them, which is not worth a report.
+      if (failure instanceof SSLHandshakeException || failure instanceof NotSslRecordException) {
         rejections.reportRejection(channel.getChannel(), String.valueOf(failure.getMessage()));
       }
     }

@@ -3,7 +3,6 @@ package dev.quorate.server.transport;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.ReplyBatch;
-import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.server.core.ClientLink;
 import dev.quorate.server.core.ClientSession;
 import dev.quorate.server.security.Identity;
@@ -32,7 +31,7 @@ final class ClientListener implements FrameListener {
     int sizeBytes = frame.remaining();
     byte[] scratch = loop.borrowScratch(sizeBytes);
     frame.get(scratch, 0, sizeBytes);
-    session.handleRequests(RequestBatch.parser().parseFrom(scratch, 0, sizeBytes));
+    session.handleRequests(RequestBatchParser.parseBatch(scratch, sizeBytes));
   }
 
   @Override

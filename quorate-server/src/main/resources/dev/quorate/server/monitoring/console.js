@@ -125,8 +125,8 @@ async function refreshDetails() {
     ['Transaction', (each) => createTransactionLink(each.transaction_id)],
     ['Database', (each) => each.resource_name],
     ['Conflict', (each) => each.conflict],
-    ['Resolve with', (each) => createElement(
-      'code', '', `quorate transactions resolve ${each.transaction_id} ${each.resource_name} retry|restore|keep`)],
+    ['Resolve with retry, restore or keep', (each) => createElement(
+      'code', '', `quorate transactions resolve ${each.transaction_id} ${each.resource_name} CHOICE`)],
   ], 'No transaction waits for an operator.'));
   showContent('hot-keys', createTable(details.hot_keys, [
     ['Database', (each) => each.resource_name],

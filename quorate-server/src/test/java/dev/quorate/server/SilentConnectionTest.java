@@ -1,0 +1,77 @@
+package dev.quorate.server;
+
+import static dev.quorate.server.CheckoutDriver.configureClient;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.transport.ChannelCustomizer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A firewall that forgets its state leaves connections open that never deliver anything again. */
+class SilentConnectionTest {
+  @TempDir Path directory;
+  private final List<QuorateServer> nodes = new ArrayList<>();
+  private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
+  private final Set<Channel> silentChannels = ConcurrentHashMap.newKeySet();
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(QuorateServer::abort);
+  }
+
+  @Test
+  void nodesReplaceEverySilentPeerConnection() throws IOException {
+    List<Address> addresses = EmbeddedCluster.findFreeAddresses(3);
+    ClusterConfig cluster = ClusterConfig.create(addresses, 3, 3);
+    NodeEnvironment environment =
+        new NodeEnvironment(NodeEnvironment.SYSTEM.disk(), this::addFilter);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      NodeConfig config = NodeConfig.create(nodeId, directory.resolve("node-" + nodeId), cluster);
+      QuorateServer.formatFoundingNode(config, environment);
+      nodes.add(QuorateServer.start(config, environment));
+    }
+    try (CheckoutDriver driver =
+        new CheckoutDriver(configureClient(addresses.stream().map(Address::toString).toList()))) {
+      driver.commitTransactions(3);
+      channels.stream()
+          .filter(channel -> channel.attr(ChannelCustomizer.PURPOSE).get() == Hello.Purpose.PEER)
+          .forEach(silentChannels::add);
+      assertThat(silentChannels).isNotEmpty();
+
+      driver.commitTransactions(3);
+      driver.assertAllSettledAsCommitted();
+    }
+  }
+
+  private void addFilter(Channel channel) {
+    channels.add(channel);
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object bytes) {
+                if (silentChannels.contains(channel)) {
+                  ReferenceCountUtil.release(bytes);
+                } else {
+                  context.fireChannelRead(bytes);
+                }
+              }
+            });
+  }
+}
