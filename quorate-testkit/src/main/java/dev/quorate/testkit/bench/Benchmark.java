@@ -227,7 +227,7 @@ public final class Benchmark implements AutoCloseable {
     if (options.placement() instanceof Placement.Distributed distributed) {
       for (HostPlan plan : plans.subList(1, plans.size())) {
         machines.add(
-            new Machine(plan, RemoteHost.createProxy(distributed.addresses(), plan.name())));
+            new Machine(plan, RemoteHost.createProxy(distributed.addresses(), plan)));
       }
     }
     return machines;

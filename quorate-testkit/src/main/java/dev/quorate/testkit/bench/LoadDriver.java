@@ -16,6 +16,7 @@ import dev.quorate.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -27,6 +28,7 @@ record LoadDriver(
     Progress progress) {
   private static final long START_DELAY_US = 200_000;
   private static final long SAMPLE_INTERVAL_US = 500_000;
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(1);
 
   /** How long the drain may go without progress, beyond the workload's own delays. */
@@ -72,7 +74,7 @@ record LoadDriver(
       }
     }
     List<FaultEvent> faultEvents = faultRunner.awaitEvents();
-    if (!awaitInitiators(workload)) {
+    if (!awaitInitiators()) {
       failures.add("some initiators never got a reply");
     }
     sampler.takeSample();
@@ -85,27 +87,18 @@ record LoadDriver(
 
   /** Waits until the coordinators hold no transaction, and returns the reason if they still do. */
   List<String> awaitDrain() {
-    ClusterObserver observer = faultEnvironment.observer();
+    Duration timeout = computeStallTimeout();
     long pendingCount = Long.MAX_VALUE;
-    while (pendingCount > 0) {
-      long previousCount = pendingCount;
-      pendingCount =
-          observer
-              .awaitStatus(
-                  STALL_TIMEOUT,
-                  status -> status.isAvailable() && countPending(status) < previousCount)
-              .map(LoadDriver::countPending)
-              .orElse(-1L);
-      if (pendingCount < 0) {
-        return List.of(
-            "the drain made no progress for %d s: %s"
-                .formatted(
-                    STALL_TIMEOUT.toSeconds(),
-                    previousCount == Long.MAX_VALUE
-                        ? "a group has no leader"
-                        : previousCount + " transactions and branches are pending"));
+    // Groups answer at different times, so one status can miss an outcome that moves between them.
+    for (int idleCount = 0; idleCount < 2; idleCount += pendingCount == 0 ? 1 : 0) {
+      long limit = Math.max(0, pendingCount - 1);
+      Optional<ClusterStatus> status = faultEnvironment.observer().awaitStatus(timeout, candidate -> candidate.isAvailable() && countPending(candidate) <= limit);
+      if (status.isEmpty()) {
+        return List.of("the drain made no progress for %d s: %s".formatted(timeout.toSeconds(),
+            pendingCount == Long.MAX_VALUE ? "a group has no leader" : pendingCount + " transactions and branches are pending"));
       }
-      Tasks.sleepFor(Duration.ofMillis(pendingCount == 0 ? 0 : 50));
+      pendingCount = countPending(status.get());
+      Tasks.sleepFor(DRAIN_POLL_INTERVAL);
     }
     return List.of();
   }
@@ -115,14 +108,15 @@ record LoadDriver(
         log, new History(deployment.collectHistory(), log.startUs()), invalidRejectionIds);
   }
 
-  private boolean awaitInitiators(Workload workload) {
-    long maxTimeoutUs =
-        workload.transactionTypes().stream()
-            .mapToLong(type -> type.timeout().maximumUs())
-            .max()
-            .orElse(0);
-    long timeoutMs =
-        (maxTimeoutUs + workload.computeMaxScriptedDelayUs()) / 1_000 + STALL_TIMEOUT.toMillis();
+  /** A repeated begin may leave an empty transaction, which ends only at its timeout. */
+  private Duration computeStallTimeout() {
+    Workload workload = deployment.catalog().getWorkload();
+    long maxTimeoutUs = workload.transactionTypes().stream().mapToLong(type -> type.timeout().maximumUs()).max().orElse(0);
+    return STALL_TIMEOUT.plusMillis((maxTimeoutUs + workload.computeMaxScriptedDelayUs()) / 1_000);
+  }
+
+  private boolean awaitInitiators() {
+    long timeoutMs = computeStallTimeout().toMillis();
     return !Tasks.mapInParallel(
             deployment.selectMachines(HostPlan::hasLoadWorker),
             machine -> machine.getHost().awaitIdle(timeoutMs))

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ToLongFunction;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,8 @@ final class Sampler implements AutoCloseable {
   private final Deployment deployment;
   private final ClusterObserver observer;
   private final Map<String, HostState> statesByHost = new ConcurrentHashMap<>();
+  private final Map<Integer, Sample.Coordinator> coordinatorsById = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Long> reportedCpuTimesUs = new ConcurrentHashMap<>();
   private final Map<Integer, Long> backlogsByGroup = new ConcurrentHashMap<>();
   private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
@@ -45,7 +48,6 @@ final class Sampler implements AutoCloseable {
   /** Polls the worker machines now, or throws {@link ProcessException}. */
   synchronized Sample takeSample() {
     Tasks.runInParallel(deployment.selectMachines(HostPlan::hasWorkers), this::pollMachine);
-    Collection<HostState> states = statesByHost.values();
     Sample sample =
         new Sample(
             HistoryClock.getTimeUs(),
@@ -53,11 +55,8 @@ final class Sampler implements AutoCloseable {
             sumCounter(LoadCounters::rolledBackCount),
             sumCounter(LoadCounters::openCount),
             backlogsByGroup.values().stream().mapToLong(Long::longValue).sum(),
-            states.stream().mapToLong(HostState::workerCpuTimeUs).sum(),
-            states.stream()
-                .flatMap(state -> state.coordinators().stream())
-                .sorted(Comparator.comparingInt(Sample.Coordinator::nodeId))
-                .toList());
+            statesByHost.values().stream().mapToLong(HostState::workerCpuTimeUs).sum(),
+            List.copyOf(coordinatorsById.values()));
     samples.add(sample);
     return sample;
   }
@@ -86,11 +85,22 @@ final class Sampler implements AutoCloseable {
   }
 
   private void pollMachine(Machine machine) {
-    HostState state = machine.getHost().getState();
-    statesByHost.put(machine.getPlan().name(), state);
-    if (state.awaitsCoordinatorStart()) {
-      machine.getHost().startCoordinators(/* isFounding= */ false);
+    synchronized (machine) {
+      HostState state = machine.getHost().getState();
+      statesByHost.put(machine.getPlan().name(), state);
+      state.coordinators().forEach(this::recordCoordinator);
+      if (state.awaitsCoordinatorStart()) {
+        machine.getHost().startCoordinators(/* isFounding= */ false);
+      }
     }
+  }
+
+  /** A machine's CPU times restart from 0 when it reboots, but those of a sample never decrease. */
+  private void recordCoordinator(Sample.Coordinator current) {
+    Long previousUs = reportedCpuTimesUs.put(current.nodeId(), current.cpuTimeUs());
+    long increaseUs = current.cpuTimeUs() - (previousUs == null || previousUs > current.cpuTimeUs() ? 0 : previousUs);
+    coordinatorsById.merge(current.nodeId(), current, (total, _) -> new Sample.Coordinator(current.nodeId(), total.cpuTimeUs() + increaseUs,
+        current.rssBytes(), current.peakRssBytes(), current.diskBytes()));
   }
 
   private void pollBacklogs() {

@@ -1,5 +1,7 @@
 package dev.quorate.testkit.cluster;
 
+import dev.quorate.server.NodeEnvironment;
+import dev.quorate.server.QuorateServer;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.server.config.NodeEndpoint;
@@ -22,6 +24,10 @@ public record LocalCluster(ClusterFiles files, List<CoordinatorProcess> nodes) {
     ClusterFiles files = new ClusterFiles(workspace.getDirectory());
     if (!files.exists()) {
       files.writeFiles(newCluster, /* usesTls= */ false);
+      // A node that fails to start must not leave the others unformatted.
+      for (NodeEndpoint node : newCluster.nodes()) {
+        QuorateServer.formatFoundingNode(NodeConfigFile.read(files.getNodeFile(node.id())), NodeEnvironment.SYSTEM);
+      }
     }
     List<CoordinatorProcess> nodes = new ArrayList<>();
     for (NodeEndpoint node : NodeConfigFile.read(files.getNodeFile(1)).cluster().nodes()) {
@@ -33,10 +39,7 @@ public record LocalCluster(ClusterFiles files, List<CoordinatorProcess> nodes) {
               workspace.getLogDirectory()));
       workspace.addResource(nodes.getLast().getProcess());
     }
-    boolean isNew =
-        nodes.stream().noneMatch(node -> Files.exists(node.getConfig().dataDirectory()));
-    Tasks.runInParallel(
-        nodes, isNew ? CoordinatorProcess::foundNode : CoordinatorProcess::restartNode);
+    Tasks.runInParallel(nodes, CoordinatorProcess::restartNode);
     new ClusterObserver(files).awaitLeaders(ELECTION_TIMEOUT);
     return new LocalCluster(files, List.copyOf(nodes));
   }

@@ -14,6 +14,7 @@ import dev.quorate.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Runs one fault of the workload from start to end, on the calling thread. */
@@ -86,14 +87,13 @@ final class FaultInjection {
                   faultNodes(
                       resolver.refreshResolution(
                           new TargetResolver.Resolution(List.of(nodeId), List.of())),
-                      REPLACEMENT_DELAY_US,
-                      () -> {}));
+                      REPLACEMENT_DELAY_US));
       case OLD_DISK -> {
         applyToNodes(FaultStage.PREPARE, resolution.nodeIds());
         Tasks.sleepUntil(scheduledStartUs);
-        yield faultNodes(resolver.refreshResolution(resolution), durationUs, () -> {});
+        yield faultNodes(resolver.refreshResolution(resolution), durationUs);
       }
-      default -> faultNodes(resolution, durationUs, () -> {});
+      default -> faultNodes(resolution, durationUs);
     };
   }
 
@@ -109,8 +109,13 @@ final class FaultInjection {
     };
   }
 
+  private Interval faultNodes(TargetResolver.Resolution resolution, long lengthUs) {
+    return faultNodes(resolution, lengthUs, _ -> {});
+  }
+
+  /** Calls {@code afterInjection} with the start time of the fault. */
   private Interval faultNodes(
-      TargetResolver.Resolution resolution, long lengthUs, Runnable afterInjection) {
+      TargetResolver.Resolution resolution, long lengthUs, LongConsumer afterInjection) {
     QuorumTracker tracker = resolver.tracker();
     List<Integer> isolatedNodeIds =
         QuorumTracker.isolatesNode(fault) ? resolution.nodeIds() : List.of();
@@ -125,7 +130,7 @@ final class FaultInjection {
     try {
       applyToNodes(FaultStage.INJECT, resolution.nodeIds());
       tracker.recordInjectionEnd(fault, isolatedNodeIds);
-      afterInjection.run();
+      afterInjection.accept(startUs);
       Tasks.sleepUntil(startUs + lengthUs);
     } finally {
       tracker.recordRestorationStart(fault, isolatedNodeIds);
@@ -175,7 +180,7 @@ final class FaultInjection {
                             .sum()
                         >= branchCount)
             .isPresent();
-    Consumer<Long> unblock =
+    LongConsumer unblock =
         blockEndUs -> {
           actuator.applyToInstances(fault, FaultStage.RESTORE, instanceIndexes);
           recordInstanceEvents(instanceIndexes, new Interval(blockStartUs, blockEndUs));
@@ -185,7 +190,7 @@ final class FaultInjection {
       throw new IllegalStateException(
           "the load ended before the backlog reached " + fault.backlogCount() + " transactions");
     }
-    return faultNodes(resolution, durationUs, () -> unblock.accept(HistoryClock.getTimeUs()));
+    return faultNodes(resolution, durationUs, unblock);
   }
 
   private Interval resetConnections(List<Integer> nodeIds) {

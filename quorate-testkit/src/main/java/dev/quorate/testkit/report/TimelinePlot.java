@@ -132,7 +132,7 @@ public final class TimelinePlot {
                           toX(point.timeS()),
                           toY.applyAsDouble(point.value())))
               .collect(joining(" ")));
-      legend.append("<tspan dx='14' fill='%s'>%s</tspan>".formatted(color, series.name()));
+      legend.append("<tspan fill='%s'>&#8195;%s</tspan>".formatted(color, series.name()));
     }
     appendElement(
         "<text x='%d' y='%d' text-anchor='end'>%s</text>", PLOT_LEFT + PLOT_WIDTH, top - 8, legend);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.security.TlsCredentials;
 import dev.quorate.testkit.bench.host.Host;
+import dev.quorate.testkit.bench.host.HostPlan;
 import dev.quorate.testkit.cluster.ControlProtocol;
 import dev.quorate.testkit.cluster.Json;
 import dev.quorate.testkit.cluster.ProcessException;
@@ -23,28 +24,28 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 public final class RemoteHost {
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A machine with workers may be overloaded, and the run cannot go on without it. */
+  private static final Duration WORKER_SHORT_TIMEOUT = Duration.ofMinutes(2);
+
   /** The methods that are also called on machines that may be down or cut off. */
   private static final Set<String> SHORT_METHODS = Set.of("getState", "getTimeUs", "finishRun");
 
   private final Address address;
   private final TlsCredentials credentials;
+  private final Duration shortTimeout;
   private final Deque<Socket> idleSockets = new ConcurrentLinkedDeque<>();
 
-  private RemoteHost(Address address, TlsCredentials credentials) {
+  private RemoteHost(Address address, TlsCredentials credentials, Duration shortTimeout) {
+    this.shortTimeout = shortTimeout;
     this.address = address;
     this.credentials = credentials;
   }
 
-  /**
-   * Returns a proxy for {@code hostName}, without connecting. Its calls throw {@link
-   * ProcessException}.
-   */
-  public static Host createProxy(AddressFile addresses, String hostName) throws IOException {
-    RemoteHost remote =
-        new RemoteHost(
-            addresses.getControlAddress(hostName),
-            addresses.loadCredentials(addresses.listHostNames().getFirst()));
-    return ControlProtocol.createProxy(Host.class, "host " + hostName, remote::sendRequest);
+  /** Returns a proxy for a machine, without connecting. Its calls throw {@link ProcessException}. */
+  public static Host createProxy(AddressFile addresses, HostPlan plan) throws IOException {
+    RemoteHost remote = new RemoteHost(addresses.getControlAddress(plan.name()), addresses.loadCredentials(addresses.listHostNames().getFirst()),
+        plan.hasWorkers() ? WORKER_SHORT_TIMEOUT : SHORT_TIMEOUT);
+    return ControlProtocol.createProxy(Host.class, "host " + plan.name(), remote::sendRequest);
   }
 
   private ControlProtocol.Response sendRequest(ControlProtocol.Request request) {
@@ -56,8 +57,7 @@ public final class RemoteHost {
       socket.setSoTimeout(
           (int)
               (SHORT_METHODS.contains(request.method())
-                      ? SHORT_TIMEOUT
-                      : ControlProtocol.CALL_TIMEOUT)
+                      ? shortTimeout : ControlProtocol.CALL_TIMEOUT)
                   .toMillis());
       socket.getOutputStream().write((Json.formatValue(request) + "\n").getBytes(UTF_8));
       // Nothing follows the response, so the reader cannot consume a later one.
