@@ -37,3 +37,9 @@ test replaced a coordinator machine in mid-run this way.
 
 Database exports and audit trails, the bulk of the evidence, stay where they are, and each database is checked on its own
 machine. The transactions and deliveries do travel to the controller, because a settle time joins the two.
+
+## Saturation
+
+The first search warmed up once for 10 s and trusted every failed step. On 6 busy cores the warm-up was cut short by its
+own backlog, the next steps measured the JIT compiler (p99 386 ms, then 105 ms, both at 1,200/s), and the search never
+tried that rate again. Now the warm-up repeats at half the rate until it passes, and the upper bound is retested after each bisection.

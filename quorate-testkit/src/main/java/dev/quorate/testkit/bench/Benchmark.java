@@ -226,8 +226,7 @@ public final class Benchmark implements AutoCloseable {
     List<Machine> machines = new ArrayList<>(List.of(new Machine(plans.getFirst(), localHost)));
     if (options.placement() instanceof Placement.Distributed distributed) {
       for (HostPlan plan : plans.subList(1, plans.size())) {
-        machines.add(
-            new Machine(plan, RemoteHost.createProxy(distributed.addresses(), plan)));
+        machines.add(new Machine(plan, RemoteHost.createProxy(distributed.addresses(), plan)));
       }
     }
     return machines;

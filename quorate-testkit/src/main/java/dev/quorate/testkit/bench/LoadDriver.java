@@ -3,7 +3,6 @@ package dev.quorate.testkit.bench;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.testkit.bench.host.Host;
 import dev.quorate.testkit.bench.host.HostPlan;
-import dev.quorate.testkit.cluster.ClusterObserver;
 import dev.quorate.testkit.cluster.Tasks;
 import dev.quorate.testkit.fault.FaultRunner;
 import dev.quorate.testkit.history.History;
@@ -92,10 +91,20 @@ record LoadDriver(
     // Groups answer at different times, so one status can miss an outcome that moves between them.
     for (int idleCount = 0; idleCount < 2; idleCount += pendingCount == 0 ? 1 : 0) {
       long limit = Math.max(0, pendingCount - 1);
-      Optional<ClusterStatus> status = faultEnvironment.observer().awaitStatus(timeout, candidate -> candidate.isAvailable() && countPending(candidate) <= limit);
+      Optional<ClusterStatus> status =
+          faultEnvironment
+              .observer()
+              .awaitStatus(
+                  timeout,
+                  candidate -> candidate.isAvailable() && countPending(candidate) <= limit);
       if (status.isEmpty()) {
-        return List.of("the drain made no progress for %d s: %s".formatted(timeout.toSeconds(),
-            pendingCount == Long.MAX_VALUE ? "a group has no leader" : pendingCount + " transactions and branches are pending"));
+        return List.of(
+            "the drain made no progress for %d s: %s"
+                .formatted(
+                    timeout.toSeconds(),
+                    pendingCount == Long.MAX_VALUE
+                        ? "a group has no leader"
+                        : pendingCount + " transactions and branches are pending"));
       }
       pendingCount = countPending(status.get());
       Tasks.sleepFor(DRAIN_POLL_INTERVAL);
@@ -111,7 +120,11 @@ record LoadDriver(
   /** A repeated begin may leave an empty transaction, which ends only at its timeout. */
   private Duration computeStallTimeout() {
     Workload workload = deployment.catalog().getWorkload();
-    long maxTimeoutUs = workload.transactionTypes().stream().mapToLong(type -> type.timeout().maximumUs()).max().orElse(0);
+    long maxTimeoutUs =
+        workload.transactionTypes().stream()
+            .mapToLong(type -> type.timeout().maximumUs())
+            .max()
+            .orElse(0);
     return STALL_TIMEOUT.plusMillis((maxTimeoutUs + workload.computeMaxScriptedDelayUs()) / 1_000);
   }
 

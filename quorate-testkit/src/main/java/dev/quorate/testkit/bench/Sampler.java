@@ -10,8 +10,6 @@ import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.load.LoadCounters;
 import dev.quorate.testkit.report.Sample;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -98,9 +96,19 @@ final class Sampler implements AutoCloseable {
   /** A machine's CPU times restart from 0 when it reboots, but those of a sample never decrease. */
   private void recordCoordinator(Sample.Coordinator current) {
     Long previousUs = reportedCpuTimesUs.put(current.nodeId(), current.cpuTimeUs());
-    long increaseUs = current.cpuTimeUs() - (previousUs == null || previousUs > current.cpuTimeUs() ? 0 : previousUs);
-    coordinatorsById.merge(current.nodeId(), current, (total, _) -> new Sample.Coordinator(current.nodeId(), total.cpuTimeUs() + increaseUs,
-        current.rssBytes(), current.peakRssBytes(), current.diskBytes()));
+    long increaseUs =
+        current.cpuTimeUs()
+            - (previousUs == null || previousUs > current.cpuTimeUs() ? 0 : previousUs);
+    coordinatorsById.merge(
+        current.nodeId(),
+        current,
+        (total, _) ->
+            new Sample.Coordinator(
+                current.nodeId(),
+                total.cpuTimeUs() + increaseUs,
+                current.rssBytes(),
+                current.peakRssBytes(),
+                current.diskBytes()));
   }
 
   private void pollBacklogs() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Saturation {
   private static final double MAX_INITIAL_RATE_PER_S = 4_000;
   private static final long WARMUP_DURATION_MS = 10_000;
+  private static final int MAX_WARMUP_COUNT = 4;
   private static final long STEP_DURATION_MS = 4_000;
   private static final long STEP_WARMUP_MS = 1_000;
   private static final long CONFIRMATION_DURATION_MS = 22_000;
@@ -37,13 +38,7 @@ final class Saturation {
 
   /** Returns the last confirmation. */
   LoadDriver.Outcome findSaturation() {
-    double initialRatePerS =
-        Math.min(workload.phases().getFirst().getRatePerS(), MAX_INITIAL_RATE_PER_S);
-    runLoad(
-        "warm-up",
-        workload
-            .withoutFaults()
-            .withSinglePhase(initialRatePerS, WARMUP_DURATION_MS, WARMUP_DURATION_MS / 2));
+    double initialRatePerS = runWarmup();
     new SaturationSearch(
             ratePerS ->
                 runLoad(
@@ -61,6 +56,24 @@ final class Saturation {
                             ratePerS, CONFIRMATION_DURATION_MS, CONFIRMATION_WARMUP_MS)))
         .findRate(initialRatePerS);
     return requireNonNull(lastOutcome);
+  }
+
+  /**
+   * Returns a rate to start the search from. An overloaded run ends too early to warm anything up.
+   */
+  private double runWarmup() {
+    double ratePerS = Math.min(workload.phases().getFirst().getRatePerS(), MAX_INITIAL_RATE_PER_S);
+    for (int count = 0; count < MAX_WARMUP_COUNT; count++) {
+      if (runLoad(
+          "warm-up",
+          workload
+              .withoutFaults()
+              .withSinglePhase(ratePerS, WARMUP_DURATION_MS, WARMUP_DURATION_MS / 2))) {
+        break;
+      }
+      ratePerS /= 2;
+    }
+    return ratePerS;
   }
 
   private boolean runLoad(String purpose, Workload load) {

@@ -13,6 +13,8 @@ record SaturationSearch(DoublePredicate runStep, DoublePredicate runConfirmation
   private static final double MIN_RATE_PER_S = 10;
   private static final double MAX_RATE_PER_S = 10_000_000;
   private static final double RESOLUTION = 1.06;
+  private static final double RESUMPTION_FACTOR = 1.25;
+  private static final int MAX_RESUMPTION_COUNT = 3;
   private static final double FIRST_BACKOFF_FACTOR = 0.93;
   private static final int MAX_CONFIRMATION_COUNT = 5;
 
@@ -31,38 +33,46 @@ record SaturationSearch(DoublePredicate runStep, DoublePredicate runConfirmation
     return ratePerS;
   }
 
+  /** The last rate that passed, or 0, and a higher one that failed. */
+  private record Bracket(double passingRatePerS, double failingRatePerS) {}
+
   private double searchRate(double initialRatePerS) {
-    double passingRatePerS = 0;
-    double failingRatePerS = initialRatePerS;
-    // The first step at a higher rate may fail only because it triggers compilation or heap growth.
-    while (failingRatePerS < MAX_RATE_PER_S && passesWithRetry(failingRatePerS)) {
-      passingRatePerS = failingRatePerS;
-      failingRatePerS *= 2;
+    Bracket bracket = narrowBracket(raiseRate(0, initialRatePerS, 2));
+    // The upper bound may have failed only because the JVMs were still compiling, so it is tried
+    // again.
+    for (int round = 0;
+        round < MAX_RESUMPTION_COUNT && runStep.test(bracket.failingRatePerS());
+        round++) {
+      bracket =
+          narrowBracket(
+              raiseRate(
+                  bracket.failingRatePerS(),
+                  bracket.failingRatePerS() * RESUMPTION_FACTOR,
+                  RESUMPTION_FACTOR));
     }
-    while (passingRatePerS == 0) {
-      double ratePerS = failingRatePerS / 2;
-      if (ratePerS < MIN_RATE_PER_S) {
-        return MIN_RATE_PER_S;
-      }
-      if (runStep.test(ratePerS)) {
-        passingRatePerS = ratePerS;
-      } else {
-        failingRatePerS = ratePerS;
-      }
-    }
-    while (failingRatePerS > passingRatePerS * RESOLUTION) {
-      double ratePerS = Math.sqrt(passingRatePerS * failingRatePerS);
-      if (runStep.test(ratePerS)) {
-        passingRatePerS = ratePerS;
-      } else {
-        failingRatePerS = ratePerS;
-      }
-    }
-    return passingRatePerS;
+    return Math.max(MIN_RATE_PER_S, bracket.passingRatePerS());
   }
 
-  private boolean passesWithRetry(double ratePerS) {
-    boolean hasPassed = runStep.test(ratePerS);
-    return hasPassed || runStep.test(ratePerS);
+  private Bracket raiseRate(double passingRatePerS, double nextRatePerS, double factor) {
+    Bracket bracket = new Bracket(passingRatePerS, nextRatePerS);
+    while (bracket.failingRatePerS() < MAX_RATE_PER_S && runStep.test(bracket.failingRatePerS())) {
+      bracket = new Bracket(bracket.failingRatePerS(), bracket.failingRatePerS() * factor);
+    }
+    return bracket;
+  }
+
+  private Bracket narrowBracket(Bracket initialBracket) {
+    double passingRatePerS = initialBracket.passingRatePerS();
+    double failingRatePerS = initialBracket.failingRatePerS();
+    while (failingRatePerS > Math.max(MIN_RATE_PER_S, passingRatePerS * RESOLUTION)) {
+      double ratePerS =
+          passingRatePerS == 0 ? failingRatePerS / 2 : Math.sqrt(passingRatePerS * failingRatePerS);
+      if (runStep.test(ratePerS)) {
+        passingRatePerS = ratePerS;
+      } else {
+        failingRatePerS = ratePerS;
+      }
+    }
+    return new Bracket(passingRatePerS, failingRatePerS);
   }
 }

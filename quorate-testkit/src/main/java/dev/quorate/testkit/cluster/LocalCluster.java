@@ -6,7 +6,6 @@ import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.server.config.NodeEndpoint;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +25,8 @@ public record LocalCluster(ClusterFiles files, List<CoordinatorProcess> nodes) {
       files.writeFiles(newCluster, /* usesTls= */ false);
       // A node that fails to start must not leave the others unformatted.
       for (NodeEndpoint node : newCluster.nodes()) {
-        QuorateServer.formatFoundingNode(NodeConfigFile.read(files.getNodeFile(node.id())), NodeEnvironment.SYSTEM);
+        QuorateServer.formatFoundingNode(
+            NodeConfigFile.read(files.getNodeFile(node.id())), NodeEnvironment.SYSTEM);
       }
     }
     List<CoordinatorProcess> nodes = new ArrayList<>();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -28,6 +29,18 @@ class SaturationSearchTest {
   void failedConfirmationLowersTheRate() {
     assertThat(new SaturationSearch(rate -> rate <= 10_000, rate -> rate <= 7_000).findRate(4_000))
         .isBetween(5_500.0, 7_000.0);
+  }
+
+  @Test
+  void spuriousFailureDoesNotCapTheResult() {
+    AtomicInteger stepCount = new AtomicInteger();
+
+    double ratePerS =
+        new SaturationSearch(
+                rate -> stepCount.incrementAndGet() != 2 && rate <= 30_000, rate -> rate <= 30_000)
+            .findRate(4_000);
+
+    assertThat(ratePerS).isBetween(30_000 / 1.06, 30_000.0);
   }
 
   @Test

@@ -41,10 +41,15 @@ public final class RemoteHost {
     this.credentials = credentials;
   }
 
-  /** Returns a proxy for a machine, without connecting. Its calls throw {@link ProcessException}. */
+  /**
+   * Returns a proxy for a machine, without connecting. Its calls throw {@link ProcessException}.
+   */
   public static Host createProxy(AddressFile addresses, HostPlan plan) throws IOException {
-    RemoteHost remote = new RemoteHost(addresses.getControlAddress(plan.name()), addresses.loadCredentials(addresses.listHostNames().getFirst()),
-        plan.hasWorkers() ? WORKER_SHORT_TIMEOUT : SHORT_TIMEOUT);
+    RemoteHost remote =
+        new RemoteHost(
+            addresses.getControlAddress(plan.name()),
+            addresses.loadCredentials(addresses.listHostNames().getFirst()),
+            plan.hasWorkers() ? WORKER_SHORT_TIMEOUT : SHORT_TIMEOUT);
     return ControlProtocol.createProxy(Host.class, "host " + plan.name(), remote::sendRequest);
   }
 
@@ -57,7 +62,8 @@ public final class RemoteHost {
       socket.setSoTimeout(
           (int)
               (SHORT_METHODS.contains(request.method())
-                      ? shortTimeout : ControlProtocol.CALL_TIMEOUT)
+                      ? shortTimeout
+                      : ControlProtocol.CALL_TIMEOUT)
                   .toMillis());
       socket.getOutputStream().write((Json.formatValue(request) + "\n").getBytes(UTF_8));
       // Nothing follows the response, so the reader cannot consume a later one.
