@@ -1,7 +1,6 @@
 package dev.quorate.testdatabases;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,7 +13,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A database server on a free loopback port, with its data in a temporary directory and a random
- * password. {@link #close} or the exit of the JVM ends it and deletes the directory.
+ * password. {@link #close} or any exit of the JVM ends it and deletes the directory.
  */
 public final class DatabaseServer implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -47,6 +45,7 @@ public final class DatabaseServer implements AutoCloseable {
   private final ServerCommands commands;
   private final Path directory;
   private final Path logFile;
+  private final Watchdog watchdog;
   private final String password = UUID.randomUUID().toString();
   private volatile int port;
   private volatile @Nullable Process process;
@@ -56,6 +55,7 @@ public final class DatabaseServer implements AutoCloseable {
     commands = Installations.findCommands(product);
     directory = Files.createTempDirectory("quorate-database-");
     logFile = directory.resolve("server.log");
+    watchdog = new Watchdog(directory, commands.getStopSignal());
   }
 
   /** Initializes a server and returns once it accepts connections. */
@@ -130,23 +130,7 @@ public final class DatabaseServer implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (!Files.exists(directory)) {
-      return;
-    }
-    try {
-      if (process != null && process.isAlive()) {
-        sendSignal("CONT");
-        sendSignal(commands.getStopSignal());
-        process.onExit().join();
-      }
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    watchdog.close();
   }
 
   private synchronized void initialize() throws IOException, InterruptedException {
@@ -205,6 +189,7 @@ public final class DatabaseServer implements AutoCloseable {
             .redirectOutput(Redirect.appendTo(logFile.toFile()))
             .start();
     process = started;
+    watchdog.watchProcess(started);
     return started;
   }
 
