@@ -115,6 +115,14 @@ public interface Dialect {
   String getInsertUndoSql();
 
   /**
+   * Returns one statement that runs {@link #getInsertUndoSql} and then commits by enabling
+   * autocommit, for a database on which leaving autocommit mode costs a round trip.
+   */
+  default Optional<String> getCommittingInsertUndoSql() {
+    return Optional.empty();
+  }
+
+  /**
    * Returns the insert of a barrier, with the parameters transaction id and branch id. It waits for
    * an uncommitted row with that key, and does nothing if a committed one exists.
    */

@@ -125,6 +125,11 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** Returns whether the next commit restores autocommit mode, which a statement can do too. */
+  public boolean commitsByAutoCommit() {
+    return isPoolAutoCommit && singleWriter == null;
+  }
+
   /** Commits the open transaction, if any. After a failure the caller must roll back. */
   public void commit() throws SQLException {
     if (state == State.IDLE) {

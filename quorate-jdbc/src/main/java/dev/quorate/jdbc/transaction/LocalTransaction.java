@@ -119,30 +119,24 @@ public final class LocalTransaction {
   public void commit() throws SQLException {
     Session session = holder.findSession();
     BranchVote vote = BranchVote.READ_ONLY;
+    boolean mayHaveCommitted = false;
     try {
       checkUsable();
-      if (session != null && locks instanceof BranchLocks branch) {
-        vote = branch.writeUndoRecord(session);
-      }
-    } catch (SQLException failure) {
-      participant.sessions().recordFailure(failure);
-      abort(failure);
-      throw failure;
-    } catch (RuntimeException | Error failure) {
-      abort(new SQLException(failure));
-      throw failure;
-    }
-    try {
       if (session != null) {
+        if (locks instanceof BranchLocks branch) {
+          mayHaveCommitted = participant.undoTable().commitsWithRecord(session);
+          vote = branch.writeUndoRecord(session);
+        }
+        mayHaveCommitted = true;
         session.commit();
       }
-    } catch (SQLException | RuntimeException failure) {
+    } catch (SQLException | RuntimeException | Error failure) {
       boolean isRolledBack = failure instanceof SQLException rejection && isRejection(rejection);
-      if (!isRolledBack && locks != null) {
+      if (mayHaveCommitted && !isRolledBack && locks != null) {
         locks.reportUnknownCommit();
         locks = null;
       }
-      abort(failure);
+      abort(failure instanceof Exception exception ? exception : new SQLException(failure));
       throw failure;
     }
     endTransaction(vote);
@@ -198,7 +192,8 @@ public final class LocalTransaction {
     FailureKind kind = participant.sessions().recordFailure(failure);
     return kind == FailureKind.CONSTRAINT
         || kind == FailureKind.DUPLICATE_KEY
-        || "40001".equals(failure.getSQLState());
+        || "40001".equals(failure.getSQLState())
+        || (failure.getCause() instanceof SQLException cause && isRejection(cause));
   }
 
   private void checkUsable() throws SQLException {

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.undo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.WriteKind;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The statements on {@code quorate_undo}. Each runs in the session's open transaction. */
 public final class UndoTable {
@@ -23,6 +26,7 @@ public final class UndoTable {
 
   private final Dialect dialect;
   private final String insertRecordSql;
+  private final @Nullable String committingInsertSql;
   private final String selectRecordsSql;
   private final String lockRecordsSql;
   private final String deleteBarrierSql;
@@ -33,6 +37,7 @@ public final class UndoTable {
     this.dialect = dialect;
     sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
     insertRecordSql = dialect.getInsertUndoSql();
+    committingInsertSql = dialect.getCommittingInsertUndoSql().orElse(null);
     selectRecordsSql =
         "SELECT payload FROM "
             + sqlName
@@ -49,6 +54,11 @@ public final class UndoTable {
             .toList();
   }
 
+  /** Returns whether {@link #insertRecord} also commits, so that its failure may be a commit's. */
+  public boolean commitsWithRecord(Session session) {
+    return committingInsertSql != null && session.commitsByAutoCommit();
+  }
+
   /** Fails with a duplicate key if an undo has written the branch's barrier. */
   public void insertRecord(Session session, long transactionId, long branchId, UndoRecord record)
       throws SQLException {
@@ -62,7 +72,8 @@ public final class UndoTable {
           "22001");
     }
     session.executeUpdate(
-        new SqlBuilder(insertRecordSql)
+        new SqlBuilder(
+                commitsWithRecord(session) ? requireNonNull(committingInsertSql) : insertRecordSql)
             .addLong(transactionId)
             .addLong(branchId)
             .addBinding((statement, index) -> statement.setBytes(index, payload)));

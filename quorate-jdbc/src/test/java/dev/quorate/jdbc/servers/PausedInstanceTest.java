@@ -8,6 +8,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -81,7 +82,7 @@ class PausedInstanceTest {
       int rowId = insertRow();
       GlobalTransaction transaction = wrapped.beginTransaction();
       pausing.getPausePoint().pauseAfter(callCount);
-      CompletableFuture<Void> branch = wrapped.executeAsync(transaction, formatUpdate(rowId));
+      CompletableFuture<Void> branch = startBranch(transaction, rowId);
       if (!pausing.getPausePoint().waitUntilPaused(branch)) {
         assertThat(branchResults).as("failed and late commits").containsOnly(true, false);
         return;
@@ -110,7 +111,7 @@ class PausedInstanceTest {
     createVotedUndo(insertRow()); // Loads the table's definition.
     GlobalTransaction transaction = wrapped.beginTransaction();
     pausing.getPausePoint().pauseBeforeCommit();
-    CompletableFuture<Void> branch = wrapped.executeAsync(transaction, formatUpdate(rowId));
+    CompletableFuture<Void> branch = startBranch(transaction, rowId);
     assertThat(pausing.getPausePoint().waitUntilPaused(branch)).isTrue();
 
     waitUntilApplied(createBatch(TERM, createUnvotedUndo(transaction)));
@@ -147,6 +148,8 @@ class PausedInstanceTest {
             database,
             pool -> {
               pool.setTransactionIsolation("TRANSACTION_REPEATABLE_READ");
+              // With autocommit, MariaDB gets the undo record and the commit in one statement.
+              pool.setAutoCommit(false);
               if (engine.isMysql()) {
                 // The wrapper keeps a wait_timeout below its own minimum of three minutes.
                 pool.setConnectionInitSql(
@@ -167,6 +170,15 @@ class PausedInstanceTest {
     return lastRowId;
   }
 
+  private CompletableFuture<Void> startBranch(GlobalTransaction transaction, int rowId) {
+    return wrapped.runAsync(
+        transaction,
+        connection -> {
+          Queries.executeSql(connection, formatUpdate(rowId));
+          connection.commit();
+        });
+  }
+
   private static String formatUpdate(int rowId) {
     return "UPDATE stock SET quantity = 9 WHERE id = " + rowId;
   }
@@ -177,9 +189,9 @@ class PausedInstanceTest {
   }
 
   /** Commits a branch that updates the row, and returns the order that undoes it. */
-  private PhaseTwoBatch.Undo createVotedUndo(int rowId) throws SQLException {
+  private PhaseTwoBatch.Undo createVotedUndo(int rowId) {
     GlobalTransaction transaction = wrapped.beginTransaction();
-    wrapped.execute(transaction, formatUpdate(rowId));
+    startBranch(transaction, rowId).join();
     return new PhaseTwoBatch.Undo(transaction.getId(), List.of(), 1, PhaseTwoBatch.UndoMode.VERIFY);
   }
 

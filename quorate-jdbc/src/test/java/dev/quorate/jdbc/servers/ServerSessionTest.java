@@ -1,9 +1,11 @@
 package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.util.List;
@@ -69,6 +71,27 @@ class ServerSessionTest extends EngineTest {
         return;
       }
     }
+  }
+
+  /** In a pool with autocommit, MariaDB gets the undo record and the commit in one statement. */
+  @Test
+  void barrierFailsCommitOfAutoCommitStatement() throws Exception {
+    createStock();
+    String update = "UPDATE stock SET quantity = 0 WHERE id = 1";
+    wrapped.assertUndone("stock", update); // Loads the table's definition.
+    PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    pausePoint.pauseAfter(0);
+    CompletableFuture<Void> branch = wrapped.executeAsync(transaction, update);
+    assertThat(pausePoint.waitUntilPaused(branch)).isTrue();
+    wrapped.rollBack(transaction);
+
+    pausePoint.resume();
+
+    assertThatThrownBy(branch::join).hasMessageContaining("rolled back before this branch");
+    assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
+    WrappedDatabase.createWait()
+        .until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
   }
 
   @Test

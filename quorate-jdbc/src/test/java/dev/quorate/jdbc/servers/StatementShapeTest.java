@@ -65,7 +65,7 @@ class StatementShapeTest extends EngineTest {
         "INSERT INTO voucher (code) VALUES (%1$s), (%1$s)"
             .formatted(chooseSql("hex(randomblob(16))", "gen_random_uuid()", "uuid()"));
     if (engine.isMysql()) {
-      wrapped.assertRefused("voucher", insert, "primary key");
+      wrapped.assertRefused("voucher", insert, "computed expression");
     } else {
       wrapped.assertUndone("voucher", insert);
     }

@@ -134,6 +134,14 @@ final class MysqlDialect implements Dialect {
         + "))";
   }
 
+  /** Connector/J would gain nothing: it sends SET autocommit even if the mode is unchanged. */
+  @Override
+  public Optional<String> getCommittingInsertUndoSql() {
+    return settings.isMariadb() && settings.usesMariadbDriver()
+        ? Optional.of("BEGIN NOT ATOMIC " + getInsertUndoSql() + "; SET autocommit = 1; END")
+        : Optional.empty();
+  }
+
   @Override
   public String getInsertBarrierSql() {
     return "INSERT INTO "
