@@ -18,6 +18,7 @@ public record DataSourceOptions(
     List<ReservableColumn> reservableColumns,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
+    List<String> safeFunctions,
     boolean isStrict,
     boolean checksDurability,
     boolean createsTables,
@@ -34,6 +35,7 @@ public record DataSourceOptions(
     reservableColumns = List.copyOf(reservableColumns);
     excludedTables = List.copyOf(excludedTables);
     tablesWithSafeTriggers = List.copyOf(tablesWithSafeTriggers);
+    safeFunctions = List.copyOf(safeFunctions);
     checkTimeout("lockWaitTimeout", lockWaitTimeout);
     checkTimeout("idleTransactionTimeout", idleTransactionTimeout);
   }
@@ -53,6 +55,7 @@ public record DataSourceOptions(
     private final List<ReservableColumn> reservableColumns = new ArrayList<>();
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
+    private final List<String> safeFunctions = new ArrayList<>();
     private boolean isStrict;
     private boolean checksDurability = true;
     private boolean createsTables = true;
@@ -91,6 +94,16 @@ public record DataSourceOptions(
      */
     public Builder declareTriggersSafe(String table) {
       tablesWithSafeTriggers.add(table);
+      return this;
+    }
+
+    /**
+     * Declares that the stored functions with the unqualified {@code name} change nothing that
+     * needs undo. Global transactions cannot otherwise call one that its definition permits to
+     * write.
+     */
+    public Builder declareFunctionSafe(String name) {
+      safeFunctions.add(name);
       return this;
     }
 
@@ -141,6 +154,7 @@ public record DataSourceOptions(
           reservableColumns,
           excludedTables,
           tablesWithSafeTriggers,
+          safeFunctions,
           isStrict,
           checksDurability,
           createsTables,

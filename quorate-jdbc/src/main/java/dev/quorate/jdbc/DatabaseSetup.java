@@ -119,6 +119,7 @@ record DatabaseSetup(
                     new Declarations.Counter(column.table(), column.column(), column.lowerBound()))
             .toList(),
         excludedTables,
-        options.tablesWithSafeTriggers());
+        options.tablesWithSafeTriggers(),
+        options.safeFunctions());
   }
 }

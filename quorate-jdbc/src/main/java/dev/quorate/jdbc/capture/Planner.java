@@ -8,6 +8,7 @@ import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.ParsedStatement;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
@@ -17,7 +18,6 @@ import dev.quorate.jdbc.sql.ParsedStatement.LockingRead;
 import dev.quorate.jdbc.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
-import dev.quorate.jdbc.sql.SessionUse;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.sql.StatementParser;
@@ -36,11 +36,7 @@ public final class Planner {
 
   /** A statement with its plan for one namespace and one generation of the schema. */
   public record PlannedStatement(
-      ParsedStatement statement,
-      SessionUse sessionUse,
-      String namespace,
-      Schema schema,
-      Plan plan) {}
+      ParsedStatement statement, FunctionCalls calls, String namespace, Schema schema, Plan plan) {}
 
   private final Dialect dialect;
   private final Catalog catalog;
@@ -78,11 +74,10 @@ public final class Planner {
     ParsedStatement statement =
         entry != null ? entry.statement : StatementParser.parseStatement(sql, dialect.getSyntax());
     Resolver resolver = new Resolver(sessions, schema, namespace);
-    SessionUse sessionUse =
-        entry != null ? entry.sessionUse : SessionUse.classifyStatement(sql, dialect.getSyntax());
+    FunctionCalls calls =
+        entry != null ? entry.calls : FunctionCalls.findCalls(sql, dialect.getSyntax());
     PlannedStatement planned =
-        new PlannedStatement(
-            statement, sessionUse, namespace, schema, resolver.createPlan(statement));
+        new PlannedStatement(statement, calls, namespace, schema, resolver.createPlan(statement));
     if (!resolver.hasMissingTable) {
       entries.put(sql, planned);
     }

@@ -6,7 +6,10 @@ import java.util.List;
 
 /** What a database's owner has declared about its tables, by optionally qualified name. */
 public record Declarations(
-    List<Counter> counters, List<String> excludedTables, List<String> tablesWithSafeTriggers) {
+    List<Counter> counters,
+    List<String> excludedTables,
+    List<String> tablesWithSafeTriggers,
+    List<String> safeFunctions) {
   /** A reservable column. */
   public record Counter(String table, String column, BigDecimal lowerBound) {}
 

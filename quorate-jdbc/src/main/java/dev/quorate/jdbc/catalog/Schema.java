@@ -10,9 +10,12 @@ import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,8 @@ public final class Schema {
   private final Declarations declarations;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Set<String> writingFunctions;
 
   Schema(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
@@ -46,6 +51,21 @@ public final class Schema {
       resolvedNames.put(spelling, name);
     }
     return findTable(sessions, name);
+  }
+
+  /** Returns the lower-case names of the functions that may write and are not declared safe. */
+  public Set<String> getWritingFunctions(SessionSupplier sessions) throws SQLException {
+    Set<String> names = writingFunctions;
+    if (names == null) {
+      names =
+          dialect.findWritingFunctions(sessions.getSession().getConnection()).stream()
+              .filter(
+                  name -> declarations.safeFunctions().stream().noneMatch(name::equalsIgnoreCase))
+              .map(name -> name.toLowerCase(Locale.ROOT))
+              .collect(Collectors.toUnmodifiableSet());
+      writingFunctions = names;
+    }
+    return names;
   }
 
   public Optional<Table> findTable(SessionSupplier sessions, TableName name) throws SQLException {

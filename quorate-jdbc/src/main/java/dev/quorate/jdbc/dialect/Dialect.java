@@ -42,6 +42,11 @@ public interface Dialect {
   /** Reads the current definition of {@code table}; empty if it does not exist. */
   Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException;
 
+  /** Returns the names of the stored functions, in any schema, that may change rows. */
+  default List<String> findWritingFunctions(Connection connection) throws SQLException {
+    return List.of();
+  }
+
   /**
    * Returns a query for a number that changes with any DDL, if it is cheap enough for every write
    * transaction. Without it, the wrapper notices a schema change by the columns of {@code SELECT *}

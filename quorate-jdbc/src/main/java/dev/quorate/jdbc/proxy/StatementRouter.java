@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.proxy;
 
-import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.LockingReadPlan;
 import dev.quorate.jdbc.capture.Plan;
@@ -12,7 +11,6 @@ import dev.quorate.jdbc.session.Parameters.Argument;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SessionUse;
-import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.transaction.LocalTransaction;
 import dev.quorate.jdbc.transaction.Participant;
@@ -51,12 +49,14 @@ record StatementRouter(
     List<PlannedStatement> statements = new ArrayList<>(1);
     boolean areAllCaptured = true;
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
-      PlannedStatement planned = planPermittedStatement(command.sql());
+      PlannedStatement planned = StatementAdmission.admitStatement(connection, command.sql());
       statements.add(planned);
       // Each statement of a batch that uses the session must see the effect of the one before it.
       areAllCaptured &=
           planned.plan() instanceof Plan.Write
-              && (planned.sessionUse() == SessionUse.NONE || isPrepared || commands.size() == 1);
+              && (planned.calls().sessionUse() == SessionUse.NONE
+                  || isPrepared
+                  || commands.size() == 1);
     }
     if (!areAllCaptured && statements.size() > 1) {
       return executeSeparately(commands);
@@ -64,7 +64,7 @@ record StatementRouter(
     SessionHolder holder = connection.getHolder();
     PlannedStatement first = statements.get(0);
     try {
-      holder.prepareStatementUse(first.sessionUse());
+      holder.prepareStatementUse(first.calls().sessionUse());
     } catch (SQLException failure) {
       throw connection.recordRefusal(failure);
     }
@@ -73,7 +73,8 @@ record StatementRouter(
             ? executeWrites(commands, isBatch)
             : executeDirectly(first.plan(), commands, isBatch);
     for (PlannedStatement planned : statements) {
-      holder.recordStatementUse(planned.sessionUse(), planned.statement() instanceof Insert);
+      holder.recordStatementUse(
+          planned.calls().sessionUse(), planned.statement() instanceof Insert);
     }
     return execution;
   }
@@ -108,43 +109,6 @@ record StatementRouter(
             failure);
     batchFailure.setNextException(failure);
     return batchFailure;
-  }
-
-  private PlannedStatement planPermittedStatement(String sql) throws SQLException {
-    Participant participant = connection.getParticipant();
-    SessionHolder holder = connection.getHolder();
-    try {
-      PlannedStatement planned =
-          participant.planner().planStatement(holder, holder.getNamespace(), sql);
-      if (planned.plan() instanceof Plan.Uncaptured uncaptured
-          && !uncaptured.isExcluded()
-          && TransactionContext.getCurrent() != null) {
-        // The reason for the refusal, such as a trigger, may have been removed.
-        participant.catalog().invalidateSchema();
-        planned = participant.planner().planStatement(holder, holder.getNamespace(), sql);
-      }
-      checkPermitted(planned.plan(), participant.isStrict());
-      return planned;
-    } catch (SQLException refusal) {
-      throw connection.recordRefusal(refusal);
-    }
-  }
-
-  private static void checkPermitted(Plan plan, boolean isStrict) throws SQLException {
-    if (TransactionContext.getCurrent() == null) {
-      if (isStrict
-          && (plan instanceof Plan.Write
-              || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()))) {
-        throw SqlErrors.createRefusal("a write outside a global transaction, in strict mode");
-      }
-    } else if (plan instanceof Plan.Uncaptured uncaptured) {
-      throw SqlErrors.createRefusal(uncaptured.construct());
-    } else if (plan instanceof Plan.Unmodified unmodified
-        && unmodified.statement().kind() != Direct.Kind.READ
-        && unmodified.statement().kind() != Direct.Kind.SESSION) {
-      throw SqlErrors.createRefusal(
-          unmodified.statement().construct() + " in a global transaction");
-    }
   }
 
   private Execution executeWrites(List<Command> commands, boolean isBatch) throws SQLException {

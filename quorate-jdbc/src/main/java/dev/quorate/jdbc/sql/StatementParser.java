@@ -101,7 +101,8 @@ public final class StatementParser {
               : new Direct(Direct.Kind.READ, verb);
       case "SET", "RESET", "USE", "PRAGMA" ->
           changesTransactionControl(tokens)
-              ? createUnsupported("a SET that can commit or run a write; use the Connection API")
+              ? createUnsupported(
+                  verb + " in a form that can commit or run a write; use the Connection API")
               : new Direct(Direct.Kind.SESSION, verb);
       case "ANALYZE" ->
           mayExecuteWrite(tokens)
@@ -129,7 +130,8 @@ public final class StatementParser {
   }
 
   private static boolean changesTransactionControl(Tokens tokens) {
-    return tokens.isKeyword(1, "STATEMENT", "PASSWORD", "DEFAULT")
+    return tokens.isKeyword(
+            1, "STATEMENT", "PASSWORD", "DEFAULT", "MASTER", "SLAVE", "REPLICA", "BINARY", "QUERY")
         || tokens.containsMatch(
             index ->
                 tokens.isIdentifier(index)

@@ -112,4 +112,26 @@ class ServerSessionTest extends EngineTest {
     }
     assertThat(database.dumpTable("stock")).hasSize(3);
   }
+
+  @Test
+  void functionThatMayWriteIsRefusedUnlessDeclaredSafe() throws Exception {
+    createStock();
+    database.execute(
+        chooseSql(
+            "CREATE FUNCTION clear_stock() RETURNS INT LANGUAGE sql AS 'DELETE FROM stock; SELECT 1'",
+            "CREATE FUNCTION clear_stock() RETURNS INT DETERMINISTIC BEGIN DELETE FROM stock; RETURN 1; END"),
+        chooseSql(
+            "CREATE FUNCTION get_one() RETURNS INT STABLE LANGUAGE sql AS 'SELECT 1'",
+            "CREATE FUNCTION get_one() RETURNS INT NO SQL RETURN 1"));
+
+    wrapped.assertRefused("stock", "SELECT CLEAR_STOCK()", "the function clear_stock");
+    wrapped.assertUndone("stock", "UPDATE stock SET quantity = get_one() WHERE id = 1");
+    DataSourceOptions options =
+        DataSourceOptions.builder().declareFunctionSafe("clear_stock").build();
+    try (ServiceInstance instance = new ServiceInstance(database, pool -> {}, options);
+        GlobalTransaction ignored = instance.getClient().begin(TestCluster.TIMEOUT);
+        Connection connection = instance.getDataSource().getConnection()) {
+      assertThat(Queries.queryString(connection, "SELECT clear_stock()")).isEqualTo("1");
+    }
+  }
 }

@@ -13,6 +13,7 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,18 @@ final class MysqlDialect implements Dialect {
   public Optional<TableMetadata> loadTable(Connection connection, TableName table)
       throws SQLException {
     return catalog.loadTable(connection, table);
+  }
+
+  /** The server does not enforce a function's declared data access, so this trusts it. */
+  @Override
+  public List<String> findWritingFunctions(Connection connection) throws SQLException {
+    return Queries.queryStrings(
+        connection,
+        """
+        SELECT routine_name FROM information_schema.routines
+        WHERE routine_type = 'FUNCTION' AND routine_schema <> 'sys'
+          AND sql_data_access NOT IN ('NO SQL', 'READS SQL DATA')
+        """);
   }
 
   /** Locks every joined table: any other would be read from the snapshot, unlike in the write. */

@@ -102,6 +102,19 @@ final class PostgresqlDialect implements Dialect {
     return catalog.loadTable(connection, table);
   }
 
+  /** Only a volatile function can write. Those in C, such as UUID generators, are trusted. */
+  @Override
+  public List<String> findWritingFunctions(Connection connection) throws SQLException {
+    return Queries.queryStrings(
+        connection,
+        """
+        SELECT DISTINCT proname FROM pg_catalog.pg_proc routine
+        JOIN pg_catalog.pg_language language ON language.oid = prolang
+        WHERE provolatile = 'v' AND lanname NOT IN ('c', 'internal')
+          AND pronamespace <> 'pg_catalog'::regnamespace AND prorettype <> 'trigger'::regtype
+        """);
+  }
+
   @Override
   public String getLockingClause(@Nullable String tableReference) {
     return tableReference == null ? " FOR UPDATE" : " FOR UPDATE OF " + tableReference;
