@@ -24,6 +24,9 @@ one peer. Periodic announcements from every leader to every node would cost grou
 of the announcements among up to 48 nodes: all converge within 12 rounds, and an idle round is then exactly one message per node. A metadata
 group was rejected: it would be a master whose outage stops the routing of healthy groups.
 
+Idle CPU of a node's threads, with 12 replicas and 2 loops per node, all nodes in one process on 12 busy shared cores (one run
+of 5 s each): 38 ms/s with 3 nodes, 33 with 12 and 28 with 36. Every node led exactly 4 groups, and no group had a second election.
+
 **Snapshots have their own connection.** Raft limits them to 4 MiB in flight per group, but three groups on a loop would put
 12 MiB, about 100 ms at 1 Gbit/s, in front of a heartbeat.
 
@@ -44,5 +47,8 @@ so that a probe can reach `/health`; the Hello and the HTTP routes enforce the r
   prefers the lists of nodes that lead something. This was found by writing the test, before it ran.
 - **Empty status objects.** Turning off Jackson's getter detection, to hide helper methods, also hides record components. Six tests
   each waited a minute for a leader that existed.
+- **Nodes that stopped together passed leadership back and forth** until the 3 s timeout. Each group is now handed over once.
+- **The frame limit did not bound memory.** Two bytes parse into an object of about fifty, so a 16 MiB frame could become hundreds of
+  megabytes. Frames above 1 MB now have their fields counted first. Found by reasoning; the fuzzer's frames are small.
 - **The first profile was useless.** At 60,000 checkouts/s on a machine with a load average of 46, the run collapsed while one node's
   loops used 0.45 cores and its compiler threads at least as much. It says nothing about the runtime's limit.
