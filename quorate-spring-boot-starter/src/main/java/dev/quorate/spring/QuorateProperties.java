@@ -32,7 +32,7 @@ public record QuorateProperties(
     @Nullable File clientFile,
     @DefaultValue("30s") Duration timeout,
     @Nullable String resourceName,
-    @DefaultValue DataSourceProperties dataSource,
+    @Nullable DataSourceProperties dataSource,
     @DefaultValue Map<String, DataSourceProperties> dataSources,
     @DefaultValue("true") boolean joinIncomingRequests,
     @DefaultValue Tcc tcc) {

@@ -16,6 +16,13 @@ import org.springframework.jdbc.core.JdbcTemplate;
 final class Applications {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** Their names in Spring Boot 3 and 4. */
+  private static final String JPA_AUTO_CONFIGURATIONS =
+      "org.springframework.boot.autoconfigure.orm.jpa.HibernateJpaAutoConfiguration,"
+          + "org.springframework.boot.autoconfigure.data.jpa.JpaRepositoriesAutoConfiguration,"
+          + "org.springframework.boot.hibernate.autoconfigure.HibernateJpaAutoConfiguration,"
+          + "org.springframework.boot.data.jpa.autoconfigure.DataJpaRepositoriesAutoConfiguration";
+
   private Applications() {}
 
   /** Later {@code properties}, each {@code name=value}, override the defaults. */
@@ -29,6 +36,7 @@ final class Applications {
             "spring.main.banner-mode=off",
             "spring.flyway.enabled=false",
             "spring.liquibase.enabled=false",
+            "spring.autoconfigure.exclude=" + JPA_AUTO_CONFIGURATIONS,
             "server.address=127.0.0.1",
             "server.port=0",
             "logging.level.root=off")

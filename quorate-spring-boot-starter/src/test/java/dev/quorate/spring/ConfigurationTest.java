@@ -82,14 +82,18 @@ class ConfigurationTest {
   @ParameterizedTest
   @CsvSource({
     "quorate.timeout=1s, Set quorate.data-sources.auditDataSource.resource-name",
+    "quorate.data-sources.auditDataSource.resource-name=orders, different URLs",
+    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.other.strict=true, names no pool",
+    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.ordersDataSource.strict=true;quorate.data-source.strict=true, applies to none",
     "quorate.resource-nmae=orders, quorate.resource-nmae",
     "quorate.seeds=, Set quorate.seeds",
     "quorate.timeout=2h, quorate.timeout must be",
     "quorate.tls.ca-certificate-file=ca.pem, quorate.tls.certificate-file is not set",
     "quorate.client-file=client.toml, quorate.client-file excludes",
   })
-  void invalidPropertyStopsTheStartup(String property, String expectedMessage) {
-    assertThatThrownBy(() -> startTwoDatabases(property)).hasStackTraceContaining(expectedMessage);
+  void invalidPropertyStopsTheStartup(String properties, String expectedMessage) {
+    assertThatThrownBy(() -> startTwoDatabases(properties.split(";")))
+        .hasStackTraceContaining(expectedMessage);
   }
 
   @Test

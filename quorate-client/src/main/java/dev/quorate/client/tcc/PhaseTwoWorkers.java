@@ -129,7 +129,8 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
     long remainingNanos = deadlineNanos - System.nanoTime();
     try {
       if (remainingNanos > 0 && workerPermits.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS)) {
-        return CompletableFuture.supplyAsync(() -> runOrder(transactionId, order), workers);
+        // A timeout completes the copy. On the original it would skip the task and leak the permit.
+        return CompletableFuture.supplyAsync(() -> runOrder(transactionId, order), workers).copy();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

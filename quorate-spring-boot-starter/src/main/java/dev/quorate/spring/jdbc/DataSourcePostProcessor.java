@@ -6,7 +6,9 @@ import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.QuorateProperties;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.DataSource;
@@ -50,19 +52,20 @@ public final class DataSourcePostProcessor
   public void afterSingletonsInstantiated() {
     pendingInitializerNames.forEach(beanFactory::getBean);
     pendingInitializerNames.clear();
-    Set<String> beanNames = beanFactory.getBeansOfType(DataSource.class).keySet();
-    for (String name : beanFactory.getBean(QuorateProperties.class).dataSources().keySet()) {
-      if (!beanNames.contains(name)) {
-        throw new IllegalArgumentException(
-            "quorate.data-sources." + name + " names none of the data source beans " + beanNames);
-      }
-    }
+    checkSettingsApply(beanFactory.getBeansOfType(DataSource.class).keySet());
+    Map<ResourceName, ManagedDataSource> sourcesByResourceName = new HashMap<>();
     for (ManagedDataSource source : sourcesByBeanName.values()) {
+      ResourceName name = source.getResourceName();
+      ManagedDataSource namesake = sourcesByResourceName.putIfAbsent(name, source);
       try {
+        // One of two databases with the same name would get the undo orders of both.
+        if (namesake != null && !namesake.readUrl().equals(source.readUrl())) {
+          throw new IllegalArgumentException(
+              "Data sources with different URLs have the resource name " + name);
+        }
         source.obtainWrapper();
       } catch (SQLException failure) {
-        throw new BeanInitializationException(
-            "Could not open resource " + source.getResourceName(), failure);
+        throw new BeanInitializationException("Could not open resource " + name, failure);
       }
     }
   }
@@ -80,13 +83,36 @@ public final class DataSourcePostProcessor
     }
   }
 
+  /** Ignored settings would drop, for example, the lower bound of a reservable column. */
+  private void checkSettingsApply(Set<String> beanNames) {
+    QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
+    Set<String> configuredNames = properties.dataSources().keySet();
+    for (String name : configuredNames) {
+      if (!sourcesByBeanName.containsKey(name) && !isDisabled(properties.dataSources().get(name))) {
+        throw new IllegalArgumentException(
+            "quorate.data-sources." + name + " names no pool among the beans " + beanNames);
+      }
+    }
+    if (properties.dataSource() != null
+        && !isDisabled(properties.dataSource())
+        && sourcesByBeanName.keySet().stream()
+            .noneMatch(name -> isDefaultBean(name) && !configuredNames.contains(name))) {
+      throw new IllegalArgumentException(
+          "quorate.data-source applies to none of the beans " + beanNames);
+    }
+  }
+
+  private static boolean isDisabled(@Nullable DataSourceProperties settings) {
+    return settings != null && !settings.enabled();
+  }
+
   private DataSource wrapPool(DataSource pool, String beanName) {
     QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
     DataSourceProperties settings = properties.dataSources().get(beanName);
     if (settings == null && isDefaultBean(beanName)) {
-      settings = properties.dataSource();
+      settings = Objects.requireNonNullElse(properties.dataSource(), DataSourceProperties.DEFAULTS);
     }
-    if (settings != null && !settings.enabled()) {
+    if (isDisabled(settings)) {
       return pool;
     }
     String resourceName = settings == null ? null : settings.resourceName();

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.context.properties.bind.DefaultValue;
 
 /**
@@ -23,6 +24,9 @@ public record DataSourceProperties(
     @DefaultValue("true") boolean createTables,
     @Nullable Duration lockWaitTimeout,
     @Nullable Duration idleTransactionTimeout) {
+
+  static final DataSourceProperties DEFAULTS =
+      new Binder().bindOrCreate("quorate.data-source", DataSourceProperties.class);
 
   /** A counter that stays at or above {@code lowerBound}. */
   public record ReservableColumn(String table, String column, long lowerBound) {

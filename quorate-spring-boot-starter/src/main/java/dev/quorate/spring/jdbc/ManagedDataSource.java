@@ -68,6 +68,12 @@ public final class ManagedDataSource extends DelegatingDataSource {
     return resourceName;
   }
 
+  String readUrl() throws SQLException {
+    try (Connection connection = getPool().getConnection()) {
+      return connection.getMetaData().getURL();
+    }
+  }
+
   /** Returns the wrapper. Its creation starts phase two. */
   QuorateDataSource obtainWrapper() throws SQLException {
     QuorateDataSource existing = wrapper;
