@@ -1,0 +1,30 @@
+# Reservable columns in the JDBC wrapper
+
+**Problem.** A write lock lasts from the grant to the decision, about 4 ms, so one row commits about
+250 times per second, and a flash sale offers 5,000.
+
+**Decision.** As designed: a debit applies at once under a reservation, with the bound added to its
+WHERE clause, and a credit is only recorded until the commit. It is off unless declared, because a
+transaction no longer reads its own credit.
+
+## Choices
+
+**A debit below the bound is an error (23514), not a count of 0.** An application without a guard of
+its own rarely checks the count, and would sell stock that it did not get. Telling the two apart
+costs one query, on the rejected path only.
+
+**Applying a credit early appends to the undo record.** A write lock must first apply its
+transaction's credits, which may be in another branch's record. Rewriting that record would need
+its row lock, and special care at savepoints and replays. Instead the branch records the applied
+amount and a *negative* deferred one. A confirm sums the deferred amounts, and an undo reverts the
+applied ones.
+
+**Those records are read without a lock.** Under REPEATABLE READ, a locking read takes a gap lock at
+the end of the undo table's index, where every new record goes, so two writers would deadlock. A
+credit that the snapshot misses is from a concurrent branch, and is ordered after the write.
+
+**Any predicate that selects one row qualifies.** The first version required a primary key that the
+parameters determine. A `VARCHAR` key on MySQL has no such lock key, so exactly the typical SKU
+would have taken the write lock without notice.
+
+**Auto-updated columns are restored but not compared**, since a debit changes them unrecorded.
