@@ -28,7 +28,7 @@ final class ContentionRun {
   private static final double DRAIN_MS = 5_000;
   private static final double LOCAL_COMMIT_MS = 0.3;
   private static final double BUSINESS_ROLLBACK_SHARE = 0.03;
-  private static final int DATABASES_PER_SERVICE = 8;
+  private static final int DATABASES_PER_SERVICE = 2;
   private static final int LOCK_WAIT_MS = 2_000;
 
   /** A branch that writes one row. */

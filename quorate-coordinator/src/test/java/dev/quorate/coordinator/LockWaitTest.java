@@ -43,21 +43,16 @@ class LockWaitTest {
   }
 
   @Test
-  void waiterIsPassedOnlyABoundedNumberOfTimes() {
+  void waitersOfEqualPriorityKeepTheirOrder() {
     TestInstance orders = cluster.connectInstance(2);
     long holder = stock.prepare(1);
-    Call passed = stock.lock(cluster.begin(), 1);
-    int passCount = 0;
-    while (!passed.isAnswered() && passCount < 1_000) {
-      long next = orders.prepare(passCount++);
-      stock.lock(next, 1);
-      stock.vote(holder, Vote.PREPARED);
-      cluster.commit(holder);
-      holder = next;
-    }
+    Call first = stock.lock(orders.prepare(1), 1);
+    Call second = stock.lock(orders.prepare(2), 1);
 
-    assertThat(passed.getStatus()).isEqualTo(Status.OK);
-    assertThat(passCount).isEqualTo(256);
+    cluster.commit(holder);
+
+    assertThat(first.getStatus()).isEqualTo(Status.OK);
+    assertThat(second.isAnswered()).isFalse();
   }
 
   @Test
@@ -66,7 +61,7 @@ class LockWaitTest {
     long waiter = cluster.begin();
     cluster.unreachableGroupIds = Set.of(0);
     stock.lock(waiter, 1);
-    cluster.runFor(20);
+    cluster.runFor(250);
 
     assertThat(stock.getStatistics().waiterCount()).isOne();
   }

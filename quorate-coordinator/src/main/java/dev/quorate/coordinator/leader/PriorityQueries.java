@@ -15,7 +15,8 @@ import java.util.function.IntConsumer;
  * stale answer only changes the order of a queue.
  */
 final class PriorityQueries {
-  private static final long TIMEOUT_MS = 20;
+  /** Only a lost message makes this a delay: the sync would wait for a slow home group too. */
+  private static final long TIMEOUT_MS = 250;
 
   private final LeaderContext context;
 

@@ -2,19 +2,17 @@ package dev.quorate.coordinator.resource;
 
 /** A queued request. Ids increase within a resource, in the order of arrival. */
 public record Waiter(long id, LockRequest request) {
-  /**
-   * How many earlier waiters of the resource one level of priority can pass, which bounds how often
-   * a waiter is passed. Replaying the log depends on it, so it is part of the stored format.
-   */
-  private static final long HEAD_START_PER_PRIORITY = 256;
+  private static final int ID_BITS = 56;
 
   public long getTransactionId() {
     return request.transactionId();
   }
 
-  /** Returns a number that is unique within the resource and orders every queue, lowest first. */
+  /**
+   * Returns the order of every queue, lowest first: by priority, then by arrival. Waiters do not
+   * age into a higher priority, because long waits would then restore the order that causes them.
+   */
   long getPosition() {
-    int priority = request.priority();
-    return (id - priority * HEAD_START_PER_PRIORITY) * (LockRequest.MAX_PRIORITY + 1) + priority;
+    return id - ((long) request.priority() << ID_BITS);
   }
 }
