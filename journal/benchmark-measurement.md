@@ -19,7 +19,7 @@ The specification leaves some cases open. Each is decided so that a real failure
 | `max_duplicate_phase_two_share` over several drains | The worst drain | The sum, in which a large drain hides the others |
 
 A weakness of the last choice: a drain of a few hundred branches makes the share noisy. `mixed_faults.toml`, which does
-not bound it, measured 0.33 with memory participants at scale 0.1.
+not bound it, measured 0.33 with memory participants and 1.6 with SQLite at scale 0.1.
 
 ## Several machines
 

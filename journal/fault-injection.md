@@ -40,6 +40,10 @@ forked, so all children are spawned from one thread that never ends. A test kill
 
 - The first run hung. Disabling Jackson's getter detection also hides record components, so every request was `{}`, and
   its failure was returned under id 0, for which nobody waited. The mapper now reads fields.
+- A service process that was restarted during a clock step produced 162 false violations of check 3: the history's clock
+  calibrates at its first use, which came after the step. The agent now uses it before stepping.
+- Healing a network fault raced with an accepted channel that had no event loop yet. Filters now register when Netty adds
+  them to a live pipeline.
 - A restart is slower than assumed: 2.3 s from the start of the JVM until it listens, on 32 cores at a load average of
   40 to 60, and 4 to 5 s with the clock agent installed. A fault therefore ends when its target is back, not at
   `duration_s`, and drains count from then.

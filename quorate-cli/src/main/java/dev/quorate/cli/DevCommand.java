@@ -96,9 +96,9 @@ final class DevCommand extends Subcommand {
     table.printRows(output);
     output.println();
     output.println("Client configuration: " + cluster.files().getClientFile());
-    output.println(
-        "Status:               quorate status --seeds "
-            + cluster.nodes().getFirst().getConfig().getAdvertisedAddress());
+    Address address = cluster.nodes().getFirst().getConfig().getAdvertisedAddress();
+    output.println("Console:              http://" + address + "/");
+    output.println("Status:               quorate status --seeds " + address);
     output.println("Logs:                 " + workspace.getLogDirectory());
     output.println("The cluster is ready. Press Ctrl-C to stop it.");
   }

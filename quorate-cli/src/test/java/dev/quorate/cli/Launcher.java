@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +42,8 @@ final class Launcher implements AutoCloseable {
             directory.resolve("quorate"),
             directory.relativize(installation.resolve("bin/quorate")));
     Files.createDirectory(getTemporaryDirectory());
+    // Under root, database servers run as another user, who must reach their directories.
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
   }
 
   /** Returns the {@code java.io.tmpdir} of the commands. */

@@ -5,7 +5,7 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.config.Address;
-import dev.quorate.server.security.Identity;
+import dev.quorate.server.security.NodeSockets;
 import dev.quorate.server.security.TlsCredentials;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -14,9 +14,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking connection from an operator to one node. */
@@ -44,12 +41,9 @@ final class AdminConnection implements Closeable {
   /** Connects. {@code timeout} applies to connecting and to each later read. */
   static AdminConnection open(Address address, @Nullable TlsCredentials tls, Duration timeout)
       throws IOException {
-    Socket socket = new Socket();
+    Socket socket = NodeSockets.openSocket(address, tls, timeout);
     try {
-      socket.setTcpNoDelay(true);
-      socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
-      socket.connect(address.resolve(), socket.getSoTimeout());
-      return new AdminConnection(tls == null ? socket : startTls(socket, address, tls));
+      return new AdminConnection(socket);
     } catch (IOException e) {
       socket.close();
       throw e;
@@ -67,23 +61,6 @@ final class AdminConnection implements Closeable {
   @Override
   public void close() throws IOException {
     socket.close();
-  }
-
-  private static Socket startTls(Socket socket, Address address, TlsCredentials tls)
-      throws IOException {
-    SSLSocket tlsSocket =
-        (SSLSocket)
-            tls.getContext()
-                .getSocketFactory()
-                .createSocket(socket, address.host(), address.port(), /* autoClose= */ true);
-    SSLParameters parameters = tls.createParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    tlsSocket.setSSLParameters(parameters);
-    tlsSocket.startHandshake();
-    if (!(Identity.readPeer(tlsSocket.getSession()) instanceof Identity.Node)) {
-      throw new SSLException("The certificate of " + address + " is not that of a node");
-    }
-    return tlsSocket;
   }
 
   private byte[] exchangeFrames(byte[] frame) throws IOException {

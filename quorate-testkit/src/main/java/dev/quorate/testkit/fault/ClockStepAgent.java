@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_long;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.testkit.history.HistoryClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -88,6 +89,8 @@ public final class ClockStepAgent {
   /** Sets this JVM's wall clock to real time plus {@code offsetMs}, and verifies the effect. */
   public static synchronized void stepClock(long offsetMs) {
     ClockOffset.setOffsetMs(0);
+    // The history's clock calibrates itself at its first use, which must precede the step.
+    var _ = HistoryClock.getTimeUs();
     long expectedTimeMs = System.currentTimeMillis() + offsetMs;
     ClockOffset.setOffsetMs(offsetMs);
     for (long timeMs : List.of(System.currentTimeMillis(), Instant.now().toEpochMilli())) {

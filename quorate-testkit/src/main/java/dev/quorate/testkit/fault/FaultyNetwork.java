@@ -31,10 +31,7 @@ public final class FaultyNetwork implements ChannelCustomizer {
 
   @Override
   public void customizeChannel(Channel channel) {
-    TrafficFilter filter = new TrafficFilter(channel);
-    filters.add(filter);
-    channel.pipeline().addFirst(filter);
-    channel.closeFuture().addListener(_ -> filters.remove(filter));
+    channel.pipeline().addFirst(new TrafficFilter(channel));
   }
 
   /** Replaces the current fault. */
@@ -93,8 +90,15 @@ public final class FaultyNetwork implements ChannelCustomizer {
       }
     }
 
+    /** Only from now on does the channel have an event loop. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      filters.add(this);
+    }
+
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
+      filters.remove(this);
       while (!blockedReads.isEmpty()) {
         ReferenceCountUtil.release(blockedReads.remove());
       }

@@ -9,8 +9,8 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.config.Address;
+import dev.quorate.server.security.NodeSockets;
 import dev.quorate.server.security.TlsCredentials;
-import dev.quorate.testkit.cluster.Sockets;
 import dev.quorate.testkit.cluster.Tasks;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.report.FaultEvent;
@@ -71,7 +71,7 @@ record MinorityProbe(
             .setGroupId(replica.groupId())
             .setClientName("minority-probe")
             .build();
-    try (Socket socket = Sockets.openSocket(address, tls, RESPONSE_TIMEOUT)) {
+    try (Socket socket = NodeSockets.openSocket(address, tls, RESPONSE_TIMEOUT)) {
       writeFrame(socket, hello.toByteArray());
       Welcome welcome = Welcome.parseFrom(readFrame(socket));
       if (!welcome.getRefusal().isEmpty() && !welcome.getIsRetryable()) {

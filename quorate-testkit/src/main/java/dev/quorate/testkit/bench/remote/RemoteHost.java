@@ -3,13 +3,13 @@ package dev.quorate.testkit.bench.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.server.config.Address;
+import dev.quorate.server.security.NodeSockets;
 import dev.quorate.server.security.TlsCredentials;
 import dev.quorate.testkit.bench.host.Host;
 import dev.quorate.testkit.bench.host.HostPlan;
 import dev.quorate.testkit.cluster.ControlProtocol;
 import dev.quorate.testkit.cluster.Json;
 import dev.quorate.testkit.cluster.ProcessException;
-import dev.quorate.testkit.cluster.Sockets;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -57,7 +57,7 @@ public final class RemoteHost {
     Socket socket = idleSockets.pollFirst();
     try {
       if (socket == null) {
-        socket = Sockets.openSocket(address, credentials, SHORT_TIMEOUT);
+        socket = NodeSockets.openSocket(address, credentials, SHORT_TIMEOUT);
       }
       socket.setSoTimeout(
           (int)

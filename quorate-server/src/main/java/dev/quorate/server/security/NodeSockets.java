@@ -1,17 +1,17 @@
-package dev.quorate.testkit.cluster;
+package dev.quorate.server.security;
 
 import dev.quorate.server.config.Address;
-import dev.quorate.server.security.TlsCredentials;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
-/** Opens blocking client sockets. */
-public final class Sockets {
-  private Sockets() {}
+/** Opens blocking connections to a node. */
+public final class NodeSockets {
+  private NodeSockets() {}
 
   /**
    * Connects, with mutual TLS and host name verification unless {@code tls} is null. {@code
@@ -22,7 +22,7 @@ public final class Sockets {
     Socket socket = new Socket();
     try {
       socket.setTcpNoDelay(true);
-      socket.setSoTimeout((int) timeout.toMillis());
+      socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
       socket.connect(address.resolve(), socket.getSoTimeout());
       if (tls == null) {
         return socket;
@@ -36,6 +36,9 @@ public final class Sockets {
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
       tlsSocket.setSSLParameters(parameters);
       tlsSocket.startHandshake();
+      if (!(Identity.readPeer(tlsSocket.getSession()) instanceof Identity.Node)) {
+        throw new SSLException("The certificate of " + address + " is not that of a node");
+      }
       return tlsSocket;
     } catch (IOException e) {
       socket.close();
