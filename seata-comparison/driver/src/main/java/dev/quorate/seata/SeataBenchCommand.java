@@ -65,7 +65,7 @@ public final class SeataBenchCommand implements Callable<Integer> {
   @Option(names = "--clients", description = "Seata clients, each with its own connections.")
   private int clientCount = 4;
 
-  @Option(names = "-D", description = "A Seata client setting, as KEY=VALUE.")
+  @Option(names = "--client-setting", description = "KEY=VALUE that overrides file.conf.")
   private Map<String, String> clientSettings = new HashMap<>();
 
   @Option(names = "--server-option", description = "A JVM option that overrides jvm.options.")
