@@ -31,8 +31,10 @@ Comparing *every* read would fail nearly each `SELECT quantity; UPDATE ... quant
 row, which READ COMMITTED permits. So closed results from before the first write are not compared
 at that level.
 
-A known cost: on PostgreSQL and MySQL a replayed insert draws a new generated key, so "insert the
-order, then update a contended row" fails with 40001 unless the rows are declared first.
+A replayed insert draws a new generated key on PostgreSQL and MySQL, so in the first version "insert
+the order, then update a contended row" always failed with 40001. A single-row insert that returned
+its key is now replayed with that key as an explicit value. Other returned values that differ, such
+as a default of `now()`, still fail the replay.
 
 ## Wrong guesses
 
@@ -64,3 +66,24 @@ batches of 20, with two thread hand-offs per batch.
 In a profile, 65% is inside `sqlite3_step` (COMMIT alone 37%), 5% is the driver's autocommit check
 after each statement and 2% the schema-version query. All proxy dispatch is about 1%, so dynamic
 proxies stayed.
+
+In a service process of `quorate bench` (checkout at scale 0.03, busy machine, 73 µs per branch
+without the JIT compiler), phase one is 46% and phase two 8%. BEGIN and COMMIT together are 18%.
+
+## Group commit: not built
+
+Sharing one local commit among branches can save at most those 18%, and only when branches of one
+database overlap. At the target rate a database gets 1,333 per second and is busy 6% of the time, so
+they rarely do, and each waiting branch would add a thread wake-up that costs as much as it saves.
+The hot row does not need it either. With 32 virtual threads debiting one reservable row, on 4
+shared cores with a stub coordinator and no phase two, three alternating rounds each:
+
+| Writers queue | Pool of 1, branches/s | Pool of 7, branches/s |
+|---|---|---|
+| In the pool, then for the writer permit (kept) | 16,705, 18,828, 19,612 | 17,463, 20,462, 16,943 |
+| On a semaphore before the pool | 16,574, 20,462, 20,041 | 23,119, 22,139, 20,503 |
+
+The semaphore avoids HikariCP's spinning hand-off and gains 0 to 30% on a saturated database. It was
+not adopted: its holder can block on an exhausted or unreachable pool, and then stops the writers of
+every other pool for that file. On PostgreSQL and MySQL a debit holds the row lock through the
+commit's fsync, so there combining would pay; that limit has not been measured.

@@ -5,7 +5,6 @@ import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
-import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.sql.SqlErrors;
@@ -21,7 +20,6 @@ import java.sql.SQLIntegrityConstraintViolationException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement or a batch: what it may use, and what it locks and changes. */
@@ -118,13 +116,7 @@ public final class Capture implements SessionSupplier {
         return;
       }
       checkLowerBounds(table, before, after);
-      columns =
-          table.createKeyedColumnList(
-              IntStream.range(0, table.getColumnCount())
-                  .filter(
-                      index ->
-                          !before.hasSameValue(after, index)
-                              || table.getColumn(index).hasTrait(Trait.AUTO_UPDATED)));
+      columns = table.getChangedColumns(before, after);
     }
     RowChange change =
         new RowChange(

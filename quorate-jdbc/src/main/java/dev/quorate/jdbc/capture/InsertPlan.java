@@ -60,6 +60,15 @@ final class InsertPlan implements Plan.Write {
   }
 
   @Override
+  public Plan.Write createReplayPlan(WriteResult result) throws SQLException {
+    Insert repeated =
+        result.rows() == null
+            ? null
+            : RepeatedInsert.assignGeneratedKey(statement, table, dialect, result.rows());
+    return repeated == null ? this : new InsertPlan(repeated, table, dialect);
+  }
+
+  @Override
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
     capture.beginStatement();

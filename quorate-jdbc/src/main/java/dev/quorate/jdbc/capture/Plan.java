@@ -29,5 +29,10 @@ public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Writ
     /** Runs the statement in an open write transaction. */
     WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
         throws SQLException;
+
+    /** Returns the plan for a replay of an execution that gave {@code result}. */
+    default Write createReplayPlan(WriteResult result) throws SQLException {
+      return this;
+    }
   }
 }

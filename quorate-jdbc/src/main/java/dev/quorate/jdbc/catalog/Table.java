@@ -15,15 +15,18 @@ import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A table's definition and what the wrapper derives from it. Columns are addressed by index. */
 public final class Table {
   private static final int MAX_TUPLES_PER_QUERY = 256;
+  private static final int MAX_CACHED_LIST_COUNT = 64;
 
   private final TableMetadata metadata;
   private final Dialect dialect;
@@ -37,6 +40,7 @@ public final class Table {
   private final List<ForeignKey> childKeys;
   private final String keyPredicate;
   private final String singleRowQuery;
+  private final Map<BitSet, ColumnList> changedColumnLists = new ConcurrentHashMap<>();
 
   Table(
       TableMetadata metadata,
@@ -144,6 +148,24 @@ public final class Table {
         columns.filter(
             index -> !key.contains(index) && !getColumn(index).hasTrait(Trait.GENERATED));
     return new ColumnList(this, IntStream.concat(key.streamIndexes(), others).toArray());
+  }
+
+  /** Returns the key, followed by the columns that undo must write to revert an update. */
+  public ColumnList getChangedColumns(Tuple before, Tuple after) {
+    BitSet changed = new BitSet();
+    for (int index = 0; index < getColumnCount(); index++) {
+      changed.set(
+          index,
+          !before.hasSameValue(after, index) || getColumn(index).hasTrait(Trait.AUTO_UPDATED));
+    }
+    ColumnList columns = changedColumnLists.get(changed);
+    if (columns == null) {
+      columns = createKeyedColumnList(changed.stream());
+      if (changedColumnLists.size() < MAX_CACHED_LIST_COUNT) {
+        changedColumnLists.put(changed, columns);
+      }
+    }
+    return columns;
   }
 
   /** Returns image slots that are all {@link Parameters#UNKNOWN_VALUE}. */

@@ -8,6 +8,8 @@ import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may run in the calling thread's transaction context. */
@@ -57,8 +59,11 @@ final class StatementAdmission {
         && direct.kind() != Direct.Kind.SESSION) {
       return direct.construct() + " in a global transaction";
     }
-    for (String name : planned.calls().names()) {
-      if (participant.catalog().getSchema().getWritingFunctions(holder).contains(name)) {
+    List<String> names = planned.calls().names();
+    Set<String> writingFunctions =
+        names.isEmpty() ? Set.of() : participant.catalog().getSchema().getWritingFunctions(holder);
+    for (String name : names) {
+      if (writingFunctions.contains(name)) {
         return "a call of the function " + name + ", which may write and is not declared safe";
       }
     }

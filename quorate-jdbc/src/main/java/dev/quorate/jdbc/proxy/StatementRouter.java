@@ -68,13 +68,21 @@ record StatementRouter(
     } catch (SQLException failure) {
       throw connection.recordRefusal(failure);
     }
+    if (holder.readsUnrepeatableKey()) {
+      connection
+          .getTransaction()
+          .getLog()
+          .discardSteps("it reads the session's last generated key");
+    }
     Execution execution =
         areAllCaptured
             ? executeWrites(commands, isBatch)
             : executeDirectly(first.plan(), commands, isBatch);
     for (PlannedStatement planned : statements) {
       holder.recordStatementUse(
-          planned.calls().sessionUse(), planned.statement() instanceof Insert);
+          planned.calls().sessionUse(),
+          planned.statement() instanceof Insert,
+          execution.generatedKeys != null || execution.returnedRows != null);
     }
     return execution;
   }

@@ -44,6 +44,9 @@ public final class SessionHolder implements SessionSupplier {
   /** Whether the last insert belongs to the open transaction, so that a replay repeats it. */
   private boolean isKeyReplayable;
 
+  /** Whether the open transaction has an insert that a replay repeats with an explicit key. */
+  private boolean hasReturnedKey;
+
   public SessionHolder(Participant participant) {
     this.participant = participant;
     namespace = participant.poolDefaults().namespace();
@@ -88,6 +91,7 @@ public final class SessionHolder implements SessionSupplier {
   /** Follows the end of a transaction, which can revert a change of the namespace. */
   void recordTransactionEnd() throws SQLException {
     isKeyReplayable = false;
+    hasReturnedKey = false;
     refreshNamespace();
   }
 
@@ -108,12 +112,24 @@ public final class SessionHolder implements SessionSupplier {
     }
   }
 
+  /** Returns whether a replay would give the current statement another last generated key. */
+  public boolean readsUnrepeatableKey() {
+    return readsGeneratedKey && hasReturnedKey;
+  }
+
+  /** Follows a replay. An insert with an explicit key does not set the last generated key. */
+  void recordReplay() {
+    hasLostGeneratedKey |= hasReturnedKey;
+  }
+
   /** Follows every successful statement of the application. */
-  public void recordStatementUse(SessionUse use, boolean isInsert) throws SQLException {
+  public void recordStatementUse(SessionUse use, boolean isInsert, boolean hasReturnedRows)
+      throws SQLException {
     hasRunStatement = true;
     hasLostGeneratedKey &= !isInsert;
     Session current = session;
     isKeyReplayable = current != null && current.isInTransaction() && (isKeyReplayable || isInsert);
+    hasReturnedKey |= isKeyReplayable && isInsert && hasReturnedRows;
     if (use == SessionUse.CHANGES_STATE) {
       markSessionModified();
     }
@@ -139,7 +155,7 @@ public final class SessionHolder implements SessionSupplier {
     return session != null
         && (isSessionModified
             || readsGeneratedKey
-            || cursors.stream().anyMatch(Cursor::pinsSession));
+            || (!cursors.isEmpty() && cursors.stream().anyMatch(Cursor::pinsSession)));
   }
 
   /**

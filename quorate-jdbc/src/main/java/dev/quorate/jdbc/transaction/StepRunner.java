@@ -100,7 +100,7 @@ final class StepRunner {
             : participant.catalog().getVerifiedSchema(session);
     if (isReplayPending) {
       capture = new Capture(holder, schema, branch);
-      log.replaySteps(capture);
+      replayEarlierSteps();
       if (!confirmCapturedLocks()) {
         return false;
       }
@@ -109,6 +109,23 @@ final class StepRunner {
     capture = new Capture(holder, schema, branch);
     step.execute(capture);
     return confirmCapturedLocks();
+  }
+
+  private void replayEarlierSteps() throws SQLException {
+    try {
+      holder.recordReplay();
+      log.replaySteps(capture);
+    } catch (SQLException failure) {
+      FailureKind kind = participant.sessions().getDialect().classifyFailure(failure);
+      if (kind == FailureKind.DUPLICATE_KEY
+          || kind == FailureKind.CONSTRAINT
+          || "23514".equals(failure.getSQLState())) {
+        throw SqlErrors.createSerializationFailure(
+            "it was replayed after a conflict, and an earlier statement violated a constraint",
+            failure);
+      }
+      throw failure;
+    }
   }
 
   private boolean confirmCapturedLocks() throws SQLException {

@@ -57,23 +57,27 @@ public final class WriteStep implements Step {
 
   @Override
   public void execute(Capture capture) throws SQLException {
-    results = runCommands(capture);
+    results = runCommands(capture, false);
   }
 
   @Override
   public boolean replay(Capture capture) throws SQLException {
-    List<WriteResult> replayed = runCommands(capture);
+    List<WriteResult> replayed = runCommands(capture, true);
     return IntStream.range(0, results.size())
         .allMatch(index -> results.get(index).hasSameValues(replayed.get(index)));
   }
 
-  private List<WriteResult> runCommands(Capture capture) throws SQLException {
+  private List<WriteResult> runCommands(Capture capture, boolean isReplay) throws SQLException {
     Session session = capture.getSession();
     List<WriteResult> newResults = new ArrayList<>(commands.size());
     session.setQueryTimeout(queryTimeoutSeconds);
     try {
       for (Command command : commands) {
-        newResults.add(getPlan(capture, command).execute(capture, command.parameters, keyRequest));
+        Plan.Write plan = getPlan(capture, command);
+        if (isReplay) {
+          plan = plan.createReplayPlan(results.get(newResults.size()));
+        }
+        newResults.add(plan.execute(capture, command.parameters, keyRequest));
       }
     } finally {
       session.setQueryTimeout(0);

@@ -13,6 +13,7 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -45,16 +46,11 @@ final class LockWaitTest extends EngineTest {
   void lockingReadReturnsValueAfterUndo() throws Exception {
     List<String> quantities = new ArrayList<>();
     GlobalTransaction reader = wrapped.beginTransaction();
-    CompletableFuture<Void> read =
-        wrapped.runAsync(
-            reader,
-            connection ->
-                quantities.add(
-                    queryString(
-                        connection, "SELECT quantity FROM stock WHERE depot = 1 FOR UPDATE")));
-    waitForWaiters(1, read);
-    holder.rollback();
-    read.join();
+    undoHolderDuring(
+        reader,
+        connection ->
+            quantities.add(
+                queryString(connection, "SELECT quantity FROM stock WHERE depot = 1 FOR UPDATE")));
 
     assertThat(quantities).containsExactly("10");
     reader.commit();
@@ -111,28 +107,50 @@ final class LockWaitTest extends EngineTest {
   @Test
   void openResultSetContinuesAfterReplay() throws Exception {
     GlobalTransaction waiter = wrapped.beginTransaction();
-    CompletableFuture<Void> branch =
-        wrapped.runAsync(
-            waiter,
-            connection -> {
-              connection.setAutoCommit(false);
-              try (Statement query = connection.createStatement();
-                  ResultSet rows =
-                      query.executeQuery("SELECT id FROM stock ORDER BY id % 3 DESC")) {
-                while (rows.next()) {
-                  executeSql(
-                      connection,
-                      "UPDATE stock SET quantity = quantity + 1 WHERE id = " + rows.getInt(1));
-                }
-              }
-              connection.commit();
-            });
-    waitForWaiters(1, branch);
-    holder.rollback();
-    branch.join();
+    undoHolderDuring(
+        waiter,
+        connection -> {
+          connection.setAutoCommit(false);
+          try (Statement query = connection.createStatement();
+              ResultSet rows = query.executeQuery("SELECT id FROM stock ORDER BY id % 3 DESC")) {
+            while (rows.next()) {
+              executeSql(
+                  connection,
+                  "UPDATE stock SET quantity = quantity + 1 WHERE id = " + rows.getInt(1));
+            }
+          }
+          connection.commit();
+        });
 
     waiter.commit();
     assertThat(readQuantities()).containsExactly("11", "21", "31");
+  }
+
+  @Test
+  void replayKeepsGeneratedKeyThatApplicationHasReceived() throws Exception {
+    database.execute("CREATE TABLE purchase (" + getGeneratedKeyDefinition() + ", note INT)");
+    List<String> keys = new ArrayList<>();
+    GlobalTransaction waiter = wrapped.beginTransaction();
+    undoHolderDuring(
+        waiter,
+        connection -> {
+          connection.setAutoCommit(false);
+          try (PreparedStatement insert =
+              connection.prepareStatement(
+                  "INSERT INTO purchase (note) VALUES (?)", Statement.RETURN_GENERATED_KEYS)) {
+            insert.setInt(1, 5);
+            insert.executeUpdate();
+            ResultSet generated = insert.getGeneratedKeys();
+            assertThat(generated.next()).isTrue();
+            keys.add(generated.getLong(1) + ",5");
+          }
+          executeSql(connection, DEBIT_FIRST_ROW);
+          connection.commit();
+        });
+
+    assertThat(database.queryRows("SELECT * FROM purchase")).isEqualTo(keys);
+    wrapped.rollBack(waiter);
+    assertThat(database.queryRows("SELECT * FROM purchase")).isEmpty();
   }
 
   @Test
@@ -161,21 +179,17 @@ final class LockWaitTest extends EngineTest {
   @Test
   void declaredRowsAreLockedBeforeAnyStatement() throws Exception {
     GlobalTransaction waiter = wrapped.beginTransaction();
-    CompletableFuture<Void> branch =
-        wrapped.runAsync(
-            waiter,
-            connection -> {
-              connection.setAutoCommit(false);
-              connection
-                  .unwrap(QuorateConnection.class)
-                  .lockRows(List.of(RowKey.of("stock", 2), RowKey.of("stock", 1L)));
-              String quantity = queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
-              executeSql(connection, "UPDATE stock SET quantity = " + quantity + " WHERE id = 2");
-              connection.commit();
-            });
-    waitForWaiters(1, branch);
-    holder.rollback();
-    branch.join();
+    undoHolderDuring(
+        waiter,
+        connection -> {
+          connection.setAutoCommit(false);
+          connection
+              .unwrap(QuorateConnection.class)
+              .lockRows(List.of(RowKey.of("stock", 2), RowKey.of("stock", 1L)));
+          String quantity = queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+          executeSql(connection, "UPDATE stock SET quantity = " + quantity + " WHERE id = 2");
+          connection.commit();
+        });
 
     waiter.commit();
     assertThat(readQuantities()).containsExactly("10", "10", "30");
@@ -247,6 +261,14 @@ final class LockWaitTest extends EngineTest {
           .isEqualTo("40001");
       assertThatThrownBy(waiter::commit).isInstanceOf(TransactionRolledBackException.class);
     }
+  }
+
+  /** Runs {@code action}, which must wait for the holder, and rolls the holder back meanwhile. */
+  private void undoHolderDuring(GlobalTransaction waiter, WrappedDatabase.ConnectionAction action) {
+    CompletableFuture<Void> work = wrapped.runAsync(waiter, action);
+    waitForWaiters(1, work);
+    holder.rollback();
+    work.join();
   }
 
   private void waitForWaiters(int waiterCount, CompletableFuture<?> work) {
