@@ -10,12 +10,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -23,19 +24,22 @@ import java.util.function.Supplier;
 /** The threads that run orders and repeated cancels, a bounded number at a time. */
 final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   /**
-   * Orders that are unfinished by then are reported as blocked and keep running. It is below the
+   * Orders that are unfinished by then are reported as blocked, but stay queued. It is below the
    * second after which the leader gives the batch to another instance.
    */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   private static final long CLOSE_TIMEOUT_S = 5;
+  private static final int MAX_PENDING_ORDER_COUNT = 4_096;
   private static final int MAX_REPEAT_BATCH_SIZE = 256;
 
   private final TccStore store;
   private final BranchFinisher finisher;
   private final InstantSource clock;
-  private final Semaphore workerPermits;
   private final ExecutorService workers;
+
+  /** The transactions with a queued or running order. It bounds the queue of {@code workers}. */
+  private final Set<Long> pendingTransactionIds = ConcurrentHashMap.newKeySet();
 
   /** One thread for the current batch, and one for repeated cancels. */
   private final ScheduledExecutorService dispatchers;
@@ -51,7 +55,6 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
           thread.setDaemon(true);
           return thread;
         };
-    workerPermits = new Semaphore(options.workerCount(), /* fair= */ true);
     workers = Executors.newFixedThreadPool(options.workerCount(), threadFactory);
     dispatchers = Executors.newScheduledThreadPool(2, threadFactory);
     long intervalMs = options.firstCancelRepeatDelay().toMillis();
@@ -99,7 +102,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       orders.put(undo.transactionId(), () -> finisher.cancelTransaction(undo, term));
     }
     Map<Long, CompletableFuture<OrderResult>> results = new LinkedHashMap<>();
-    orders.forEach((id, order) -> results.put(id, startOrder(id, order, deadlineNanos)));
+    orders.forEach((id, order) -> results.put(id, startOrder(id, order)));
     return createReport(batch, results, deadlineNanos);
   }
 
@@ -125,28 +128,24 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   }
 
   private CompletableFuture<OrderResult> startOrder(
-      long transactionId, Supplier<OrderResult> order, long deadlineNanos) {
-    long remainingNanos = deadlineNanos - System.nanoTime();
-    try {
-      if (remainingNanos > 0 && workerPermits.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS)) {
-        // A timeout completes the copy. On the original it would skip the task and leak the permit.
-        return CompletableFuture.supplyAsync(() -> runOrder(transactionId, order), workers).copy();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      long transactionId, Supplier<OrderResult> order) {
+    if (pendingTransactionIds.size() >= MAX_PENDING_ORDER_COUNT
+        || !pendingTransactionIds.add(transactionId)) {
+      return CompletableFuture.completedFuture(OrderResult.BLOCKED);
     }
-    return CompletableFuture.completedFuture(OrderResult.BLOCKED);
+    // A timeout completes the copy. On the original, it would cancel the queued task.
+    return CompletableFuture.supplyAsync(() -> runOrder(transactionId, order), workers).copy();
   }
 
   private OrderResult runOrder(long transactionId, Supplier<OrderResult> order) {
     try {
-      return order.get();
+      return workers.isShutdown() ? OrderResult.BLOCKED : order.get();
     } catch (RuntimeException | Error failure) {
       finisher.logFailure(
           "Phase two of transaction " + TransactionIds.format(transactionId), failure);
       return OrderResult.BLOCKED;
     } finally {
-      workerPermits.release();
+      pendingTransactionIds.remove(transactionId);
     }
   }
 
@@ -158,9 +157,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
               finisher.repeatCancel(record);
               return OrderResult.APPLIED;
             };
-        var unused =
-            startOrder(
-                record.transactionId(), repetition, System.nanoTime() + REPORT_TIMEOUT_NANOS);
+        var unused = startOrder(record.transactionId(), repetition);
       }
     } catch (RuntimeException failure) {
       finisher.logFailure("The search for due cancels", failure);

@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 public record TccOptions(int workerCount, Duration callbackLease, Duration firstCancelRepeatDelay) {
   public static final TccOptions DEFAULTS =
-      new TccOptions(16, Duration.ofSeconds(30), Duration.ofSeconds(1));
+      new TccOptions(64, Duration.ofSeconds(30), Duration.ofSeconds(1));
 
   public TccOptions {
     if (workerCount < 1) {

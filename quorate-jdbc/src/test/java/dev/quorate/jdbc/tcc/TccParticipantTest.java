@@ -29,9 +29,11 @@ import dev.quorate.server.EmbeddedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -149,6 +151,25 @@ class TccParticipantTest {
     transaction.commit();
 
     assertThat(readSettledOperations()).containsExactly(TRY, CONFIRM, SHIP);
+  }
+
+  @Test
+  void ordersThatWaitForWorkersRunWithoutAnotherDelivery() {
+    List<Long> transactionIds = new ArrayList<>();
+    for (int index = 0; index <= OPTIONS.workerCount(); index++) {
+      GlobalTransaction other = initiator.begin(TIMEOUT);
+      instance.participant.executeTry(instance.gateway.payment, order);
+      transactionIds.add(other.getId());
+    }
+    disconnectInstances();
+    Semaphore confirmPermits = new Semaphore(0);
+    instance.gateway.beforeCall = operation -> confirmPermits.acquireUninterruptibly();
+
+    PhaseTwoReport report = deliverConfirms(instance, 1_000, transactionIds);
+    confirmPermits.release(transactionIds.size());
+
+    assertThat(report).isEqualTo(new PhaseTwoReport.Applied(transactionIds, List.of(), List.of()));
+    waitUntil(() -> Collections.frequency(getOperations(), CONFIRM) == transactionIds.size());
   }
 
   @Test
@@ -289,13 +310,14 @@ class TccParticipantTest {
   }
 
   private PhaseTwoReport deliverConfirm(TccInstance receiver, long term) {
-    return receiver
-        .phaseTwoHandler
-        .applyBatch(
-            new PhaseTwoBatch(
-                term, List.of(), List.of(transaction.getId()), List.of(), List.of(), false))
-        .toCompletableFuture()
-        .join();
+    return deliverConfirms(receiver, term, List.of(transaction.getId()));
+  }
+
+  private static PhaseTwoReport deliverConfirms(
+      TccInstance receiver, long term, List<Long> transactionIds) {
+    PhaseTwoBatch batch =
+        new PhaseTwoBatch(term, List.of(), transactionIds, List.of(), List.of(), false);
+    return receiver.phaseTwoHandler.applyBatch(batch).toCompletableFuture().join();
   }
 
   private List<Operation> readSettledOperations() {
