@@ -29,6 +29,8 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
    */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
+  private static final long MIN_RETRY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int RETRY_STORE_ACCESS_COUNT = 8;
   private static final long CLOSE_TIMEOUT_S = 5;
   private static final int MAX_PENDING_ORDER_COUNT = 4_096;
   private static final int MAX_REPEAT_BATCH_SIZE = 256;
@@ -83,6 +85,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
 
   private PhaseTwoReport runBatch(PhaseTwoBatch batch) {
     long term = batch.term();
+    long startNanos = System.nanoTime();
     try {
       long storedTerm = store.raiseTerm(term);
       if (storedTerm > term) {
@@ -93,7 +96,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       finisher.logFailure("A phase-two batch", failure);
       return new PhaseTwoReport.Failed(failure.toString());
     }
-    long deadlineNanos = System.nanoTime() + REPORT_TIMEOUT_NANOS;
+    long deadlineNanos = computeReportDeadline(batch, startNanos);
     Map<Long, Supplier<OrderResult>> orders = new LinkedHashMap<>();
     for (long id : batch.confirmTransactionIds()) {
       orders.put(id, () -> finisher.confirmTransaction(id, term));
@@ -104,6 +107,21 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
     Map<Long, CompletableFuture<OrderResult>> results = new LinkedHashMap<>();
     orders.forEach((id, order) -> results.put(id, startOrder(id, order)));
     return createReport(batch, results, deadlineNanos);
+  }
+
+  /**
+   * Retries arrive a few at a time, so waiting for their callbacks would leave the workers idle
+   * after an outage. Their timeout only covers finding a finished order in the store, whose latency
+   * this batch has just sampled.
+   */
+  private static long computeReportDeadline(PhaseTwoBatch batch, long startNanos) {
+    long storeLatencyNanos = System.nanoTime() - startNanos;
+    long retryTimeoutNanos = MIN_RETRY_TIMEOUT_NANOS + RETRY_STORE_ACCESS_COUNT * storeLatencyNanos;
+    long timeoutNanos =
+        batch.isFirstDelivery()
+            ? REPORT_TIMEOUT_NANOS
+            : Math.min(REPORT_TIMEOUT_NANOS, retryTimeoutNanos);
+    return startNanos + storeLatencyNanos + timeoutNanos;
   }
 
   /** A cleanup order is a commit without a confirm, so it belongs to a data source of this name. */
