@@ -7,9 +7,11 @@ import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.sql.Operand;
+import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.ParsedStatement.InsertRow;
 import dev.quorate.jdbc.sql.SqlFragment;
@@ -33,6 +35,9 @@ final class InsertRows {
   private final Table table;
   private final boolean zeroGeneratesKey;
 
+  /** Whether the plan notices a date that changes between its lookup and its write. */
+  private final boolean toleratesMidnight;
+
   /** For each column of the table, its position in a row of the statement, or -1. */
   private final int[] positions;
 
@@ -40,6 +45,9 @@ final class InsertRows {
     this.statement = statement;
     this.table = table;
     zeroGeneratesKey = dialect.getSyntax().hasFeature(Feature.ZERO_GENERATES_KEY);
+    toleratesMidnight =
+        dialect.supportsReturning(WriteKind.INSERT)
+            && statement.conflictAction() != ConflictAction.REPLACE;
     positions = new int[table.getColumnCount()];
     Arrays.fill(positions, -1);
     for (int position = 0; position < statement.columns().size(); position++) {
@@ -83,6 +91,7 @@ final class InsertRows {
     boolean isConstant =
         operand instanceof Operand.Parameter
             || operand instanceof Operand.Literal
+            || (operand instanceof Operand.CurrentDate && toleratesMidnight)
             || (operand instanceof Operand.Expression expression && expression.isConstant());
     return isConstant ? Source.CONSTANT : Source.UNKNOWN;
   }

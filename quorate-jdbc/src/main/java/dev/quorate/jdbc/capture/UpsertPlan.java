@@ -137,7 +137,11 @@ final class UpsertPlan implements Plan.Write {
         capture.recordRow(table, null, image);
       }
     }
-    return insertPlan.addGeneratedKeys(outcome, keyRequest);
+    WriteResult result = insertPlan.addGeneratedKeys(outcome, keyRequest);
+    // RETURNING yields only the inserted row.
+    return dialect.countsReplacedRows() && dialect.supportsReturning(WriteKind.INSERT)
+        ? new WriteResult(result.updateCount() + images.size(), result.rows())
+        : result;
   }
 
   private WriteResult updateRow(
@@ -168,12 +172,14 @@ final class UpsertPlan implements Plan.Write {
     boolean hasBeforeImages =
         table.indexImages(conflicts.images).keySet().containsAll(table.selectKeys(afterImages))
             && (isVerifiable || afterImages.size() == conflicts.images.size());
-    // MySQL counts 1 for an unchanged row, and for an insert if the lookup compared loosely.
-    if (!isVerifiable && outcome.result().updateCount() == 1) {
+    // If no locked row changed, the statement may have written another: the lookup may have
+    // compared
+    // loosely, or the date may have changed since.
+    if (!isVerifiable && conflicts.images.containsAll(afterImages)) {
       String lockingClause = dialect.getLockingClause(null);
       hasBeforeImages &=
-          findConflicts(session, row, parameters, lockingClause).images.size()
-              <= conflicts.images.size();
+          conflicts.images.containsAll(
+              findConflicts(session, row, parameters, lockingClause).images);
     }
     if (!conflicts.isExact && !hasBeforeImages) {
       session.executeUpdate(new SqlBuilder("ROLLBACK TO " + SAVEPOINT));

@@ -69,6 +69,11 @@ public interface Dialect {
   /** Returns whether {@code kind} accepts RETURNING and returns one row per counted row. */
   boolean supportsReturning(WriteKind kind);
 
+  /** Returns whether the update count of REPLACE includes the rows that it deleted. */
+  default boolean countsReplacedRows() {
+    return false;
+  }
+
   /**
    * Returns whether the driver answers {@code RETURN_GENERATED_KEYS} with every column, and not
    * only with the auto-increment column.

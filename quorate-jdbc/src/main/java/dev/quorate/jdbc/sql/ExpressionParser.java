@@ -32,6 +32,11 @@ final class ExpressionParser {
       return new Operand.Default();
     } else if (tokens.size() == 4 && tokens.isKeyword(0, "VALUES", "VALUE")) {
       return new Operand.Proposed(tokens.getIdentifier(2));
+    } else if (isCall(tokens, 0, "CURRENT_DATE", "CURDATE", "UTC_DATE")
+        || (tokens.size() == 1 && tokens.isKeyword(0, "CURRENT_DATE"))) {
+      return new Operand.CurrentDate();
+    } else if (isCall(tokens, 1, "LAST_INSERT_ID") && tokens.isIdentifier(2)) {
+      return parseOperand(tokens.getGroup(1)); // It returns its argument.
     } else if (isConstant(tokens)) {
       return new Operand.Expression(true);
     }
@@ -172,6 +177,12 @@ final class ExpressionParser {
     BigDecimal number = new BigDecimal(text);
     boolean isLong = text.indexOf('.') < 0 && number.unscaledValue().bitLength() < Long.SIZE;
     return new Operand.Literal(isLong ? Long.valueOf(number.longValue()) : number);
+  }
+
+  private static boolean isCall(Tokens tokens, int argumentTokenCount, String... names) {
+    return tokens.isKeyword(0, names)
+        && tokens.sliceFrom(1).isParenthesized()
+        && tokens.getGroup(1).size() == argumentTokenCount;
   }
 
   /** Returns whether the word is a character set introducer, as in {@code _latin1 x'E9'}. */

@@ -13,6 +13,9 @@ public sealed interface Operand {
   /** The keyword DEFAULT. */
   record Default() implements Operand {}
 
+  /** The current date, which two statements evaluate alike except at midnight. */
+  record CurrentDate() implements Operand {}
+
   record ColumnReference(@Nullable Identifier qualifier, Identifier name) implements Operand {}
 
   /** {@code column + amount} or {@code column - amount}, with a parameter or literal amount. */

@@ -1,8 +1,6 @@
 package dev.quorate.jdbc.servers;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,23 +31,24 @@ record ColumnType(String definition, boolean canBeKey, List<String> values) {
       types.addAll(readTypes("mysql-family"));
     }
     if (engine == Engine.MYSQL_WITH_MARIADB_DRIVER) {
-      types.removeIf(type -> type.definition().startsWith("vector")); // The driver cannot read it.
+      types.removeIf(ColumnType::isVector); // The driver cannot read it.
     }
     return types;
   }
 
+  boolean isVector() {
+    return definition.startsWith("vector");
+  }
+
   private static List<ColumnType> readTypes(String resourcePrefix) throws IOException {
     List<ColumnType> types = new ArrayList<>();
-    try (InputStream input = ColumnType.class.getResourceAsStream(resourcePrefix + "-types.txt")) {
-      for (String line :
-          new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().toList()) {
-        if (line.startsWith(" ")) {
-          types.get(types.size() - 1).values().add(line.strip());
-        } else if (!line.startsWith("#")) {
-          boolean canBeKey = line.startsWith(KEY_PREFIX);
-          String definition = canBeKey ? line.substring(KEY_PREFIX.length()) : line;
-          types.add(new ColumnType(definition, canBeKey, new ArrayList<>()));
-        }
+    for (String line : TestResources.readLines(resourcePrefix + "-types.txt")) {
+      if (line.startsWith(" ")) {
+        types.get(types.size() - 1).values().add(line.strip());
+      } else {
+        boolean canBeKey = line.startsWith(KEY_PREFIX);
+        String definition = canBeKey ? line.substring(KEY_PREFIX.length()) : line;
+        types.add(new ColumnType(definition, canBeKey, new ArrayList<>()));
       }
     }
     return types;

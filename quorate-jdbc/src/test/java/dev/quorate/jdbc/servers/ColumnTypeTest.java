@@ -29,7 +29,7 @@ class ColumnTypeTest {
   @MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
   void restoresValuesAfterUpdateAndDelete(Engine engine) throws Exception {
     try (WrappedDatabase wrapped = createDatabase(engine, "")) {
-      checkValues(wrapped);
+      checkValues(wrapped, ColumnType.installTypes(wrapped.getDatabase()));
     }
   }
 
@@ -40,7 +40,9 @@ class ColumnTypeTest {
     String option =
         engine == Engine.POSTGRESQL ? "&prepareThreshold=1" : "&useServerPrepStmts=true";
     try (WrappedDatabase wrapped = createDatabase(engine, option)) {
-      checkValues(wrapped);
+      List<ColumnType> types = ColumnType.installTypes(wrapped.getDatabase());
+      types.removeIf(ColumnType::isVector); // Connector/J cannot read it in the binary protocol.
+      checkValues(wrapped, types);
     }
   }
 
@@ -72,10 +74,11 @@ class ColumnTypeTest {
     }
   }
 
-  private static void checkValues(WrappedDatabase wrapped) throws Exception {
+  private static void checkValues(WrappedDatabase wrapped, List<ColumnType> types)
+      throws Exception {
     ScratchDatabase database = wrapped.getDatabase();
     int tableNumber = 0;
-    for (ColumnType type : ColumnType.installTypes(database)) {
+    for (ColumnType type : types) {
       String table = "typed_" + tableNumber++;
       database.execute(
           "CREATE TABLE %s (id INT PRIMARY KEY, content %s)".formatted(table, type.definition()));
@@ -120,7 +123,7 @@ class ColumnTypeTest {
         engine == Engine.POSTGRESQL
             ? "SET TimeZone = 'Asia/Kathmandu'; SET IntervalStyle = sql_standard;"
                 + " SET extra_float_digits = 0; SET bytea_output = escape"
-            : "SET time_zone = '+05:45', sql_mode = 'STRICT_ALL_TABLES,PAD_CHAR_TO_FULL_LENGTH'";
+            : "SET time_zone = '+05:45', sql_mode = 'ANSI,STRICT_ALL_TABLES'";
     return new WrappedDatabase(
         database,
         pool -> {

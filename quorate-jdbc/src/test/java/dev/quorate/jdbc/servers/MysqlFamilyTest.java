@@ -71,6 +71,22 @@ class MysqlFamilyTest extends EngineTest {
   }
 
   @Test
+  void upsertPublishesExistingKeyThroughLastInsertId() throws Exception {
+    database.execute(
+        "CREATE TABLE tag (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(9) UNIQUE, uses INT)",
+        "INSERT INTO tag VALUES (7, 'sale', 1)");
+    wrapped.assertUndone(
+        List.of("tag"),
+        connection -> {
+          Queries.executeSql(
+              connection,
+              "INSERT INTO tag (name, uses) VALUES ('Sale', 1)"
+                  + " ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id), uses = uses + 1");
+          assertThat(Queries.queryString(connection, "SELECT LAST_INSERT_ID()")).isEqualTo("7");
+        });
+  }
+
+  @Test
   void invisibleColumnIsRestored() throws Exception {
     database.execute(
         "CREATE TABLE item (id INT PRIMARY KEY, cost INT INVISIBLE, price INT)",
@@ -132,6 +148,13 @@ class MysqlFamilyTest extends EngineTest {
         .hasMessageContaining("33553920");
     wrapped.rollBack(transaction);
     assertThat(database.queryRows("SELECT ASCII(image) FROM label")).containsExactly("97");
+  }
+
+  @Test
+  void sqlModeThatAltersValuesIsRefused() {
+    String option = "&sessionVariables=sql_mode=PAD_CHAR_TO_FULL_LENGTH";
+    assertThatThrownBy(() -> WrappedDatabase.createWithUrlOptions(engine, option))
+        .hasMessageContaining("PAD_CHAR_TO_FULL_LENGTH");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.StringJoiner;
@@ -97,6 +98,14 @@ public final class ScratchDatabase implements AutoCloseable {
       }
     }
     return queryRows("SELECT " + selections + " FROM " + tableSql).stream().sorted().toList();
+  }
+
+  public List<List<String>> dumpTables(List<String> tables) throws SQLException {
+    List<List<String>> rows = new ArrayList<>();
+    for (String table : tables) {
+      rows.add(dumpTable(table));
+    }
+    return rows;
   }
 
   private String formatExactSelection(ResultSetMetaData columns, int index) throws SQLException {

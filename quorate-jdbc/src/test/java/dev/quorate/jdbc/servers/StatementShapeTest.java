@@ -111,6 +111,20 @@ class StatementShapeTest extends EngineTest {
   }
 
   @Test
+  void upsertKeyedByCurrentDate() throws Exception {
+    database.execute("CREATE TABLE daily (day DATE PRIMARY KEY, hits INT)");
+    String upsert =
+        "INSERT INTO daily VALUES (CURRENT_DATE, 1) "
+            + chooseSql("ON CONFLICT (day) DO UPDATE SET", "ON DUPLICATE KEY UPDATE")
+            + " hits = daily.hits + 1";
+    if (engine.isMysql()) {
+      wrapped.assertRefused("daily", upsert, "literals or parameters");
+    } else {
+      wrapped.assertUndone("daily", upsert, upsert);
+    }
+  }
+
+  @Test
   void insertThatSkipsDuplicatesKeepsExistingRow() throws Exception {
     createStock();
     wrapped.assertUndone(

@@ -159,12 +159,12 @@ public final class WrappedDatabase implements AutoCloseable {
   }
 
   public void assertUndone(List<String> tables, ConnectionAction action) throws SQLException {
-    List<List<String>> initialRows = dumpTables(tables);
+    List<List<String>> initialRows = database.dumpTables(tables);
     GlobalTransaction transaction = beginTransaction();
     runInTransaction(transaction, action);
-    assertThat(dumpTables(tables)).as("before the rollback").isNotEqualTo(initialRows);
+    assertThat(database.dumpTables(tables)).as("before the rollback").isNotEqualTo(initialRows);
     rollBack(transaction);
-    assertThat(dumpTables(tables)).isEqualTo(initialRows);
+    assertThat(database.dumpTables(tables)).isEqualTo(initialRows);
   }
 
   /** Asserts that {@code sql} is refused by naming {@code construct}, and changes nothing. */
@@ -221,14 +221,6 @@ public final class WrappedDatabase implements AutoCloseable {
 
   private List<String> listConflicts() {
     return instances.stream().flatMap(instance -> instance.getConflicts().stream()).toList();
-  }
-
-  private List<List<String>> dumpTables(List<String> tables) throws SQLException {
-    List<List<String>> rows = new ArrayList<>();
-    for (String table : tables) {
-      rows.add(database.dumpTable(table));
-    }
-    return rows;
   }
 
   private static ConnectionAction createAction(String... statements) {

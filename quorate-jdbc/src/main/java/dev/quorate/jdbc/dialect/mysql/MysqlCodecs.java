@@ -69,7 +69,8 @@ final class MysqlCodecs {
     }
     return switch (type.name()) {
       case "bit" ->
-          IntegerCodec.createUnsigned(CAST_TO_UNSIGNED, "CAST(? AS UNSIGNED)", type.precision());
+          IntegerCodec.createUnsigned(
+              CAST_TO_UNSIGNED, "CAST(CAST(? AS DECIMAL(20)) AS UNSIGNED)", type.precision());
       case "year" -> new IntegerCodec(CAST_TO_UNSIGNED, "?", 1901, 2155);
       case "decimal" ->
           new DecimalCodec(

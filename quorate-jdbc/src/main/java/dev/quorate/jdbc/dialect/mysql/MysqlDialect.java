@@ -115,6 +115,11 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean countsReplacedRows() {
+    return true;
+  }
+
+  @Override
   public String getGeneratedKeyLabel(Column column) {
     return settings.usesMariadbDriver() ? "insert_id" : "GENERATED_KEY";
   }

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -19,6 +20,10 @@ record ServerSettings(
     long maxPacketBytes,
     boolean rollsBackOnLockTimeout,
     boolean usesMariadbDriver) {
+
+  /** They change the grammar, or keep a stored value from matching itself. */
+  private static final List<String> UNSUPPORTED_SQL_MODES =
+      List.of("ORACLE", "MSSQL", "EMPTY_STRING_IS_NULL", "PAD_CHAR_TO_FULL_LENGTH");
 
   static ServerSettings readSettings(ServerProduct product, Connection connection)
       throws SQLException {
@@ -42,10 +47,10 @@ record ServerSettings(
       throw new SQLException(
           "The connection has no default database; name one in its URL", "3D000");
     }
-    if (settings.sqlModes.contains("ORACLE")
-        || settings.sqlModes.contains("EMPTY_STRING_IS_NULL")) {
-      throw new SQLFeatureNotSupportedException(
-          "Quorate does not support sql_mode ORACLE or EMPTY_STRING_IS_NULL", "0A000");
+    for (String mode : UNSUPPORTED_SQL_MODES) {
+      if (settings.sqlModes.contains(mode)) {
+        throw new SQLFeatureNotSupportedException("Quorate refuses sql_mode " + mode, "0A000");
+      }
     }
     return settings;
   }

@@ -1,0 +1,26 @@
+# Four round trips per branch
+
+## Problem
+
+A single-row update branch should take at most four database round trips; Seata sends seven statements. The minimum
+without merging is four: the locking read, the update, the undo record and the commit. A TCP proxy that counts
+changes of direction measured 4 on PostgreSQL, whose driver sends `BEGIN` with the first query, but 5 on MariaDB and
+MySQL in a pool with autocommit, where `SET autocommit = 0` is a round trip of its own.
+
+Those servers have no `UPDATE ... RETURNING`. The wrapper computes the after image for `column = value` and
+`column = column ± value`, or it would be 6.
+
+## Options
+
+| Option | Round trips | Outcome |
+|---|---|---|
+| `allowMultiQueries` | Not measured | It is off by default and widens SQL injection for the whole application |
+| Stay in the driver's autocommit mode and send `START TRANSACTION` | Not built | After any implicit commit or unnoticed rollback, later writes would commit without an undo record |
+| Send `SET autocommit` behind the driver's back | Not built | Connector/J's multi-host modes may switch hosts between statements while it believes that autocommit is on |
+| A MySQL procedure that inserts the record and commits | 5 with Connector/J, 4 with MariaDB's driver | Removed. Connector/J sends `SET autocommit = 1` again, even with `elideSetAutoCommits` |
+| **`BEGIN NOT ATOMIC INSERT ...; SET autocommit = 1; END`** | 4 | Chosen for MariaDB with its own driver, which reads the mode from the server's status flags |
+
+A failure of the merged statement is treated as a commit with an unknown result, unless it is a definite rejection.
+
+Connector/J stays at 5 in a pool with autocommit and takes 4 in a pool without. That is a miss of the target for the
+default pool setting.
