@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs checkouts through a leader's crash, and then shows that the databases agree. */
 public final class Demo {
-  private static final int NODE_COUNT = 3;
+  private static final int COORDINATOR_COUNT = 3;
   private static final int GROUP_COUNT = 6;
   private static final String INTRODUCTION =
       """
@@ -56,7 +56,7 @@ public final class Demo {
         new BenchOptions(
             spec,
             /* saturates= */ false,
-            new BenchOptions.Placement.Local(NODE_COUNT, GROUP_COUNT, /* usesTls= */ false),
+            new BenchOptions.Placement.Local(COORDINATOR_COUNT, GROUP_COUNT, /* usesTls= */ false),
             HostTuning.LIGHT_LOAD,
             outputDirectory);
     try (Benchmark benchmark = new Benchmark(options, progress)) {
