@@ -104,6 +104,23 @@ class PausedInstanceTest {
     }
   }
 
+  /** At REPEATABLE READ, MySQL would lock the gap in which the next undo record is inserted. */
+  @Test
+  void pausedUndoBlocksNoLaterBranch() throws Exception {
+    startInstances(TestCluster.TIMEOUT);
+    PhaseTwoBatch batch = createBatch(TERM, createVotedUndo(insertRow()));
+    int laterRowId = insertRow();
+    pausing.getPausePoint().pauseBeforeCommit();
+    CompletableFuture<PhaseTwoReport> pausedUndo = pausing.applyBatch(batch);
+    assertThat(pausing.getPausePoint().waitUntilPaused(pausedUndo)).isTrue();
+
+    assertThat(startBranch(wrapped.beginTransaction(), laterRowId))
+        .succeedsWithin(TestCluster.TIMEOUT.dividedBy(2));
+
+    pausing.getPausePoint().resume();
+    assertThat(isApplied(pausedUndo)).isTrue();
+  }
+
   @Test
   void idleTimeoutEndsPausedTransactions() throws Exception {
     startInstances(Duration.ofSeconds(2));
