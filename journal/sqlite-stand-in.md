@@ -53,3 +53,28 @@ An end-to-end comparison of these variants at 8,000 checkouts per second showed 
 machine, p99 varied ninefold between consecutive steps of one variant.
 
 These settings belong to the benchmark's databases. They change neither durability nor Quorate.
+
+## Thread wake-ups
+
+In a profile of the service processes, SQLite took 35 to 38% of the CPU, context switches and
+wake-ups 13 to 19%, phase two 6 to 10% and HikariCP 5%. A branch passes through up to six threads.
+
+Load and services in one process, 8,000 checkouts per second at scale 0.2, three alternating rounds
+at a load average of 50 to 87. CPU per checkout follows the machine's load, because a busier machine
+batches more, so the table also divides it by that of the unchanged coordinators in the same run.
+
+| Variant (cumulative) | CPU per checkout, µs | Over the coordinators' | Context switches per checkout |
+|---|---|---|---|
+| A frame per event loop turn, 32 carrier threads | 862, 883, 897 | 1.73, 1.98, 1.67 | 8.5, 9.4, 9.6 |
+| Busy connections send a frame every 0.5 to 1 ms | 938, 822, 1,011 | 1.59, 1.75, 1.50 | 9.3, 8.0, 9.8 |
+| Arrivals start in bursts 0.5 ms apart | 1,101, 743, 1,108 | 1.67, 1.60, 1.80 | 12.5, 7.1, 12.2 |
+| 8 carrier threads | 798, 695, 821 | 1.43, 1.30, 1.40 | 6.0, 4.8, 6.0 |
+
+Fewer carrier threads gained in every round, because a carrier that finds more work does not sleep.
+The service processes now share carriers for 3/4 of the processors (12 each on 32 cores), which
+leaves room for 40,000 checkouts per second; that exact count was not measured. With `--database-
+sync full` a commit blocks its carrier in fsync, so the default count stays.
+
+Paced frames gained about 10% by the ratio and nothing in absolute terms. They are kept on that weak
+evidence, and because packets are the scarce resource between machines. Bursts of arrivals gained
+nothing and were dropped.

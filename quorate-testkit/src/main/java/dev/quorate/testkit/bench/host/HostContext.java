@@ -8,6 +8,7 @@ import dev.quorate.testkit.cluster.Workspace;
 import dev.quorate.testkit.fault.ClockStepAgent;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.HistoryClock;
+import dev.quorate.testkit.participant.sql.DatabaseSync;
 import dev.quorate.testkit.workload.FaultKind;
 import dev.quorate.testkit.workload.FaultTarget;
 import java.util.ArrayList;
@@ -52,6 +53,10 @@ public record HostContext(
     options.add("-D" + HistoryClock.OFFSET_PROPERTY + "=" + clockOffsetUs);
     // SQLite unpacks its native library, and a killed process would leave it behind.
     options.add("-Djava.io.tmpdir=" + getOutput().getDataDirectory());
+    // A commit that syncs blocks its carrier thread, and then needs the default count.
+    if (spec.settings().sync() == DatabaseSync.NORMAL) {
+      options.add("-Djdk.virtualThreadScheduler.parallelism=" + tuning.computeCarrierThreadCount());
+    }
     options.addAll(listExtraJvmOptions(FaultTarget.ServiceTarget.class));
     return workspace.addResource(
         new ManagedProcess<>(name, mainClass, controlType, options, workspace.getLogDirectory()));

@@ -32,6 +32,11 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
     return Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
   }
 
+  /** Few, busy carriers of virtual threads sleep less. See journal/sqlite-stand-in.md. */
+  int computeCarrierThreadCount() {
+    return Math.max(4, countProcessors() * 3 / 4 / computeServiceProcessCount());
+  }
+
   /** With memory participants, the load process also does the work of all services. */
   int computeLoadThreadCount(boolean runsParticipants) {
     return loadThreadCount > 0

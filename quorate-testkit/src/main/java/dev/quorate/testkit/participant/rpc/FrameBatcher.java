@@ -8,15 +8,23 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
-/** Collects the messages of any threads, and writes them as one frame on the channel's loop. */
+/**
+ * Collects the messages of any threads, and writes them as one frame on the channel's loop.
+ *
+ * <p>An idle channel sends at once. A busy one sends on a timer, so that its senders do not wake
+ * the loop; a wake-up costs more than the message. See journal/sqlite-stand-in.md.
+ */
 final class FrameBatcher {
   private static final int MAX_FRAME_BYTES = 256 << 20;
+  private static final long FRAME_INTERVAL_US = 500;
 
   private final Channel channel;
   private final RecordOutput output = new RecordOutput();
+  private boolean hasMessages;
   private boolean isFlushScheduled;
 
   FrameBatcher(Channel channel) {
@@ -52,6 +60,7 @@ final class FrameBatcher {
   void sendMessage(Consumer<RecordOutput> message) {
     synchronized (this) {
       message.accept(output);
+      hasMessages = true;
       if (isFlushScheduled) {
         return;
       }
@@ -69,10 +78,15 @@ final class FrameBatcher {
   private void flushFrame() {
     ByteBuf frame;
     synchronized (this) {
-      isFlushScheduled = false;
+      if (!hasMessages) {
+        isFlushScheduled = false;
+        return;
+      }
+      hasMessages = false;
       frame = channel.alloc().ioBuffer(Integer.BYTES + output.getSize()).writeInt(output.getSize());
       frame.writeBytes(output.takeContent());
     }
     channel.writeAndFlush(frame, channel.voidPromise());
+    channel.eventLoop().schedule(this::flushFrame, FRAME_INTERVAL_US, TimeUnit.MICROSECONDS);
   }
 }

@@ -1,7 +1,6 @@
 /**
  * Branch calls over TCP. A load worker has one connection to each service host, which carries the
- * calls of all the host's instances. Everything that accumulates during one turn of an event loop
- * shares a frame, and an empty frame is a ping.
+ * calls of all the host's instances. Messages share frames, and an empty frame is a ping.
  */
 @NullMarked
 package dev.quorate.testkit.participant.rpc;
