@@ -225,6 +225,9 @@ final class RandomFaultRun {
   /**
    * A learner and a voter that lose their disks together are tolerated, unless the learner's last
    * response is in flight. The leader then promotes it, and two of four voters are lost.
+   *
+   * <p>Only an intact voter's log makes that final: it needs three votes itself, and denies its
+   * vote to a shorter log. The entry in any other log can be overwritten.
    */
   private boolean isPromotingLostLearner(SimulatedNode node) {
     if (node.getReplica() == null) {
@@ -236,7 +239,9 @@ final class RandomFaultRun {
     return voters.size() == 4
         && committedVoters.size() == 3
         && lostVoters.size() == 2
-        && !committedVoters.containsAll(lostVoters);
+        && !committedVoters.containsAll(lostVoters)
+        && committedVoters.stream()
+            .anyMatch(voter -> voter.nodeId() == node.getId() && !isLost(voter));
   }
 
   private boolean isLost(Member voter) {
