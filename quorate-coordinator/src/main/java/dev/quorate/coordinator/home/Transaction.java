@@ -1,22 +1,21 @@
 package dev.quorate.coordinator.home;
 
 import dev.quorate.protocol.wire.RollbackCause;
-import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A transaction from its begin until every resource group has logged its outcome. It is immutable,
  * {@code members} included, so a snapshot only copies references.
  */
-@SuppressWarnings("ArrayRecordComponent") // A list would cost two more objects per update.
+@SuppressWarnings("ArrayRecordComponent") // See Members.
 public record Transaction(
     long id,
     long beginMs,
     long deadlineMs,
     Phase phase,
     RollbackCause rollbackCause,
-    Member[] members) {
-  private static final Member[] NO_MEMBERS = {};
-
+    long[] members) {
   public enum Phase {
     OPEN,
     /** Commit was requested. No branch can join, and some vote is still missing. */
@@ -27,36 +26,38 @@ public record Transaction(
 
   static Transaction begin(long id, long beginMs, long deadlineMs) {
     return new Transaction(
-        id, beginMs, deadlineMs, Phase.OPEN, RollbackCause.CAUSE_UNKNOWN, NO_MEMBERS);
+        id, beginMs, deadlineMs, Phase.OPEN, RollbackCause.CAUSE_UNKNOWN, Members.NONE);
   }
 
   public boolean isDecided() {
     return phase == Phase.COMMITTED || phase == Phase.ROLLED_BACK;
   }
 
-  /** Returns the index in {@code members}, or -1. */
+  public int getMemberCount() {
+    return Members.count(members);
+  }
+
+  public Member getMember(int index) {
+    return Members.get(members, index);
+  }
+
+  public List<Member> listMembers() {
+    return IntStream.range(0, getMemberCount()).mapToObj(this::getMember).toList();
+  }
+
+  /** Returns the index of the member, or -1. */
   int findMember(long branchId) {
-    for (int index = 0; index < members.length; index++) {
-      if (members[index].branchId() == branchId) {
-        return index;
-      }
-    }
-    return -1;
+    return Members.findBranch(members, branchId);
   }
 
   /** Returns the index of the first member in the resource, or -1. */
   public int findFirstMemberIn(long resourceId) {
-    for (int index = 0; index < members.length; index++) {
-      if (members[index].resourceId() == resourceId) {
-        return index;
-      }
-    }
-    return -1;
+    return Members.findFirstInResource(members, resourceId);
   }
 
   boolean hasAllVotes() {
-    for (Member member : members) {
-      if (!member.hasVoted()) {
+    for (int index = 0; index < getMemberCount(); index++) {
+      if (!getMember(index).hasVoted()) {
         return false;
       }
     }
@@ -65,9 +66,8 @@ public record Transaction(
 
   /** Replaces the member at {@code index}, or appends one if it equals the member count. */
   Transaction withMember(int index, Member member) {
-    Member[] newMembers = Arrays.copyOf(members, Math.max(members.length, index + 1));
-    newMembers[index] = member;
-    return new Transaction(id, beginMs, deadlineMs, phase, rollbackCause, newMembers);
+    return new Transaction(
+        id, beginMs, deadlineMs, phase, rollbackCause, Members.with(members, index, member));
   }
 
   Transaction toClosing(long voteDeadlineMs) {

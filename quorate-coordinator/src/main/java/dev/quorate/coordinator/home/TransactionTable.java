@@ -32,7 +32,7 @@ public final class TransactionTable {
   private static final long MIN_TIME_JUMP_MS = 1L << 31;
 
   private final int groupId;
-  private final Long2ObjectMap<Transaction> transactions = new Long2ObjectOpenHashMap<>(4096);
+  private final Long2ObjectMap<Transaction> transactions = new Long2ObjectOpenHashMap<>(512);
   private final OutcomeHistory outcomes = new OutcomeHistory();
   private HomeObserver observer = HomeObserver.NONE;
   private long term;
@@ -89,7 +89,7 @@ public final class TransactionTable {
       return SyncResult.ACCEPTED;
     }
     if (transaction.phase() == Phase.OPEN) {
-      int memberCount = transaction.members().length;
+      int memberCount = transaction.getMemberCount();
       if (memberCount < Limits.MAX_BRANCH_COUNT) {
         Member member = new Member(resourceGroupId, resourceId, branchId, Vote.VOTE_UNSPECIFIED);
         transactions.put(transactionId, transaction.withMember(memberCount, member));
@@ -117,16 +117,16 @@ public final class TransactionTable {
     }
     int index = transaction.findMember(branchId);
     if (transaction.isDecided()) {
-      return index >= 0 && !transaction.members()[index].hasVoted();
+      return index >= 0 && !transaction.getMember(index).hasVoted();
     }
     if (index < 0) {
       // The branch failed before it became a member (R2).
       if (vote != Vote.READ_ONLY) {
         recordDecision(transaction.toRolledBack(RollbackCause.BRANCH_FAILED));
       }
-    } else if (!transaction.members()[index].hasVoted()) {
+    } else if (!transaction.getMember(index).hasVoted()) {
       Transaction voted =
-          transaction.withMember(index, transaction.members()[index].withVote(vote));
+          transaction.withMember(index, transaction.getMember(index).withVote(vote));
       if (vote == Vote.FAILED) {
         recordDecision(voted.toRolledBack(RollbackCause.BRANCH_FAILED));
       } else if (voted.phase() == Phase.CLOSING && voted.hasAllVotes()) {

@@ -74,7 +74,7 @@ final class DeadlockDetector {
       return;
     }
     LongSet visitedResourceIds = new LongOpenHashSet();
-    for (Member member : target.members()) {
+    for (Member member : target.listMembers()) {
       if (!member.hasVoted() && visitedResourceIds.add(member.resourceId())) {
         context
             .channels

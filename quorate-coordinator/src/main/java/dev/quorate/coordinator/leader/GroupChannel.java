@@ -1,12 +1,13 @@
 package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.command.Sync;
+import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Acknowledgement;
-import dev.quorate.coordinator.format.Branch;
-import dev.quorate.coordinator.format.BranchVote;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.GroupMessage;
-import dev.quorate.coordinator.format.Resolve;
 import dev.quorate.coordinator.home.SyncResult;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
@@ -32,23 +33,27 @@ final class GroupChannel {
   private final int targetGroupId;
   private final GroupRuntime runtime;
   private final Consumer<GroupChannel> onActive;
-  private final ArrayDeque<Batch> queued = new ArrayDeque<>();
-  private final List<Sent> inFlight = new ArrayList<>();
+  private final WordWriter syncs = new WordWriter();
+  private final WordWriter votes = new WordWriter();
+  private final WordWriter resolves = new WordWriter();
+  private Batch openBatch = new Batch();
+  private final ArrayDeque<Sealed> queued = new ArrayDeque<>();
+  private final List<Sealed> inFlight = new ArrayList<>();
   private GroupMessage.@Nullable Builder message;
   private long nextSequence;
   private long retransmitMs;
   private long targetTerm;
   private boolean isActive;
 
+  /** The callbacks of one delivery's commands, in their order. */
   private static final class Batch {
-    final Delivery.Builder delivery = Delivery.newBuilder();
     final List<Consumer<SyncResult>> syncCallbacks = new ArrayList<>();
     final List<BooleanConsumer> voteCallbacks = new ArrayList<>();
     final List<Runnable> resolveCallbacks = new ArrayList<>();
     int commandCount;
   }
 
-  private record Sent(Delivery delivery, Batch batch) {}
+  private record Sealed(Delivery delivery, Batch batch) {}
 
   GroupChannel(
       int sourceGroupId,
@@ -63,22 +68,22 @@ final class GroupChannel {
     this.onActive = onActive;
   }
 
-  void sendSync(Branch branch, Consumer<SyncResult> onResult) {
+  void sendSync(Sync sync, Consumer<SyncResult> onResult) {
     Batch batch = addCommand();
-    batch.delivery.addSyncs(branch);
+    sync.writeTo(syncs);
     batch.syncCallbacks.add(onResult);
   }
 
   /** Sends {@code vote}. {@code onLogged} receives whether it was late. */
   void sendVote(BranchVote vote, BooleanConsumer onLogged) {
     Batch batch = addCommand();
-    batch.delivery.addVotes(vote);
+    vote.writeTo(votes);
     batch.voteCallbacks.add(onLogged);
   }
 
   void sendResolve(Resolve outcome, Runnable onLogged) {
     Batch batch = addCommand();
-    batch.delivery.addResolves(outcome);
+    outcome.writeTo(resolves);
     batch.resolveCallbacks.add(onLogged);
   }
 
@@ -131,16 +136,12 @@ final class GroupChannel {
       retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
       inFlight.forEach(sent -> getMessage().addDeliveries(sent.delivery()));
     }
+    if (openBatch.commandCount > 0 && inFlight.size() + queued.size() < MAX_IN_FLIGHT_COUNT) {
+      sealBatch();
+    }
     while (!queued.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
-      Batch batch = queued.remove();
-      batch
-          .delivery
-          .setSourceGroupId(sourceGroupId)
-          .setSourceTerm(term)
-          .setSequence(nextSequence++);
-      Delivery delivery = batch.delivery.build();
-      inFlight.add(new Sent(delivery, batch));
-      getMessage().addDeliveries(delivery);
+      inFlight.add(queued.remove());
+      getMessage().addDeliveries(inFlight.getLast().delivery());
     }
     if (message != null) {
       runtime.sendToGroup(targetGroupId, message.build().toByteArray());
@@ -151,13 +152,26 @@ final class GroupChannel {
   }
 
   private Batch addCommand() {
-    if (queued.isEmpty() || queued.getLast().commandCount == MAX_COMMANDS_PER_DELIVERY) {
-      queued.add(new Batch());
-      activate();
+    if (openBatch.commandCount == MAX_COMMANDS_PER_DELIVERY) {
+      sealBatch();
     }
-    Batch batch = queued.getLast();
-    batch.commandCount++;
-    return batch;
+    openBatch.commandCount++;
+    activate();
+    return openBatch;
+  }
+
+  private void sealBatch() {
+    Delivery delivery =
+        Delivery.newBuilder()
+            .setSourceGroupId(sourceGroupId)
+            .setSourceTerm(term)
+            .setSequence(nextSequence++)
+            .setSyncs(syncs.takeWords())
+            .setVotes(votes.takeWords())
+            .setResolves(resolves.takeWords())
+            .build();
+    queued.add(new Sealed(delivery, openBatch));
+    openBatch = new Batch();
   }
 
   private void activate() {

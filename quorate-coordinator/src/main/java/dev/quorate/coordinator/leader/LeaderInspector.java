@@ -21,7 +21,6 @@ import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,7 @@ final class LeaderInspector implements GroupInspector {
         transaction.rollbackCause(),
         context.nowMs - transaction.beginMs(),
         transaction.deadlineMs() - transaction.beginMs(),
-        Arrays.stream(transaction.members())
+        transaction.listMembers().stream()
             .map(
                 each ->
                     new BranchView(each.branchId(), each.groupId(), each.resourceId(), each.vote()))

@@ -2,8 +2,8 @@ package dev.quorate.coordinator.leader;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.Counter;
-import dev.quorate.coordinator.format.Acquire;
-import dev.quorate.coordinator.format.Branch;
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.leader.QueueAdmission.HotKey;
 import dev.quorate.coordinator.resource.LockTable;
@@ -61,19 +61,23 @@ final class LockService {
 
   private void submitAcquire(PendingAcquire pending, long[] writeKeys) {
     AcquireRequest acquire = pending.message;
-    append(pending, writeKeys, KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys));
+    context.proposals.addAcquire(
+        new Acquire(
+            acquire.getResourceId(),
+            acquire.getTransactionId(),
+            acquire.getBranchId(),
+            writeKeys,
+            KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys),
+            acquire.getWaitMs() != 0,
+            pending.priority));
     unapplied.add(pending);
     // The sync leaves after the append and does not wait for the commit. Any outcome that follows
     // its acceptance therefore comes later in this log than the branch does (R1).
-    Branch branch =
-        Branch.newBuilder()
-            .setResourceId(pending.resource.id)
-            .setTransactionId(acquire.getTransactionId())
-            .setBranchId(acquire.getBranchId())
-            .build();
+    Sync sync =
+        new Sync(acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId());
     context
         .getHomeChannel(acquire.getTransactionId())
-        .sendSync(branch, result -> handleSyncResult(pending, branch, result));
+        .sendSync(sync, result -> handleSyncResult(pending, sync, result));
   }
 
   void handleLockCheck(ClientSession session, CheckLocksRequest check) {
@@ -133,7 +137,7 @@ final class LockService {
     pending.markGranted();
   }
 
-  private void handleSyncResult(PendingAcquire pending, Branch branch, SyncResult result) {
+  private void handleSyncResult(PendingAcquire pending, Sync sync, SyncResult result) {
     if (result == SyncResult.ACCEPTED) {
       pending.markAccepted();
       waitMonitor.startProbe(pending);
@@ -141,7 +145,7 @@ final class LockService {
     }
     pending.answer(Status.TRANSACTION_CLOSED);
     if (result == SyncResult.NOT_MEMBER) {
-      context.proposals.add().addDiscardedBranches(branch);
+      context.proposals.add().addDiscardedBranches(sync.toBranch());
     }
   }
 
@@ -210,24 +214,5 @@ final class LockService {
       }
     }
     return true;
-  }
-
-  private void append(PendingAcquire pending, long[] writeKeys, long[] reservationKeys) {
-    AcquireRequest acquire = pending.message;
-    Acquire.Builder command =
-        Acquire.newBuilder()
-            .setResourceId(acquire.getResourceId())
-            .setTransactionId(acquire.getTransactionId())
-            .setBranchId(acquire.getBranchId())
-            .setPriority(pending.priority)
-            .setMayWait(acquire.getWaitMs() != 0);
-    for (long key : writeKeys) {
-      command.addWriteKeys(key);
-    }
-    for (long key : reservationKeys) {
-      command.addReservationKeys(key);
-    }
-    int keyBytes = (writeKeys.length + reservationKeys.length) * Long.BYTES;
-    context.proposals.add(Proposals.SMALL_COMMAND_BYTES + keyBytes).addAcquires(command);
   }
 }

@@ -1,6 +1,6 @@
 package dev.quorate.coordinator.leader;
 
-import dev.quorate.coordinator.format.Branch;
+import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
@@ -57,17 +57,12 @@ final class OrphanSweep {
     if (home.isFull()) {
       return; // The next sweep tries again.
     }
-    Branch branch =
-        Branch.newBuilder()
-            .setResourceId(resource.getId())
-            .setTransactionId(open.transactionId())
-            .setBranchId(open.firstBranchId())
-            .build();
+    Sync sync = new Sync(resource.getId(), open.transactionId(), open.firstBranchId());
     home.sendSync(
-        branch,
+        sync,
         result -> {
           if (result == SyncResult.NOT_MEMBER) {
-            context.proposals.add().addDiscardedBranches(branch);
+            context.proposals.add().addDiscardedBranches(sync.toBranch());
           }
         });
   }

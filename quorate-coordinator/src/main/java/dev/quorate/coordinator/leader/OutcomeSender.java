@@ -1,8 +1,10 @@
 package dev.quorate.coordinator.leader;
 
-import dev.quorate.coordinator.format.Resolve;
+import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.resource.LongArraySets;
+import dev.quorate.protocol.wire.Vote;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Gets each decision logged by every member's resource group, then forgets the transaction. */
@@ -37,9 +39,8 @@ final class OutcomeSender {
 
   void sendToAllMembers(Transaction decided) {
     Countdown countdown = new Countdown(decided.id());
-    Member[] members = decided.members();
-    for (int index = 0; index < members.length; index++) {
-      if (decided.findFirstMemberIn(members[index].resourceId()) == index) {
+    for (int index = 0; index < decided.getMemberCount(); index++) {
+      if (decided.findFirstMemberIn(decided.getMember(index).resourceId()) == index) {
         countdown.remainingCount++;
         send(decided, index, countdown);
       }
@@ -64,28 +65,32 @@ final class OutcomeSender {
   }
 
   private void send(Transaction decided, int firstMemberIndex, Runnable onLogged) {
-    Member[] members = decided.members();
-    Member first = members[firstMemberIndex];
-    Resolve.Builder outcome =
-        Resolve.newBuilder()
-            .setResourceId(first.resourceId())
-            .setTransactionId(decided.id())
-            .setIsCommitted(decided.phase() == Transaction.Phase.COMMITTED);
-    for (int index = firstMemberIndex; index < members.length; index++) {
-      if (members[index].resourceId() == first.resourceId()) {
-        addMember(outcome, members[index]);
+    Member first = decided.getMember(firstMemberIndex);
+    long[] preparedIds = LongArraySets.EMPTY;
+    long[] unvotedIds = LongArraySets.EMPTY;
+    boolean hasDeferredWork = false;
+    for (int index = firstMemberIndex; index < decided.getMemberCount(); index++) {
+      Member member = decided.getMember(index);
+      if (member.resourceId() == first.resourceId()) {
+        hasDeferredWork |= member.vote() == Vote.PREPARED_DEFERRED;
+        switch (member.vote()) {
+          case PREPARED, PREPARED_DEFERRED ->
+              preparedIds = LongArraySets.add(preparedIds, member.branchId());
+          case VOTE_UNSPECIFIED, UNRECOGNIZED ->
+              unvotedIds = LongArraySets.add(unvotedIds, member.branchId());
+          case READ_ONLY, FAILED -> {} // The branch left nothing in the database.
+        }
       }
     }
-    context.channels.get(first.groupId()).sendResolve(outcome.build(), onLogged);
-  }
-
-  private static void addMember(Resolve.Builder outcome, Member member) {
-    switch (member.vote()) {
-      case PREPARED -> outcome.addPreparedBranchIds(member.branchId());
-      case PREPARED_DEFERRED ->
-          outcome.addPreparedBranchIds(member.branchId()).setHasDeferredWork(true);
-      case VOTE_UNSPECIFIED, UNRECOGNIZED -> outcome.addUnvotedBranchIds(member.branchId());
-      case READ_ONLY, FAILED -> {} // The branch left nothing in the database.
-    }
+    boolean isCommitted = decided.phase() == Transaction.Phase.COMMITTED;
+    Resolve outcome =
+        new Resolve(
+            first.resourceId(),
+            decided.id(),
+            isCommitted,
+            hasDeferredWork,
+            preparedIds,
+            unvotedIds);
+    context.channels.get(first.groupId()).sendResolve(outcome, onLogged);
   }
 }

@@ -1,10 +1,10 @@
 package dev.quorate.coordinator.leader;
 
+import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.ProgressQuery;
 import dev.quorate.coordinator.format.ProgressReport;
 import dev.quorate.coordinator.home.Transaction;
-import dev.quorate.coordinator.resource.LockRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.IntConsumer;
 
@@ -52,11 +52,11 @@ final class PriorityQueries {
           .addProgressReports(
               ProgressReport.newBuilder()
                   .setQueryId(query.getQueryId())
-                  .setBranchCount(transaction == null ? 0 : transaction.members().length));
+                  .setBranchCount(transaction == null ? 0 : transaction.getMemberCount()));
     }
     for (ProgressReport report : message.getProgressReportsList()) {
       if (queries.remove(report.getQueryId()) instanceof Query query) {
-        query.onPriority().accept(Math.clamp(report.getBranchCount(), 0, LockRequest.MAX_PRIORITY));
+        query.onPriority().accept(Math.clamp(report.getBranchCount(), 0, Acquire.MAX_PRIORITY));
       }
     }
   }

@@ -1,6 +1,8 @@
 package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.LoadShedder;
@@ -14,7 +16,7 @@ import java.util.ArrayDeque;
  */
 final class Proposals {
   /** An upper bound for a command without lists. */
-  static final int SMALL_COMMAND_BYTES = 40;
+  private static final int SMALL_COMMAND_BYTES = 40;
 
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
@@ -24,6 +26,7 @@ final class Proposals {
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final LoadShedder shedder = new LoadShedder(MIN_ADMISSION_INTERVAL_MS);
+  private final WordWriter acquires = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private int estimatedBytes;
   private long unappliedBytes;
@@ -41,11 +44,14 @@ final class Proposals {
 
   /** Returns the batch to which the caller adds a command of about {@code sizeBytes}. */
   CommandBatch.Builder add(int sizeBytes) {
-    if (estimatedBytes >= TARGET_ENTRY_BYTES) {
-      flush();
-    }
-    estimatedBytes += sizeBytes;
+    reserveBytes(sizeBytes);
     return commands;
+  }
+
+  void addAcquire(Acquire acquire) {
+    int keyCount = acquire.writeKeys().length + acquire.reservationKeys().length;
+    reserveBytes(SMALL_COMMAND_BYTES + keyCount * Long.BYTES);
+    acquire.writeTo(acquires);
   }
 
   boolean isEmpty() {
@@ -56,7 +62,11 @@ final class Proposals {
     if (isEmpty()) {
       return;
     }
-    CommandBatch batch = commands.setFormatVersion(GroupState.FORMAT_VERSION).build();
+    CommandBatch batch =
+        commands
+            .setFormatVersion(GroupState.FORMAT_VERSION)
+            .setAcquires(acquires.takeWords())
+            .build();
     byte[] payload = batch.toByteArray();
     unapplied.add(new Entry(runtime.append(payload), batch, payload.length, runtime.getTimeMs()));
     unappliedBytes += payload.length;
@@ -83,5 +93,12 @@ final class Proposals {
   /** Returns whether the group should refuse even the work of transactions in progress. */
   boolean isFull() {
     return unappliedBytes >= MAX_UNAPPLIED_BYTES;
+  }
+
+  private void reserveBytes(int sizeBytes) {
+    if (estimatedBytes >= TARGET_ENTRY_BYTES) {
+      flush();
+    }
+    estimatedBytes += sizeBytes;
   }
 }

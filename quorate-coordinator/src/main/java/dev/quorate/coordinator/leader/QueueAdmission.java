@@ -1,7 +1,7 @@
 package dev.quorate.coordinator.leader;
 
 import com.google.protobuf.ByteString;
-import dev.quorate.coordinator.resource.LockRequest;
+import dev.quorate.coordinator.command.Acquire;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ final class QueueAdmission {
     final long hash;
     final ByteString key;
     final long queuedSinceMs;
-    final int[] waiterCountsByPriority = new int[LockRequest.MAX_PRIORITY + 1];
+    final int[] waiterCountsByPriority = new int[Acquire.MAX_PRIORITY + 1];
     int waiterCount;
     double holdMs = INITIAL_HOLD_MS;
     long lastGrantMs;

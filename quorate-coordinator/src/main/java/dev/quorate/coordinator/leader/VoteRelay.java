@@ -1,7 +1,7 @@
 package dev.quorate.coordinator.leader;
 
+import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.format.Branch;
-import dev.quorate.coordinator.format.BranchVote;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
@@ -37,11 +37,7 @@ final class VoteRelay {
       return;
     }
     home.sendVote(
-        BranchVote.newBuilder()
-            .setTransactionId(vote.getTransactionId())
-            .setBranchId(vote.getBranchId())
-            .setVote(vote.getVoteValue())
-            .build(),
+        new BranchVote(vote.getTransactionId(), vote.getBranchId(), vote.getVote()),
         isLate -> {
           if (isLate) {
             endBranch(request, vote);

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.resource;
 
+import dev.quorate.coordinator.command.Acquire;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -18,7 +19,7 @@ public final class LockTable {
   /** No transaction has this id. */
   public static final long NO_TRANSACTION = 0;
 
-  private final Long2LongMap writerByKey = new Long2LongOpenHashMap(256);
+  private final Long2LongMap writerByKey = new Long2LongOpenHashMap(64);
   private final Long2ObjectMap<LongSet> reserversByKey = new Long2ObjectOpenHashMap<>();
   private final WaitQueues queues = new WaitQueues();
 
@@ -52,7 +53,7 @@ public final class LockTable {
   /**
    * Returns whether {@code request} can be granted without passing waiters before that position.
    */
-  boolean isGrantable(LockRequest request, long position) {
+  boolean isGrantable(Acquire request, long position) {
     for (long key : request.writeKeys()) {
       if (!isGrantable(key, true, request.transactionId(), position)) {
         return false;
@@ -86,30 +87,23 @@ public final class LockTable {
 
   /** Takes write locks, which must be grantable, and returns the keys that were not held yet. */
   long[] lock(long transactionId, long[] keys) {
-    long[] newKeys = new long[keys.length];
-    int count = 0;
-    for (long key : keys) {
-      long previous = writerByKey.put(key, transactionId);
-      if (previous == NO_TRANSACTION) {
-        newKeys[count++] = key;
-      } else if (previous != transactionId) {
-        throw new IllegalStateException(
-            "Key " + key + " was granted to both " + previous + " and " + transactionId);
-      }
-    }
-    return LongArraySets.truncate(newKeys, count);
+    return LongArraySets.filter(
+        keys,
+        key -> {
+          long previous = writerByKey.put(key, transactionId);
+          if (previous != NO_TRANSACTION && previous != transactionId) {
+            throw new IllegalStateException(
+                "Key " + key + " was granted to both " + previous + " and " + transactionId);
+          }
+          return previous == NO_TRANSACTION;
+        });
   }
 
   /** Takes reservations, which must be grantable, and returns the keys that were not held yet. */
   long[] reserve(long transactionId, long[] keys) {
-    long[] newKeys = keys.length == 0 ? keys : new long[keys.length];
-    int count = 0;
-    for (long key : keys) {
-      if (reserversByKey.computeIfAbsent(key, _ -> new LongOpenHashSet(1)).add(transactionId)) {
-        newKeys[count++] = key;
-      }
-    }
-    return LongArraySets.truncate(newKeys, count);
+    return LongArraySets.filter(
+        keys,
+        key -> reserversByKey.computeIfAbsent(key, _ -> new LongOpenHashSet(1)).add(transactionId));
   }
 
   void release(Participation holder) {

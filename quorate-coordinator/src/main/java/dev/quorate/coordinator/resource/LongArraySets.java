@@ -3,10 +3,12 @@ package dev.quorate.coordinator.resource;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /** Small immutable sets of {@code long} values, stored as arrays that may be shared. */
 public final class LongArraySets {
-  static final long[] EMPTY = LongArrays.EMPTY_ARRAY;
+  public static final long[] EMPTY = LongArrays.EMPTY_ARRAY;
 
   private LongArraySets() {}
 
@@ -28,7 +30,7 @@ public final class LongArraySets {
     return false;
   }
 
-  static long[] add(long[] set, long element) {
+  public static long[] add(long[] set, long element) {
     return contains(set, element) ? set : join(set, new long[] {element});
   }
 
@@ -42,19 +44,20 @@ public final class LongArraySets {
     return union;
   }
 
-  /** Returns the elements of a repeated field that are also in {@code set}. */
-  static long[] intersect(long[] set, int count, IntToLongFunction elementAt) {
-    long[] common = copyElements(count, elementAt);
-    int size = 0;
-    for (long element : common) {
-      if (contains(set, element)) {
-        common[size++] = element;
-      }
-    }
-    return truncate(common, size);
+  static long[] intersect(long[] set, long[] other) {
+    return filter(set, element -> contains(other, element));
   }
 
-  static long[] truncate(long[] elements, int size) {
-    return size == elements.length ? elements : size == 0 ? EMPTY : Arrays.copyOf(elements, size);
+  /** Tests each element once, in order. Returns {@code set} itself if all of them match. */
+  static long[] filter(long[] set, LongPredicate condition) {
+    for (int index = 0; index < set.length; index++) {
+      if (!condition.test(set[index])) {
+        return LongStream.concat(
+                Arrays.stream(set, 0, index),
+                Arrays.stream(set, index + 1, set.length).filter(condition))
+            .toArray();
+      }
+    }
+    return set;
   }
 }

@@ -2,10 +2,11 @@ package dev.quorate.coordinator.resource;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.QueueProgress;
-import dev.quorate.coordinator.format.Resolve;
 import dev.quorate.coordinator.resource.Participation.Open;
 import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
@@ -33,7 +34,7 @@ public final class Resource {
   private final long id;
   private final LockTable locks = new LockTable();
   private final WaitQueues queues = locks.getQueues();
-  private final Long2ObjectMap<Open> open = new Long2ObjectOpenHashMap<>(256);
+  private final Long2ObjectMap<Open> open = new Long2ObjectOpenHashMap<>(64);
   private final Long2ObjectMap<Pending> pending = new Long2ObjectOpenHashMap<>();
   private final LongSortedSet parkedIds = new LongRBTreeSet();
   private final LongQueue cleanupQueue;
@@ -75,7 +76,7 @@ public final class Resource {
   }
 
   /** Registers the branch, and grants, queues or refuses {@code request}. */
-  public void acquire(LockRequest request, boolean mayWait) {
+  public void acquire(Acquire request) {
     long transactionId = request.transactionId();
     if (pending.containsKey(transactionId)) {
       observer.onAcquireAnswered(Status.TRANSACTION_CLOSED);
@@ -97,17 +98,17 @@ public final class Resource {
       return;
     }
     open.put(transactionId, holder);
-    if (mayWait && queues.getWaiterCount() < MAX_WAITER_COUNT) {
+    if (request.mayWait() && queues.getWaiterCount() < MAX_WAITER_COUNT) {
       Waiter waiter = new Waiter(nextWaiterId++, request);
       queues.add(waiter);
       observer.onAcquireQueued(waiter);
       if (request.priority() > 0) {
         // It may have passed the only waiters that blocked it.
-        markChanged(request.getAllKeys());
+        markChanged(request);
         advanceQueues();
       }
     } else {
-      observer.onAcquireAnswered(mayWait ? Status.LOCK_QUEUE_FULL : Status.LOCK_CONFLICT);
+      observer.onAcquireAnswered(request.mayWait() ? Status.LOCK_QUEUE_FULL : Status.LOCK_CONFLICT);
     }
   }
 
@@ -120,26 +121,21 @@ public final class Resource {
 
   /** Applies the outcome. Locks stay held while the rows still have to change (R4). */
   public void resolve(Resolve outcome) {
-    Open closed = close(outcome.getTransactionId());
+    Open closed = close(outcome.transactionId());
     if (closed == null) {
       return;
     }
     // A branch that was never granted anything wrote nothing, and needs no undo or barrier (R3).
     long[] granted = closed.grantedBranchIds();
-    int preparedCount =
-        LongArraySets.intersect(
-                granted, outcome.getPreparedBranchIdsCount(), outcome::getPreparedBranchIds)
-            .length;
-    long[] unvotedIds =
-        LongArraySets.intersect(
-            granted, outcome.getUnvotedBranchIdsCount(), outcome::getUnvotedBranchIds);
+    int preparedCount = LongArraySets.intersect(outcome.preparedBranchIds(), granted).length;
+    long[] unvotedIds = LongArraySets.intersect(outcome.unvotedBranchIds(), granted);
     if (preparedCount == 0 && unvotedIds.length == 0) {
       release(closed);
-    } else if (outcome.getIsCommitted() && !outcome.getHasDeferredWork()) {
+    } else if (outcome.isCommitted() && !outcome.hasDeferredWork()) {
       cleanupQueue.add(closed.transactionId());
       release(closed);
     } else {
-      putPending(closed.toPending(outcome.getIsCommitted(), preparedCount, unvotedIds));
+      putPending(closed.toPending(outcome.isCommitted(), preparedCount, unvotedIds));
       observer.onOrderPending(this, closed.transactionId(), /* isFirstDelivery= */ true);
     }
     advanceQueues();
@@ -283,7 +279,7 @@ public final class Resource {
     }
   }
 
-  private void grant(Open holder, LockRequest request) {
+  private void grant(Open holder, Acquire request) {
     long transactionId = request.transactionId();
     open.put(
         transactionId,
@@ -295,8 +291,13 @@ public final class Resource {
 
   private void endWait(Waiter waiter, WaitResult result) {
     queues.remove(waiter);
-    markChanged(waiter.request().getAllKeys());
+    markChanged(waiter.request());
     observer.onWaitEnded(this, waiter, result);
+  }
+
+  private void markChanged(Acquire request) {
+    markChanged(request.writeKeys());
+    markChanged(request.reservationKeys());
   }
 
   private void markChanged(long[] keys) {

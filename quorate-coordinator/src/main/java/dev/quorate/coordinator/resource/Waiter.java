@@ -1,7 +1,9 @@
 package dev.quorate.coordinator.resource;
 
+import dev.quorate.coordinator.command.Acquire;
+
 /** A queued request. Ids increase within a resource, in the order of arrival. */
-public record Waiter(long id, LockRequest request) {
+public record Waiter(long id, Acquire request) {
   private static final int ID_BITS = 56;
 
   public long getTransactionId() {

@@ -2,26 +2,26 @@ package dev.quorate.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.coordinator.format.Acquire;
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.command.Sync;
+import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.format.Branch;
-import dev.quorate.coordinator.format.BranchVote;
 import dev.quorate.coordinator.format.CancelWait;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.Decide;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.PhaseTwoDone;
-import dev.quorate.coordinator.format.Resolve;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.home.TransactionTable;
-import dev.quorate.coordinator.resource.LockRequest;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.UndoOrder;
-import dev.quorate.protocol.wire.Vote;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -128,31 +128,31 @@ public final class GroupState {
   }
 
   private void applyDelivery(Delivery delivery) {
-    for (int index = 0; index < delivery.getSyncsCount(); index++) {
-      Branch branch = delivery.getSyncs(index);
+    WordReader syncs = new WordReader(delivery.getSyncs());
+    for (int index = 0; syncs.hasNext(); index++) {
+      Sync sync = Sync.readFrom(syncs);
       SyncResult result =
           transactions.sync(
-              branch.getTransactionId(),
+              sync.transactionId(),
               delivery.getSourceGroupId(),
-              branch.getResourceId(),
-              branch.getBranchId());
+              sync.resourceId(),
+              sync.branchId());
       if (result != SyncResult.ACCEPTED) {
         deliveryObserver.onSyncNotAccepted(index, result);
       }
     }
-    for (int index = 0; index < delivery.getVotesCount(); index++) {
-      BranchVote vote = delivery.getVotes(index);
-      if (transactions.vote(
-          vote.getTransactionId(),
-          vote.getBranchId(),
-          requireNonNull(Vote.forNumber(vote.getVote())))) {
+    WordReader votes = new WordReader(delivery.getVotes());
+    for (int index = 0; votes.hasNext(); index++) {
+      BranchVote vote = BranchVote.readFrom(votes);
+      if (transactions.vote(vote.transactionId(), vote.branchId(), vote.vote())) {
         deliveryObserver.onLateVote(index);
       }
     }
-    for (int index = 0; index < delivery.getResolvesCount(); index++) {
-      Resolve outcome = delivery.getResolves(index);
+    WordReader resolves = new WordReader(delivery.getResolves());
+    while (resolves.hasNext()) {
+      Resolve outcome = Resolve.readFrom(resolves);
       // A sync precedes the commit of its entry, so the registration may have been lost with it.
-      if (findResource(outcome.getResourceId()) instanceof Resource resource) {
+      if (findResource(outcome.resourceId()) instanceof Resource resource) {
         resource.resolve(outcome);
       }
     }
@@ -202,8 +202,10 @@ public final class GroupState {
     for (CancelWait cancel : commands.getCancelledWaitsList()) {
       getResource(cancel.getResourceId()).cancelWait(cancel.getWaiterId());
     }
-    for (Acquire acquire : commands.getAcquiresList()) {
-      getResource(acquire.getResourceId()).acquire(LockRequest.from(acquire), acquire.getMayWait());
+    WordReader acquires = new WordReader(commands.getAcquires());
+    while (acquires.hasNext()) {
+      Acquire acquire = Acquire.readFrom(acquires);
+      getResource(acquire.resourceId()).acquire(acquire);
     }
   }
 

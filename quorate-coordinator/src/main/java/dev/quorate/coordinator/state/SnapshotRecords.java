@@ -4,7 +4,9 @@ import static dev.quorate.coordinator.resource.LongArraySets.copyElements;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.quorate.coordinator.format.Acquire;
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.WordReader;
+import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.StoredMember;
 import dev.quorate.coordinator.format.StoredOpenState;
 import dev.quorate.coordinator.format.StoredOutcomeSegment;
@@ -13,9 +15,9 @@ import dev.quorate.coordinator.format.StoredPendingState;
 import dev.quorate.coordinator.format.StoredTransaction;
 import dev.quorate.coordinator.format.StoredWaiter;
 import dev.quorate.coordinator.home.Member;
+import dev.quorate.coordinator.home.Members;
 import dev.quorate.coordinator.home.OutcomeHistory.Segment;
 import dev.quorate.coordinator.home.Transaction;
-import dev.quorate.coordinator.resource.LockRequest;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -51,7 +53,7 @@ final class SnapshotRecords {
             .setDeadlineMs(transaction.deadlineMs())
             .setPhase(StoredTransaction.Phase.valueOf(transaction.phase().name()))
             .setRollbackCause(transaction.rollbackCause().getNumber());
-    for (Member member : transaction.members()) {
+    for (Member member : transaction.listMembers()) {
       stored.addMembers(
           StoredMember.newBuilder()
               .setGroupId(member.groupId())
@@ -90,16 +92,11 @@ final class SnapshotRecords {
   }
 
   static StoredWaiter encode(Waiter waiter) {
-    LockRequest request = waiter.request();
+    WordWriter request = new WordWriter();
+    waiter.request().writeTo(request);
     return StoredWaiter.newBuilder()
         .setWaiterId(waiter.id())
-        .setRequest(
-            Acquire.newBuilder()
-                .setTransactionId(request.transactionId())
-                .setBranchId(request.branchId())
-                .setPriority(request.priority())
-                .addAllWriteKeys(LongArrayList.wrap(request.writeKeys()))
-                .addAllReservationKeys(LongArrayList.wrap(request.reservationKeys())))
+        .setRequest(request.takeWords())
         .build();
   }
 
@@ -121,7 +118,7 @@ final class SnapshotRecords {
         stored.getDeadlineMs(),
         Transaction.Phase.valueOf(stored.getPhase().name()),
         requireNonNull(RollbackCause.forNumber(stored.getRollbackCause())),
-        stored.getMembersList().stream().map(SnapshotRecords::decode).toArray(Member[]::new));
+        Members.encode(stored.getMembersList().stream().map(SnapshotRecords::decode).toList()));
   }
 
   static Participation decode(StoredParticipation stored) {
@@ -154,7 +151,7 @@ final class SnapshotRecords {
   }
 
   static Waiter decode(StoredWaiter stored) {
-    return new Waiter(stored.getWaiterId(), LockRequest.from(stored.getRequest()));
+    return new Waiter(stored.getWaiterId(), Acquire.readFrom(new WordReader(stored.getRequest())));
   }
 
   private static Member decode(StoredMember stored) {

@@ -1,8 +1,12 @@
 package dev.quorate.coordinator.state;
 
-import dev.quorate.coordinator.format.Acquire;
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.command.Sync;
+import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Branch;
-import dev.quorate.coordinator.format.BranchVote;
 import dev.quorate.coordinator.format.CancelWait;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.Conflict;
@@ -11,13 +15,15 @@ import dev.quorate.coordinator.format.Decide;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.QueueProgress;
-import dev.quorate.coordinator.format.Resolve;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Generates logs of every command over few transactions and keys, so that they interfere. */
 final class RandomLog {
@@ -62,20 +68,22 @@ final class RandomLog {
     Delivery.Builder delivery = Delivery.newBuilder().setSourceGroupId(1);
     return switch (random.nextInt(18)) {
       case 0 -> entry.addBeginTimeoutsMs(1 + random.nextInt(10_000));
-      case 1 -> entry.addDeliveries(delivery.addSyncs(branch.setTransactionId(homeId)));
+      case 1 ->
+          entry.addDeliveries(
+              delivery.setSyncs(encode(new Sync(RESOURCE_ID, homeId, branchId)::writeTo)));
       case 2 ->
           entry.addDeliveries(
-              delivery.addVotes(
-                  BranchVote.newBuilder()
-                      .setTransactionId(homeId)
-                      .setBranchId(branchId)
-                      .setVote(1 + random.nextInt(4))));
+              delivery.setVotes(
+                  encode(
+                      new BranchVote(homeId, branchId, Vote.forNumber(1 + random.nextInt(4)))
+                          ::writeTo)));
       case 3 -> entry.addDecides(Decide.newBuilder().setTransactionId(homeId));
       case 4 ->
           state.getTransactions().find(homeId) instanceof Transaction found && found.isDecided()
               ? entry.addForgottenTransactionIds(homeId)
               : entry.addExpiredTransactionIds(homeId).setOutcomeRetentionMs(10_000);
-      case 5, 6, 7 -> entry.addDeliveries(delivery.addResolves(createResolve(holderId)));
+      case 5, 6, 7 ->
+          entry.addDeliveries(delivery.setResolves(encode(createResolve(holderId)::writeTo)));
       case 8, 9 -> entry.addPhaseTwoResults(createResult(holderId));
       case 10 ->
           entry.addConflictResolutions(
@@ -93,36 +101,37 @@ final class RandomLog {
                   .setResourceId(RESOURCE_ID)
                   .setWaiterId(
                       state.findResource(RESOURCE_ID).getNextWaiterId() - random.nextInt(4)));
-      default -> entry.addAcquires(createAcquire(holderId, branchId));
+      default -> entry.setAcquires(encode(createAcquire(holderId, branchId)::writeTo));
     };
   }
 
-  private Acquire.Builder createAcquire(long transactionId, long branchId) {
-    Acquire.Builder acquire =
-        Acquire.newBuilder()
-            .setResourceId(RESOURCE_ID)
-            .setTransactionId(transactionId)
-            .setBranchId(branchId)
-            .setMayWait(random.nextInt(5) > 0);
-    for (int key = 0; key < KEY_COUNT; key++) {
-      switch (random.nextInt(8)) {
-        case 0 -> acquire.addWriteKeys(key);
-        case 1 -> acquire.addReservationKeys(key);
-        default -> {}
-      }
-    }
-    return acquire;
+  private static ByteString encode(Consumer<WordWriter> command) {
+    WordWriter words = new WordWriter();
+    command.accept(words);
+    return words.takeWords();
   }
 
-  private Resolve.Builder createResolve(long transactionId) {
-    Resolve.Builder outcome =
-        Resolve.newBuilder().setResourceId(RESOURCE_ID).setTransactionId(transactionId);
-    return random.nextInt(4) == 0
-        ? outcome.addPreparedBranchIds(0).addUnvotedBranchIds(1)
-        : outcome
-            .setIsCommitted(true)
-            .setHasDeferredWork(random.nextInt(4) == 0)
-            .addPreparedBranchIds(0);
+  private Acquire createAcquire(long transactionId, long branchId) {
+    int[] modes = random.ints(KEY_COUNT, 0, 8).toArray();
+    return new Acquire(
+        RESOURCE_ID,
+        transactionId,
+        branchId,
+        LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 0).toArray(),
+        LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 1).toArray(),
+        random.nextInt(5) > 0,
+        random.nextInt(3));
+  }
+
+  private Resolve createResolve(long transactionId) {
+    boolean isCommitted = random.nextInt(4) > 0;
+    return new Resolve(
+        RESOURCE_ID,
+        transactionId,
+        isCommitted,
+        random.nextInt(4) == 0,
+        new long[] {0},
+        isCommitted ? new long[0] : new long[] {1});
   }
 
   private PhaseTwoDone.Builder createResult(long transactionId) {
