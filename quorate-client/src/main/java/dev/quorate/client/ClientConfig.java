@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param beginTimeout how long a begin looks for a group with a leader
  * @param requestTimeout how long a request, apart from its lock wait, waits for its reply
  * @param lockWait how long an acquire waits in lock queues by default
- * @param maxBatchDelay how long requests may wait for the reply to the previous frame, in order to
- *     share the next one; zero sends at the end of every event loop turn
+ * @param maxBatchDelay the time between frames on a busy connection, in which requests accumulate
  * @param maxPendingRequests the unanswered requests per group past which new work is refused
  */
 public record ClientConfig(
@@ -105,7 +104,7 @@ public record ClientConfig(
     private Duration beginTimeout = Duration.ofMillis(900);
     private Duration requestTimeout = Duration.ofSeconds(5);
     private Duration lockWait = Duration.ofSeconds(2);
-    private Duration maxBatchDelay = Duration.ofMillis(1);
+    private Duration maxBatchDelay = Duration.ofMillis(2);
     private int maxPendingRequests = 100_000;
 
     private Builder() {}

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.BatchInterval;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -23,9 +24,8 @@ import java.util.function.Predicate;
  * The unanswered calls to one group. It batches them into frames, repeats them after a change of
  * connection and expires them.
  *
- * <p>While a frame awaits its first reply, later calls are held for at most {@link
- * ClientConfig#maxBatchDelay}. An idle connection therefore sends at once, and a busy one sends
- * about one frame per reply whatever its request rate.
+ * <p>A quiet connection sends at once. A busy one leaves up to {@link ClientConfig#maxBatchDelay}
+ * between frames.
  */
 final class GroupSession implements LeaderTracker.Listener {
   private static final int TARGET_FRAME_BYTES = 256 << 10;
@@ -33,12 +33,15 @@ final class GroupSession implements LeaderTracker.Listener {
   private static final long POLL_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
+  private static final double QUIET_CALLS_PER_S = 500;
+  private static final double BUSY_CALLS_PER_S = 3_000;
+
   private final int groupId;
   private final ClientEnvironment environment;
   private final LeaderTracker tracker;
   private final Consumer<GroupSession> flushScheduler;
   private final int maxPendingCount;
-  private final long maxBatchDelayNanos;
+  private final BatchInterval frameInterval;
   private final ArrayDeque<Call> unsentCalls = new ArrayDeque<>();
   private final Long2ObjectLinkedOpenHashMap<Call> sentCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final LongSet attachedResourceIds = new LongOpenHashSet();
@@ -62,7 +65,8 @@ final class GroupSession implements LeaderTracker.Listener {
     this.environment = environment;
     this.flushScheduler = flushScheduler;
     maxPendingCount = config.maxPendingRequests();
-    maxBatchDelayNanos = config.maxBatchDelay().toNanos();
+    frameInterval =
+        new BatchInterval(config.maxBatchDelay().toNanos(), QUIET_CALLS_PER_S, BUSY_CALLS_PER_S);
     lastUseNanos = environment.getTimeNanos();
     tracker = new LeaderTracker(groupId, config, environment, view, this);
   }
@@ -128,6 +132,7 @@ final class GroupSession implements LeaderTracker.Listener {
     } else if (nowNanos < holdUntilNanos) {
       scheduleHoldTimer(holdUntilNanos - nowNanos);
     } else {
+      holdUntilNanos = nowNanos + frameInterval.recordBatch(unsentCalls.size(), nowNanos);
       while (!unsentCalls.isEmpty()) {
         tracker.send(createFrame(nowNanos));
       }
@@ -171,7 +176,6 @@ final class GroupSession implements LeaderTracker.Listener {
 
   @Override
   public void handleReplies(ReplyBatch replies) {
-    holdUntilNanos = 0;
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
       completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
     }
@@ -204,9 +208,6 @@ final class GroupSession implements LeaderTracker.Listener {
       sentCalls.put(++lastRequestId, call);
       call.addTo(frame, lastRequestId, nowNanos);
       sizeBytes += call.estimateSizeBytes();
-      if (!call.isLongPoll()) {
-        holdUntilNanos = nowNanos + maxBatchDelayNanos;
-      }
     }
     return frame.build();
   }

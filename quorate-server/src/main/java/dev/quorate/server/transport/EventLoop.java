@@ -3,6 +3,7 @@ package dev.quorate.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.protocol.BatchInterval;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -30,6 +32,14 @@ final class EventLoop implements Executor {
   private static final long DO_NOT_WAIT = -1;
   private static final int SCRATCH_BYTES = 256 << 10;
 
+  /** A shorter sleep costs as much as the wake-up that it saves. */
+  private static final long MIN_SLEEP_NANOS = 40_000;
+
+  /** Up to 0.5 ms between turns, by the bytes received per second. See journal/pacing.md. */
+  private final BatchInterval turnInterval = new BatchInterval(500_000, 2e6, 10e6);
+
+  private long receivedBytes;
+  private long nextTurnNanos = System.nanoTime();
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
@@ -113,6 +123,10 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
+  void countReceivedBytes(int byteCount) {
+    receivedBytes += byteCount;
+  }
+
   void addChannel(FramedChannel channel) {
     channels.add(channel);
   }
@@ -131,7 +145,11 @@ final class EventLoop implements Executor {
           () -> {
             boolean hasWork = false;
             while (!isStopping) {
+              if (!hasWork) {
+                waitForNextTurn();
+              }
               nettyLoop.run(hasWork ? DO_NOT_WAIT : WAIT_FOR_INPUT);
+              scheduleNextTurn();
               if (!isStopping) {
                 hasWork = turnFinisher.getAsBoolean();
                 flushChannels();
@@ -145,6 +163,20 @@ final class EventLoop implements Executor {
     } finally {
       termination.complete(true);
     }
+  }
+
+  /** Sleeps without watching the sockets, so that their senders need not wake this thread. */
+  private void waitForNextTurn() {
+    long sleepNanos = nextTurnNanos - System.nanoTime();
+    if (sleepNanos >= MIN_SLEEP_NANOS) {
+      LockSupport.parkNanos(sleepNanos);
+    }
+  }
+
+  private void scheduleNextTurn() {
+    long nowNanos = System.nanoTime();
+    nextTurnNanos = nowNanos + turnInterval.recordBatch(receivedBytes, nowNanos);
+    receivedBytes = 0;
   }
 
   private void flushChannels() {

@@ -200,6 +200,7 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     readCount++;
+    loop.countReceivedBytes(((ByteBuf) message).readableBytes());
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     loop.runGuarded(this::deliverFrames);
