@@ -136,10 +136,6 @@
                   <pattern>it.unimi</pattern>
                   <shadedPattern>dev.quorate.shaded.it.unimi</shadedPattern>
                 </relocation>
-                <relocation>
-                  <pattern>net.sf.jsqlparser</pattern>
-                  <shadedPattern>dev.quorate.shaded.net.sf.jsqlparser</shadedPattern>
-                </relocation>
                 <!-- Netty derives the name of its native library from its package. -->
                 <relocation>
                   <pattern>META-INF/native/libnetty</pattern>

@@ -81,20 +81,30 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
-  void callsAreHeldForAtMostMaxBatchDelayWhileFrameIsUnanswered() {
+  void callsAreHeldForMaxBatchDelayOnlyOnABusyConnection() {
     client =
         cluster.connectClient(
             MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(10)), 0);
     beginTransaction();
     cluster.leaderFrames.clear();
-    cluster.scripts[0].beginStatus = null;
-    for (int elapsedMs = 0; elapsedMs < 5; elapsedMs++) {
-      startBegins(1);
+    beginEveryMs(1, 5);
+    assertThat(cluster.leaderFrames)
+        .extracting(RequestBatch::getBeginsCount)
+        .containsExactly(1, 1, 1, 1, 1);
+
+    beginEveryMs(5, 1_000);
+    cluster.leaderFrames.clear();
+    beginEveryMs(5, 30);
+    assertThat(cluster.leaderFrames)
+        .extracting(RequestBatch::getBeginsCount)
+        .containsExactly(50, 50, 50);
+  }
+
+  private void beginEveryMs(int beginCount, int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      startBegins(beginCount);
       cluster.runFor(1);
     }
-    cluster.runFor(6);
-
-    assertThat(cluster.leaderFrames).extracting(RequestBatch::getBeginsCount).containsExactly(1, 4);
   }
 
   @Test
