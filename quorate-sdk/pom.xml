@@ -31,9 +31,24 @@
   </dependencies>
 
   <build>
+    <!-- Before the package phase these modules have no jars, and the shade plugin reads only jars. -->
+    <resources>
+      <resource>
+        <directory>../quorate-protocol/target/classes</directory>
+      </resource>
+      <resource>
+        <directory>../quorate-client/target/classes</directory>
+      </resource>
+      <resource>
+        <directory>../quorate-jdbc/target/classes</directory>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
+        <configuration>
+          <overwrite>true</overwrite>
+        </configuration>
         <executions>
           <execution>
             <id>collect-sources</id>
@@ -55,6 +70,16 @@
                 </resource>
               </resources>
             </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- There is nothing to compile, and the compiler would replace the jar as the main artifact. -->
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <phase>none</phase>
           </execution>
         </executions>
       </plugin>
@@ -94,6 +119,9 @@
               <createDependencyReducedPom>false</createDependencyReducedPom>
               <artifactSet>
                 <excludes>
+                  <exclude>dev.quorate:quorate-protocol</exclude>
+                  <exclude>dev.quorate:quorate-client</exclude>
+                  <exclude>dev.quorate:quorate-jdbc</exclude>
                   <exclude>org.slf4j:*</exclude>
                   <exclude>org.jspecify:*</exclude>
                   <exclude>com.google.errorprone:*</exclude>
