@@ -66,9 +66,26 @@ Lowering the standing-queue limit from 100 to 30 ms was expected to help and did
 queues drained, counted as new, and admitted another burst of a full second. A resource now stays in its overload period
 for a second after such a refusal. By itself that cuts p99 near saturation (2,000/s, 3 ms) from 779 to 348 ms.
 
+A real run then committed 86% but had a p99 of 1.7 s: the burst allowance of half a lock wait admitted requests that were
+passed afterwards. A request that others may pass now gets the 100 ms limit. On virtual time, which has no stalls to
+cause bursts, that only costs 1 to 2% of commits near capacity.
+
+## Real runs
+
+SQLite participants, `--scale 0.02` (the contended transactions do not scale), phases shortened to 12 s and 10 s, fsync on,
+loopback, on a shared 32-core machine at a load average near 50. One run each, so the difference is partly noise.
+
+| | Commit share at 1,000/s | p99 | Commits/s at 5,000/s | p99 |
+|---|---|---|---|---|
+| Strict priority | 86% | 1,744 ms | 1,064 | 350 ms |
+| And no burst for a request that may be passed | 95% | 300 ms | 1,123 | 344 ms |
+
+The second run met every expectation of the workload.
+
 ## Hot row
 
 The flash sale's row commits 197 / 117 / 66 per second under every scheme, because the lock is held for four consensus
 rounds (two later branches, the decision and the resolve) plus local work. 150/s therefore needs a round of about 1 ms.
 Granting the next waiter when the outcome arrives, before the resource group has logged it, would save one round. It was
-not built: that grant would not survive a failover. Reservable columns are the way past this limit.
+not built: that grant would not survive a failover. Reservable columns are the way past this limit. On the loaded machine above, with memory participants, the row
+committed 113 per second, which misses the required 150, and the median unrelated checkout took 15 ms.

@@ -35,6 +35,7 @@ final class QueueAdmission {
     final ByteString key;
     final long queuedSinceMs;
     final int[] waiterCountsByPriority = new int[Acquire.MAX_PRIORITY + 1];
+    int maxPriority;
     int waiterCount;
     double holdMs = INITIAL_HOLD_MS;
     long lastGrantMs;
@@ -66,7 +67,9 @@ final class QueueAdmission {
   /** Returns whether one more request, prepared to wait {@code waitMs}, may queue for the key. */
   boolean admit(HotKey hotKey, int priority, long waitMs, long nowMs) {
     boolean isStanding = nowMs < overloadEndMs || nowMs - hotKey.queuedSinceMs > BURST_DURATION_MS;
-    long limitMs = isStanding ? Math.min(waitMs / 2, STANDING_QUEUE_DELAY_MS) : waitMs / 2;
+    // The prediction omits later requests that will pass this one.
+    boolean mayBurst = !isStanding && priority >= hotKey.maxPriority;
+    long limitMs = mayBurst ? waitMs / 2 : Math.min(waitMs / 2, STANDING_QUEUE_DELAY_MS);
     int aheadCount = hotKey.countWaitersAhead(priority);
     if (aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * hotKey.holdMs <= limitMs) {
       return true;
@@ -85,6 +88,7 @@ final class QueueAdmission {
   /** Counts a waiter until {@link #leave}. */
   HotKey join(long hash, ByteString key, int priority, long nowMs) {
     HotKey hotKey = hotKeys.computeIfAbsent(hash, _ -> new HotKey(hash, key, nowMs));
+    hotKey.maxPriority = Math.max(hotKey.maxPriority, priority);
     hotKey.waiterCount++;
     hotKey.waiterCountsByPriority[priority]++;
     return hotKey;
