@@ -21,6 +21,17 @@ public final class SessionSource {
   private static final int PROBE_TIMEOUT_SECONDS = 2;
   private static final int MAX_KNOWN_CONNECTION_COUNT = 4_096;
 
+  /**
+   * Repeats a remembered failure. Remembering it in turn would nest one cause per failed branch.
+   */
+  private static final class KnownOutageException extends SQLTransientConnectionException {
+    private static final long serialVersionUID = 1;
+
+    KnownOutageException(SQLException cause) {
+      super("The database is unreachable: " + cause.getMessage(), "08001", cause);
+    }
+  }
+
   private final DataSource pool;
   private final Dialect dialect;
   private final Duration idleTransactionTimeout;
@@ -62,7 +73,7 @@ public final class SessionSource {
   /** Classifies {@code failure}, and remembers a lost connection for {@link #checkAvailable}. */
   public FailureKind recordFailure(SQLException failure) {
     FailureKind kind = dialect.classifyFailure(failure);
-    if (kind == FailureKind.CONNECTION) {
+    if (kind == FailureKind.CONNECTION && !(failure instanceof KnownOutageException)) {
       connectionFailure = failure;
     }
     return kind;
@@ -85,8 +96,7 @@ public final class SessionSource {
     }
     SQLException failure = connectionFailure;
     if (failure != null) {
-      throw new SQLTransientConnectionException(
-          "The database is unreachable: " + failure.getMessage(), "08001", failure);
+      throw new KnownOutageException(failure);
     }
   }
 
