@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.sql.DataSource;
@@ -35,6 +36,7 @@ import javax.sql.DataSource;
  */
 public final class ServiceHost implements ParticipantHost {
   private static final long POOL_TIMEOUT_MS = 5_000;
+  private static final long RECONNECT_INTERVAL_NS = 100_000_000;
   private static final int CHECKPOINT_THREAD_COUNT = 4;
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -111,10 +113,28 @@ public final class ServiceHost implements ParticipantHost {
     }
   }
 
+  /**
+   * HikariCP doubles its delay after each failed connect, up to 5 s, which would extend a server's
+   * outage by as much. Retrying within one attempt keeps that delay short.
+   */
+  private static Connection connectWithRetries(SqlDatabase database) throws SQLException {
+    long deadlineNs = System.nanoTime() + 1_000_000 * POOL_TIMEOUT_MS;
+    while (true) {
+      try {
+        return database.openConnection();
+      } catch (SQLException failure) {
+        if (System.nanoTime() - deadlineNs > 0 || Thread.currentThread().isInterrupted()) {
+          throw failure;
+        }
+        LockSupport.parkNanos(RECONNECT_INTERVAL_NS);
+      }
+    }
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The checkpointer logs its failures.
   private DataSource openDatabase(SqlDatabase database, Catalog.Database identity)
       throws SQLException {
-    ConnectionSource connections = database::openConnection;
+    ConnectionSource connections = () -> connectWithRetries(database);
     HikariConfig config = new HikariConfig();
     config.setDataSource(connections);
     config.setPoolName(identity.name().value());
