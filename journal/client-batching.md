@@ -21,10 +21,11 @@ each grant. Cells are frames per branch and mean acquire latency.
 
 The first row is a worst case, because virtual time has no CPU cost and so no turn gathers several requests.
 
-The second rule was chosen. It sends at once on an idle connection and needs no tuning as the load changes. Delaying votes
+The second rule was chosen first. It sends at once on an idle connection and needs no tuning as the load changes. Delaying votes
 was expected to halve the frames. It saves 14% at the lower rate and nothing at the higher, where votes already share
 frames, and it adds its whole delay to every commit, which waits for the last vote. A fixed interval is the remaining
-lever when system calls dominate.
+lever when system calls dominate, and commit 43ba30b replaced the second rule with an interval that grows with the
+connection's request rate.
 
 A comparison on real processes was tried and says nothing: other jobs kept the machine at a load average of 88.
 
