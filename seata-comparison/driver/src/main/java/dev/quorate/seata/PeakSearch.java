@@ -12,7 +12,7 @@ final class PeakSearch {
   /** Several times Seata's rate on any machine tried. A refused arrival costs a microsecond. */
   private static final double OVERLOAD_RATE_PER_S = 60_000;
 
-  private static final long COMPILATION_DURATION_MS = 15_000;
+  private static final long COMPILATION_DURATION_MS = 45_000;
   private static final long STEP_DURATION_MS = 6_000;
   private static final long STEP_WARMUP_MS = 2_000;
 

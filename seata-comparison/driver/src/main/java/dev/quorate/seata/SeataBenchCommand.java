@@ -1,5 +1,8 @@
 package dev.quorate.seata;
 
+import static java.util.Objects.requireNonNullElse;
+
+import ch.qos.logback.classic.LoggerContext;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.quorate.testkit.cluster.Json;
 import dev.quorate.testkit.cluster.Workspace;
@@ -9,12 +12,14 @@ import dev.quorate.testkit.workload.WorkloadException;
 import dev.quorate.testkit.workload.WorkloadSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,6 +33,9 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = "Runs a workload file on three Seata servers in Raft mode, with sync on.")
 public final class SeataBenchCommand implements Callable<Integer> {
+  /** The value of {@code transport.maxServerPoolSize} in jvm.options. */
+  private static final int MAX_SERVER_THREAD_COUNT = 1024;
+
   private enum ParticipantKind {
     MEMORY,
     MARIADB
@@ -60,10 +68,16 @@ public final class SeataBenchCommand implements Callable<Integer> {
       description =
           "Limits on open transactions; arrivals past the limit are refused. --saturate tries each;"
               + " other runs use the last.")
-  private List<Integer> concurrencyLimits = new ArrayList<>(List.of(128, 256, 512, 1024, 2048));
+  private List<Integer> concurrencyLimits = new ArrayList<>(List.of(256, 512, 1024, 2048));
 
   @Option(names = "--clients", description = "Seata clients, each with its own connections.")
   private int clientCount = 4;
+
+  @Option(
+      names = "--batching",
+      arity = "1",
+      description = "Whether requests and responses are batched; default: only with memory.")
+  private @Nullable Boolean usesBatching;
 
   @Option(names = "--client-setting", description = "KEY=VALUE that overrides file.conf.")
   private Map<String, String> clientSettings = new HashMap<>();
@@ -72,10 +86,10 @@ public final class SeataBenchCommand implements Callable<Integer> {
   private List<String> serverOptions = new ArrayList<>();
 
   @Option(names = "--server-java-home", description = "The JDK of the servers.")
-  private Path serverJavaHome = Path.of(System.getProperty("java.home"));
+  private Path serverJavaHome = Path.of(System.getProperty("seata.server.java.home"));
 
   @Option(names = "--jdbc-options", description = "Appended to each URL, such as &a=1&b=2.")
-  private String jdbcOptions = "";
+  private String jdbcOptions = "&useServerPrepStmts=true";
 
   @Option(names = "--output-directory", description = "Retains logs and data there.")
   private @Nullable Path outputDirectory;
@@ -100,6 +114,7 @@ public final class SeataBenchCommand implements Callable<Integer> {
       System.err.println("bench-seata: " + e.getMessage());
       return CommandLine.ExitCode.USAGE;
     }
+    configureBatching();
     clientSettings.forEach(System::setProperty);
     try (Workspace workspace = Workspace.open(outputDirectory)) {
       return runWorkload(new Catalog(workload), workspace);
@@ -118,6 +133,20 @@ public final class SeataBenchCommand implements Callable<Integer> {
           workloadFile + " has [[fault]] entries, and this driver injects no faults");
     }
     return workload;
+  }
+
+  /** Adds the settings that {@code --batching} stands for, below the explicit ones. */
+  private void configureBatching() {
+    String isEnabled =
+        String.valueOf(requireNonNullElse(usesBatching, participants == ParticipantKind.MEMORY));
+    clientSettings.putIfAbsent("transport.enableTmClientBatchSendRequest", isEnabled);
+    clientSettings.putIfAbsent("transport.enableRmClientBatchSendRequest", isEnabled);
+    serverOptions.addFirst("-Dtransport.enableTcServerBatchSendResponse=" + isEnabled);
+    if (!Boolean.parseBoolean(isEnabled)) {
+      // Each request blocks a thread, and the pool grows only once 20,000 requests are queued.
+      int threadCount = Math.min(Collections.max(concurrencyLimits), MAX_SERVER_THREAD_COUNT);
+      serverOptions.addFirst("-Dtransport.minServerPoolSize=" + threadCount);
+    }
   }
 
   private int runWorkload(Catalog catalog, Workspace workspace) throws Exception {
@@ -149,6 +178,8 @@ public final class SeataBenchCommand implements Callable<Integer> {
     report.put("workload", workload.name());
     report.put("participants", participants.name().toLowerCase(Locale.ROOT));
     report.put("safety_violation_count", violationCount);
+    // The clients would log the loss of their connections after the report.
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
     System.out.println(report);
     return violationCount == 0 && figures.settledPerS() > 0
         ? CommandLine.ExitCode.OK
