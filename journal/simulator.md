@@ -28,6 +28,7 @@ minutes on 8 shared cores.
 | Client discovery | An attempt at a seed that had lost power never timed out | 1 in 250 |
 | The simulator | Two overlapping replica moves undid each other forever, which looked like a Raft livelock | 1 in 2,000 |
 | The simulator | An `Error` ended the worker threads, and the command reported that all seeds had passed | by accident |
+| The simulator | A bit flip on an empty disk threw an exception | 1 in 100,000 |
 
 ## Breaking each rule
 

@@ -61,10 +61,13 @@ public final class NodeDisk {
         : () -> disk.restoreInPlace(backup);
   }
 
-  /** Inverts a random bit of a random file. */
+  /** Inverts a random bit of a random file, unless the disk is empty. */
   public void flipBit() {
     List<Map.Entry<Path, Integer>> files =
         disk.getFileSizes().entrySet().stream().filter(file -> file.getValue() > 0).toList();
+    if (files.isEmpty()) {
+      return;
+    }
     Map.Entry<Path, Integer> file = scheduler.drawElement(files);
     disk.flipBit(file.getKey(), scheduler.getRandom().nextLong(Byte.SIZE * (long) file.getValue()));
     isFailureExpected = true;
