@@ -24,3 +24,16 @@ A failure of the merged statement is treated as a commit with an unknown result,
 
 Connector/J stays at 5 in a pool with autocommit and takes 4 in a pool without. That is a miss of the target for the
 default pool setting.
+
+## Reloading definitions
+
+Cached definitions expire after 10 s, so that a new trigger or index is noticed. At first every thread then
+reloaded them itself. One `checkout_faults` run on MariaDB passed, but two runs of `checkout_database_faults` stalled
+for seconds at about 10 s intervals (p99 1,132 and 3,990 ms, on a machine with a load average near 50 on 32 cores). I
+first suspected the killed server, then the shared disk; a 4 KiB fsync took 5 to 12 ms throughout. Samples of the
+process list showed ten sessions in "Opening tables" and "Removing tmp table" for the foreign-key query, which opened
+every table of `information_schema` itself.
+
+Excluding the system schemas cut that query from about 6 ms to 1.7 ms. Now one caller also reloads ahead of the
+expiry while the others keep the old definitions, and a cold table is loaded by one thread. The three changes were
+not measured separately under load.

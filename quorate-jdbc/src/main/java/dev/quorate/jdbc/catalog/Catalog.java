@@ -1,16 +1,24 @@
 package dev.quorate.jdbc.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.session.SqlBuilder;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the current generation of a database's cached definitions. Thread-safe. */
 public final class Catalog {
   /** Bounds how long a new index or trigger stays unnoticed without a schema version. */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long REFRESH_AGE_NANOS = MAX_AGE_NANOS * 3 / 4;
 
   private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
 
@@ -19,26 +27,58 @@ public final class Catalog {
   private final Dialect dialect;
   private final Declarations declarations;
   private final @Nullable String versionSql;
-  private volatile Generation current;
+  private final AtomicBoolean isRefreshing = new AtomicBoolean();
+  private final AtomicReference<Generation> current = new AtomicReference<>();
 
   public Catalog(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
     this.declarations = declarations;
     versionSql = dialect.getSchemaVersionSql().orElse(null);
-    current = new Generation(new Schema(dialect, declarations), UNKNOWN_VERSION, System.nanoTime());
+    publishSchema(new Schema(dialect, declarations), UNKNOWN_VERSION);
   }
 
   public Schema getSchema() {
-    Generation generation = current;
-    return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS
-        ? invalidateSchema()
-        : generation.schema;
+    Generation generation = getGeneration();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - generation.verificationNanos <= MAX_AGE_NANOS) {
+      return generation.schema;
+    }
+    current.compareAndSet(
+        generation,
+        new Generation(new Schema(dialect, declarations), generation.version, nowNanos));
+    return getGeneration().schema;
+  }
+
+  /**
+   * Lets one caller reload the definitions shortly before they expire, while the others keep using
+   * them. Otherwise every busy thread would wait for catalog queries at the same moment.
+   */
+  public void refreshIfDue(SessionSupplier sessions) throws SQLException {
+    if (versionSql != null) {
+      return;
+    }
+    Generation generation = getGeneration();
+    long startNanos = System.nanoTime();
+    long ageNanos = startNanos - generation.verificationNanos;
+    if (ageNanos > REFRESH_AGE_NANOS
+        && ageNanos <= MAX_AGE_NANOS
+        && isRefreshing.compareAndSet(false, true)) {
+      try {
+        Schema reloaded = generation.schema.reloadDefinitions(sessions);
+        // An invalidation in the meantime wins, because the reload may predate its cause.
+        current.compareAndSet(generation, new Generation(reloaded, generation.version, startNanos));
+      } catch (SQLFeatureNotSupportedException refusal) {
+        invalidateSchema(); // Only the statements on the refused table should fail.
+      } finally {
+        isRefreshing.set(false);
+      }
+    }
   }
 
   /** Discards all definitions and returns the new, empty generation. */
   public Schema invalidateSchema() {
     // What is loaded from now on is of the last known version, unless the version has changed.
-    return publishSchema(new Schema(dialect, declarations), current.version);
+    return publishSchema(new Schema(dialect, declarations), getGeneration().version);
   }
 
   /** Returns definitions of the database's schema version, if it has one. */
@@ -49,7 +89,7 @@ public final class Catalog {
     long version =
         session.executeQuery(
             new SqlBuilder(versionSql), rows -> rows.next() ? rows.getLong(1) : UNKNOWN_VERSION);
-    Generation generation = current;
+    Generation generation = getGeneration();
     if (generation.version != version) {
       return publishSchema(new Schema(dialect, declarations), version);
     }
@@ -58,8 +98,12 @@ public final class Catalog {
         : generation.schema;
   }
 
+  private Generation getGeneration() {
+    return requireNonNull(current.get());
+  }
+
   private Schema publishSchema(Schema schema, long version) {
-    current = new Generation(schema, version, System.nanoTime());
+    current.set(new Generation(schema, version, System.nanoTime()));
     return schema;
   }
 }

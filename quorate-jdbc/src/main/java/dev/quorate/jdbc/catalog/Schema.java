@@ -15,6 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +26,17 @@ import org.jspecify.annotations.Nullable;
  * so a load that overlaps the change cannot leave a stale entry behind. Thread-safe.
  */
 public final class Schema {
+  private static final long LOAD_WAIT_MS = 1_000;
+
   private record Spelling(String namespace, @Nullable Identifier schema, Identifier name) {}
 
   private final Dialect dialect;
   private final Declarations declarations;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
+
+  /** Concurrent catalog queries slow each other down on MariaDB, so one thread loads at a time. */
+  private final Lock loadLock = new ReentrantLock();
 
   private volatile @Nullable Set<String> writingFunctions;
 
@@ -74,6 +82,42 @@ public final class Schema {
       return Optional.of(cached);
     }
     Connection connection = sessions.getSession().getConnection();
+    boolean isLocked = tryLockForLoad();
+    try {
+      cached = tables.get(name);
+      return cached != null ? Optional.of(cached) : loadTable(connection, name);
+    } finally {
+      if (isLocked) {
+        loadLock.unlock();
+      }
+    }
+  }
+
+  /** Returns a new generation with current definitions of everything that this one has loaded. */
+  Schema reloadDefinitions(SessionSupplier sessions) throws SQLException {
+    Schema reloaded = new Schema(dialect, declarations);
+    for (TableName name : tables.keySet()) {
+      reloaded.findTable(sessions, name);
+    }
+    if (writingFunctions != null) {
+      reloaded.getWritingFunctions(sessions);
+    }
+    return reloaded;
+  }
+
+  /**
+   * The wait is bounded, because the holder may wait for DDL that waits for this thread's locks.
+   */
+  private boolean tryLockForLoad() {
+    try {
+      return loadLock.tryLock(LOAD_WAIT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private Optional<Table> loadTable(Connection connection, TableName name) throws SQLException {
     TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
     if (metadata == null) {
       return Optional.empty();

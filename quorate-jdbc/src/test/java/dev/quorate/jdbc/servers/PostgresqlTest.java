@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.PreparedStatement;
@@ -59,6 +60,19 @@ class PostgresqlTest {
   void tableWhoseUndoCouldFailIsRefused(String definition, String reason) throws Exception {
     database.execute(definition);
     wrapped.assertRefused("stock", "UPDATE stock SET quantity = 0", reason);
+  }
+
+  @Test
+  void newTriggerIsNoticedUnderContinuousTraffic() throws Exception {
+    String update = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";
+    wrapped.assertUndone("stock", update);
+    database.execute(
+        "CREATE TRIGGER suppress BEFORE UPDATE ON stock FOR EACH ROW"
+            + " EXECUTE FUNCTION suppress_redundant_updates_trigger()");
+    WrappedDatabase.createWait()
+        .until(
+            () -> catchThrowable(() -> wrapped.assertUndone("stock", update)),
+            failure -> failure != null && failure.getMessage().contains("suppress"));
   }
 
   @Test

@@ -228,7 +228,9 @@ final class MysqlCatalog {
             SELECT constraint_schema, table_name, constraint_name, unique_constraint_schema,
               referenced_table_name, delete_rule, update_rule
             FROM information_schema.referential_constraints
-            WHERE ? IN (table_name, referenced_table_name) ORDER BY 1, 2, 3
+            WHERE ? IN (table_name, referenced_table_name)
+              AND constraint_schema NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')
+            ORDER BY 1, 2, 3
             """,
             row ->
                 new Constraint(
