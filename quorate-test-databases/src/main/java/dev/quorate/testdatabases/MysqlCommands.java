@@ -34,7 +34,7 @@ record MysqlCommands(DatabaseProduct product, Path baseDirectory, Path serverBin
         "--port=" + port,
         "--socket=" + directory.resolve("server.sock"),
         "--init-file=" + directory.resolve(INIT_FILE),
-        "--max-connections=500",
+        "--max-connections=1000",
         "--max-allowed-packet=64M",
         "--character-set-server=utf8mb4",
         "--innodb-buffer-pool-size=256M",

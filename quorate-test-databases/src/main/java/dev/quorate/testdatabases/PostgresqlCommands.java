@@ -30,7 +30,7 @@ record PostgresqlCommands(Path binaryDirectory) implements ServerCommands {
         "--listen_addresses=127.0.0.1",
         "--port=" + port,
         "--unix_socket_directories=",
-        "--max_connections=500",
+        "--max_connections=1000",
         "--shared_buffers=256MB",
         // Files in the data directory are deleted with it; POSIX segments survive SIGKILL.
         "--dynamic_shared_memory_type=mmap");

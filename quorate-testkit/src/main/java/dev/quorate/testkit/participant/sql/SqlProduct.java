@@ -32,7 +32,7 @@ sealed interface SqlProduct permits SqliteProduct, PostgresqlProduct, MariadbPro
 
   /** Returns the size of the pool that the instances of one database in one process share. */
   default int getPoolSize() {
-    return 8;
+    return 16;
   }
 
   /** Quotes a workload's table name, which contains no quote characters. */
