@@ -73,6 +73,9 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
 
   @Override
   T convertReply(Reply reply) {
+    if (reply.getStatus() == Status.BACKLOG_FULL) {
+      branch.handleBacklogRefusal();
+    }
     boolean isGranted = reply.getStatus() == Status.OK;
     if (!isGranted && (waitMs != NO_WAIT || reply.getStatus() != Status.LOCK_CONFLICT)) {
       throw WireConversions.convertRefusal("An acquire of " + branch, reply);

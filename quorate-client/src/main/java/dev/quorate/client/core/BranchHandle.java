@@ -32,6 +32,9 @@ final class BranchHandle implements Branch {
   private volatile boolean isRollbackRequested;
   private volatile boolean isEnded;
 
+  /** Includes repetitions. Only the event loop uses it. */
+  private int acquireSendCount;
+
   BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
     this.dispatcher = dispatcher;
     this.resource = resource;
@@ -116,6 +119,16 @@ final class BranchHandle implements Branch {
 
   void handleAcquireSent() {
     isAcquireSent = true;
+    acquireSendCount++;
+  }
+
+  /**
+   * If the refused request was the only one sent, the branch never registered and has no barrier.
+   * It must not vote: a late vote queues a barrier deletion, which would grow the full backlog
+   * further.
+   */
+  void handleBacklogRefusal() {
+    isAcquireSent = acquireSendCount > 1;
   }
 
   void handleAcquireAnswered(boolean isGranted) {

@@ -45,6 +45,20 @@ class BranchTest extends ClientFixture {
   }
 
   @Test
+  void branchRefusedByFullBacklogSendsNoVote() {
+    cluster.scripts[0].acquireStatus = Status.BACKLOG_FULL;
+    Branch branch = openResource().openBranch(context);
+
+    assertThat(getFailure(branch.acquireAsync(KEYS, List.of())).getCode())
+        .isEqualTo(ErrorCode.BACKLOG_FULL);
+    branch.vote(BranchVote.FAILED);
+    cluster.runFor(2_000);
+
+    assertRollbackRequested();
+    assertThat(cluster.listRequests(RequestBatch::getVotesList)).isEmpty();
+  }
+
+  @Test
   void unreachableResourceGroupRollsBackAndNeedsNoVote() {
     cluster.setLeader(0, 0);
     Branch branch = openResource().openBranch(context);
