@@ -5,6 +5,7 @@ import dev.quorate.coordinator.resource.Resource;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -20,7 +21,14 @@ final class OrderQueue {
 
   private final Resource resource;
   private final LongLinkedOpenHashSet expeditedIds = new LongLinkedOpenHashSet();
-  private final LongArrayFIFOQueue repeatedIds;
+
+  /**
+   * What an earlier leader left, in the order of ids, which keeps neighbouring undo records in one
+   * batch. A heap is built in linear time; sorting millions of ids would stall the event loop.
+   */
+  private final LongHeapPriorityQueue inheritedIds;
+
+  private final LongArrayFIFOQueue repeatedIds = new LongArrayFIFOQueue();
   private final LongArrayFIFOQueue newIds = new LongArrayFIFOQueue();
 
   /** In flight, reported but not applied yet, or waiting for a retry. */
@@ -32,10 +40,7 @@ final class OrderQueue {
   /** Starts with what {@code resource} is owed, which an earlier leader may have delivered. */
   OrderQueue(Resource resource) {
     this.resource = resource;
-    this.repeatedIds = new LongArrayFIFOQueue(resource.getPendingCount());
-    for (long transactionId : resource.copyPendingIds()) {
-      repeatedIds.enqueue(transactionId);
-    }
+    this.inheritedIds = new LongHeapPriorityQueue(resource.copyPendingIds());
   }
 
   void add(long transactionId, boolean isFirstDelivery) {
@@ -50,7 +55,7 @@ final class OrderQueue {
   }
 
   boolean hasOrders() {
-    return !expeditedIds.isEmpty() || !repeatedIds.isEmpty() || !newIds.isEmpty();
+    return !expeditedIds.isEmpty() || hasRepetitions() || !newIds.isEmpty();
   }
 
   boolean hasDueRetry(long nowMs) {
@@ -60,12 +65,9 @@ final class OrderQueue {
   /** Fills {@code orders} up to {@code maxCount}. Returns whether all are first deliveries. */
   boolean claimOrders(List<Pending> orders, int maxCount) {
     // An expedited order cannot have been delivered if no order awaits a repetition.
-    boolean isFirstDelivery = repeatedIds.isEmpty();
+    boolean isFirstDelivery = !hasRepetitions();
     while (orders.size() < maxCount && hasOrders()) {
-      long transactionId =
-          !expeditedIds.isEmpty()
-              ? expeditedIds.removeFirstLong()
-              : (repeatedIds.isEmpty() ? newIds : repeatedIds).dequeueLong();
+      long transactionId = removeNextId();
       if (resource.find(transactionId) instanceof Pending order
           && order.conflict() == null
           && claimedIds.add(transactionId)) {
@@ -102,5 +104,20 @@ final class OrderQueue {
   void complete(long transactionId) {
     claimedIds.remove(transactionId);
     retryDelaysMs.remove(transactionId);
+  }
+
+  private boolean hasRepetitions() {
+    return !inheritedIds.isEmpty() || !repeatedIds.isEmpty();
+  }
+
+  private long removeNextId() {
+    if (!expeditedIds.isEmpty()) {
+      return expeditedIds.removeFirstLong();
+    }
+    if (inheritedIds.isEmpty()) {
+      inheritedIds.trim();
+      return (repeatedIds.isEmpty() ? newIds : repeatedIds).dequeueLong();
+    }
+    return inheritedIds.dequeueLong();
   }
 }
