@@ -74,6 +74,21 @@ class DecisionTest {
   }
 
   @Test
+  void queryThatOvertakesTheExpiryReportsTheRollback() {
+    long transactionId = stock.prepare(1);
+    TestGroup home = cluster.getGroup(0);
+    home.isQuorumLost = true;
+    TestClient.Call query = cluster.connectToHome().queryOutcome(transactionId);
+
+    cluster.timeMs += TestCluster.TIMEOUT_MS;
+    home.passReadBarriers();
+    home.isQuorumLost = false;
+    cluster.runUntilIdle();
+
+    assertThat(query.getStatus()).isEqualTo(Status.ROLLED_BACK);
+  }
+
+  @Test
   void firstDecisionIsFinal() {
     long committed = stock.prepare(1);
     long rolledBack = stock.prepare(2);

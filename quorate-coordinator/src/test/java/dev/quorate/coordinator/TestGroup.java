@@ -51,10 +51,15 @@ final class TestGroup implements GroupRuntime {
     for (Entry entry = uncommitted.poll(); entry != null; entry = uncommitted.poll()) {
       coordinator.apply(++appliedIndex, term, entry.timeMs(), entry.payload());
     }
+    passReadBarriers();
+    return true;
+  }
+
+  /** A read barrier needs no fsync, so it can pass before entries that were appended earlier. */
+  void passReadBarriers() {
     List<Runnable> passed = List.copyOf(barriers);
     barriers.clear();
     passed.forEach(Runnable::run);
-    return true;
   }
 
   @Override

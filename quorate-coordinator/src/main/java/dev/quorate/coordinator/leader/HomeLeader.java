@@ -86,8 +86,7 @@ final class HomeLeader implements HomeObserver {
   void handleOutcomeQuery(ClientSession session, OutcomeRequest query) {
     Request request = new Request(session, query.getRequestId());
     if (checkIsHome(request, query.getTransactionId())) {
-      context.runtime.runAfterReadBarrier(
-          () -> replyWithOutcome(request, query.getTransactionId()));
+      context.runtime.runAfterReadBarrier(() -> answerQuery(request, query.getTransactionId()));
     }
   }
 
@@ -135,6 +134,25 @@ final class HomeLeader implements HomeObserver {
   @Override
   public void onSyncAfterDecision(Transaction transaction, long resourceId) {
     outcomeSender.sendAgain(transaction, resourceId);
+  }
+
+  /** A query can overtake the expiry of a transaction, so an overdue one is decided first. */
+  private void answerQuery(Request request, long transactionId) {
+    context.updateTime();
+    if (table.find(transactionId) instanceof Transaction open
+        && !open.isDecided()
+        && open.deadlineMs() <= context.nowMs) {
+      context
+          .proposals
+          .add()
+          .addDecides(
+              Decide.newBuilder()
+                  .setTransactionId(transactionId)
+                  .setRollbackCause(RollbackCause.TIMED_OUT_VALUE));
+      unappliedDecides.add(request);
+    } else {
+      replyWithOutcome(request, transactionId);
+    }
   }
 
   private void expireTransactions() {
