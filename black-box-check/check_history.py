@@ -296,7 +296,7 @@ def check_phase_two(record, evidence):
         row_count, record_count = database.execute(
             "SELECT count(*), count(payload) FROM quorate_undo"
         ).fetchone()
-        evidence["barriers of killed instances"] += row_count - record_count
+        evidence["barriers"] += row_count - record_count
         if record_count:
             yield f"{name} has {record_count} undo records"
         results = [
