@@ -2,7 +2,6 @@ package dev.quorate.cli;
 
 import dev.quorate.server.config.ConfigException;
 import dev.quorate.testkit.cluster.Workspace;
-import dev.quorate.testkit.workload.WorkloadException;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -36,9 +35,7 @@ final class ErrorReporter implements IExecutionExceptionHandler {
   }
 
   private static boolean isUsageError(Throwable cause) {
-    return cause instanceof WorkloadException
-        || cause instanceof ConfigException
-        || cause instanceof IllegalArgumentException;
+    return cause instanceof ConfigException || cause instanceof IllegalArgumentException;
   }
 
   private static Throwable unwrapCause(Throwable failure) {

@@ -117,7 +117,7 @@ class BenchCommandTest extends EndToEndFixture {
     assertThat(launcher.runCommand(2, "bench", "bad.toml").readErrors())
         .contains("transaction[0].wieght: unknown field");
     assertThat(launcher.runCommand(2, "bench", "absent.toml").readErrors())
-        .contains("absent.toml does not exist");
+        .contains("absent.toml: the file does not exist");
     assertThat(launcher.runCommand(2, "bench", "tiny.toml", "--scale", "0").readErrors())
         .contains("--scale");
     assertThat(

@@ -31,7 +31,8 @@ public record ClientConfig(
     Duration maxBatchDelay,
     int maxPendingRequests) {
   private static final int MAX_CLIENT_NAME_LENGTH = 128;
-  private static final Duration MAX_BATCH_DELAY = Duration.ofMillis(50);
+  static final int MAX_BATCH_DELAY_US = 50_000;
+  private static final Duration MAX_BATCH_DELAY = Duration.ofNanos(1_000L * MAX_BATCH_DELAY_US);
 
   public ClientConfig {
     seeds = List.copyOf(seeds);

@@ -1,5 +1,6 @@
 package dev.quorate.client;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -58,16 +59,17 @@ class ClientConfigTest {
       delimiter = '|',
       textBlock =
           """
-          seed = ["a"]                        | unknown field 'seed'
-          tls.key = "a"                       | unknown field 'tls.key'
-          tls.certificate_file = "a"          | field 'tls.ca_certificate_file' must be a string
-          seeds = "a"                         | field 'seeds' must be an array of strings
+          seed = ["a"]                        | seed: unknown field; expected one of seeds,
+          tls.key = "a"                       | tls.key: unknown field
+          tls.certificate_file = "a"          | tls.ca_certificate_file: required field is missing
+          seeds = "a"                         | seeds: expected an array
           seeds = []                          | seeds must list at least one address
           seeds = ["a:0"]                     | a port from 1 to 65535
           seeds = ["http://a"]                | but is 'http://a'
-          lock_wait_ms = 0                    | lock_wait_ms must be 1 to 3600000 ms
-          lock_wait_ms = 1.5                  | field 'lock_wait_ms' must be a 32-bit integer
-          seeds = [                           | is not valid TOML
+          lock_wait_ms = 0                    | lock_wait_ms: expected an integer in 1..3600000
+          lock_wait_ms = 1.5                  | lock_wait_ms: expected an integer, found 1.5
+          max_batch_delay_us = 50001          | max_batch_delay_us: expected an integer in 0..50000
+          seeds = [                           | invalid TOML at line 1
           """)
   void loadNamesTheFileAndTheError(String content, String expectedMessage) {
     assertThatIllegalArgumentException()
@@ -79,7 +81,22 @@ class ClientConfigTest {
   void loadNamesMissingFile() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ClientConfig.load(directory.resolve("absent.toml")))
-        .withMessageContaining("absent.toml is not readable");
+        .withMessageContaining("absent.toml: the file does not exist");
+  }
+
+  @Test
+  void loadAcceptsByteOrderMark() throws IOException {
+    assertThat(loadConfig("\uFEFFseeds = [\"a\"]\r\n"))
+        .isEqualTo(ClientConfig.builder().setSeeds("a").build());
+  }
+
+  @Test
+  void loadNamesWrongEncoding() throws IOException {
+    Path file = Files.writeString(directory.resolve("client.toml"), "seeds = [\"a\"]", UTF_16);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ClientConfig.load(file))
+        .withMessageEndingWith("client.toml: the file is not UTF-8 text");
   }
 
   private ClientConfig loadConfig(String content) throws IOException {

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.bench;
 
 import dev.quorate.client.ClientConfig;
+import dev.quorate.client.toml.TomlTable;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.TlsCredentials;
@@ -25,7 +26,6 @@ import dev.quorate.testkit.report.HistoryAnalysis;
 import dev.quorate.testkit.report.Report;
 import dev.quorate.testkit.report.TimelinePlot;
 import dev.quorate.testkit.workload.Phase;
-import dev.quorate.testkit.workload.TomlTable;
 import dev.quorate.testkit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;

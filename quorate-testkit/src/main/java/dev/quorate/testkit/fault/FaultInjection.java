@@ -1,5 +1,6 @@
 package dev.quorate.testkit.fault;
 
+import dev.quorate.client.toml.TomlTable;
 import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.testkit.cluster.Tasks;
 import dev.quorate.testkit.history.Catalog;
@@ -9,7 +10,6 @@ import dev.quorate.testkit.report.Interval;
 import dev.quorate.testkit.workload.Fault;
 import dev.quorate.testkit.workload.FaultKind;
 import dev.quorate.testkit.workload.FaultTarget;
-import dev.quorate.testkit.workload.TomlTable;
 import dev.quorate.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.List;

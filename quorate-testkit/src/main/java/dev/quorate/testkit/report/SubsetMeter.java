@@ -1,8 +1,8 @@
 package dev.quorate.testkit.report;
 
+import dev.quorate.client.toml.TomlTable;
 import dev.quorate.testkit.history.TransactionRecord;
 import dev.quorate.testkit.workload.Subset;
-import dev.quorate.testkit.workload.TomlTable;
 import dev.quorate.testkit.workload.TransactionType;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;

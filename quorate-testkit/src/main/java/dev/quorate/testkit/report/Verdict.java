@@ -1,8 +1,8 @@
 package dev.quorate.testkit.report;
 
+import dev.quorate.client.toml.TomlTable;
 import dev.quorate.testkit.workload.Expectations;
 import dev.quorate.testkit.workload.Subset;
-import dev.quorate.testkit.workload.TomlTable;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package dev.quorate.testkit.workload;
 
+import dev.quorate.client.toml.TomlTable;
+
 /**
  * One {@code [[fault]]} entry.
  *

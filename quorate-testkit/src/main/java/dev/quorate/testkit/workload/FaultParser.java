@@ -1,5 +1,6 @@
 package dev.quorate.testkit.workload;
 
+import dev.quorate.client.toml.TomlTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -33,15 +34,17 @@ final class FaultParser {
               faults.size(),
               kind,
               target,
-              entry.drawTimeMs("at_s", 0, random),
-              entry.drawTimeMs("duration_s", 0, random),
+              RangeFields.drawTimeMs(entry, "at_s", 0, random),
+              RangeFields.drawTimeMs(entry, "duration_s", 0, random),
               kind == FaultKind.KILL_WITH_BACKLOG
-                  ? entry.drawCount("backlog_count", 1, Integer.MAX_VALUE, random)
+                  ? RangeFields.drawCount(entry, "backlog_count", 1, Integer.MAX_VALUE, random)
                   : 0,
               kind == FaultKind.CLOCK_STEP
-                  ? entry.drawTimeMs("offset_ms", MIN_OFFSET_MS, random)
+                  ? RangeFields.drawTimeMs(entry, "offset_ms", MIN_OFFSET_MS, random)
                   : 0,
-              kind == FaultKind.SLOW_FSYNC ? entry.drawTimeMs("delay_ms", 0, random) : 0));
+              kind == FaultKind.SLOW_FSYNC
+                  ? RangeFields.drawTimeMs(entry, "delay_ms", 0, random)
+                  : 0));
     }
     return List.copyOf(faults);
   }

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.workload;
 
+import dev.quorate.client.toml.TomlTable;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.HashMap;
@@ -86,9 +87,10 @@ final class Schema {
 
   private void addService(String name, TomlTable entry, double scale, RandomGenerator random) {
     entry.checkFields("databases", "instances");
-    int databaseCount = (int) entry.drawCount("databases", 1, MAX_INSTANCE_COUNT, random);
+    int databaseCount =
+        (int) RangeFields.drawCount(entry, "databases", 1, MAX_INSTANCE_COUNT, random);
     int instanceCount =
-        (int) entry.drawCount("instances", databaseCount, MAX_INSTANCE_COUNT, random);
+        (int) RangeFields.drawCount(entry, "instances", databaseCount, MAX_INSTANCE_COUNT, random);
     unscaledServices.put(name, new Service(services.size(), name, databaseCount, instanceCount));
     if (scale != 1) {
       databaseCount = (int) scaleCount(databaseCount, scale);
@@ -125,10 +127,10 @@ final class Schema {
     long rowCount =
         kind == DistributionKind.UNIQUE
             ? 0
-            : entry.drawCount("row_count", 1, MAX_ROW_COUNT, random);
+            : RangeFields.drawCount(entry, "row_count", 1, MAX_ROW_COUNT, random);
     long hotRowCount =
         kind == DistributionKind.HOT_SET || kind == DistributionKind.MOVING_HOT_SET
-            ? scaleCount(entry.drawCount("hot_row_count", 1, rowCount, random), scale)
+            ? scaleCount(RangeFields.drawCount(entry, "hot_row_count", 1, rowCount, random), scale)
             : 0;
     KeyDistribution distribution =
         switch (kind) {
@@ -141,7 +143,7 @@ final class Schema {
               new KeyDistribution.MovingHotSet(
                   entry.getDouble("hot_share", 0, 1),
                   hotRowCount,
-                  entry.drawTimeMs("move_interval_s", 1, random));
+                  RangeFields.drawTimeMs(entry, "move_interval_s", 1, random));
         };
     long initialValue = entry.hasField("initial_value") ? entry.getLong("initial_value") : 0;
     OptionalLong lowerBound =

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.workload;
 
+import dev.quorate.client.toml.TomlTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -51,11 +52,11 @@ final class TransactionParser {
               types.size(),
               entry.getString("name"),
               entry.getBoolean("scaled", true),
-              entry.getShare("business_rollback_share"),
-              entry.getShare("abandoned_share"),
-              entry.getDurationRange("timeout_ms", 1, DEFAULT_TIMEOUT),
+              getShare(entry, "business_rollback_share"),
+              getShare(entry, "abandoned_share"),
+              RangeFields.getDurationRange(entry, "timeout_ms", 1, DEFAULT_TIMEOUT),
               sourceIndex,
-              entry.getShare("duplicate_share"),
+              getShare(entry, "duplicate_share"),
               parseBranches(entry, schema, sourceBranchCount)));
     }
     return List.copyOf(types);
@@ -75,7 +76,8 @@ final class TransactionParser {
 
   private static List<Branch> parseBranches(
       TomlTable transaction, Schema schema, int sourceBranchCount) {
-    DurationRange thinkTime = transaction.getDurationRange("think_time_ms", 0, DurationRange.ZERO);
+    DurationRange thinkTime =
+        RangeFields.getDurationRange(transaction, "think_time_ms", 0, DurationRange.ZERO);
     List<Branch> branches = new ArrayList<>();
     for (TomlTable entry : transaction.getTables("branches")) {
       entry.checkFields(
@@ -101,16 +103,16 @@ final class TransactionParser {
               table,
               statement,
               entry.hasField("rows")
-                  ? entry.getCountRange("rows", 1, MAX_ROW_COUNT)
+                  ? RangeFields.getCountRange(entry, "rows", 1, MAX_ROW_COUNT)
                   : new CountRange(1, 1),
               statement == Statement.COUNTER_DELTA ? entry.getLong("delta") : 0,
               entry.hasField("value")
                   ? OptionalLong.of(entry.getLong("value"))
                   : OptionalLong.empty(),
               parseKeySource(entry, branches.size(), sourceBranchCount),
-              entry.getDurationRange(
-                  "think_time_ms", 0, branches.isEmpty() ? DurationRange.ZERO : thinkTime),
-              entry.getDurationRange("local_commit_delay_ms", 0, DurationRange.ZERO)));
+              RangeFields.getDurationRange(
+                  entry, "think_time_ms", 0, branches.isEmpty() ? DurationRange.ZERO : thinkTime),
+              RangeFields.getDurationRange(entry, "local_commit_delay_ms", 0, DurationRange.ZERO)));
     }
     if (branches.isEmpty()) {
       throw transaction.createError("branches", "expected at least one branch");
@@ -142,5 +144,10 @@ final class TransactionParser {
     return matcher.group(1).equals("same")
         ? new KeySource.Same(referencedIndex)
         : new KeySource.Pair(referencedIndex);
+  }
+
+  /** Returns a share in 0..1, which is 0 if the field is absent. */
+  private static double getShare(TomlTable entry, String field) {
+    return entry.hasField(field) ? entry.getDouble(field, 0, 1) : 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.workload;
 
+import dev.quorate.client.toml.TomlTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -40,16 +41,19 @@ final class WorkloadParser {
     TomlTable topology = root.getTable("topology");
     int replicaCount =
         topology.hasField("replicas_per_group")
-            ? (int) topology.drawCount("replicas_per_group", 1, MAX_REPLICA_COUNT, random)
+            ? (int)
+                RangeFields.drawCount(topology, "replicas_per_group", 1, MAX_REPLICA_COUNT, random)
             : DEFAULT_REPLICA_COUNT;
     Schema schema = new Schema(root, source.scale(), random);
     List<TransactionType> types = TransactionParser.parseTypes(root, schema);
     List<Phase> phases = parsePhases(root, types, source.scale(), random);
     long durationMs = phases.getLast().getEndMs();
-    if (root.hasField("duration_s") && root.drawTimeMs("duration_s", 1, random) != durationMs) {
+    if (root.hasField("duration_s")
+        && RangeFields.drawTimeMs(root, "duration_s", 1, random) != durationMs) {
       throw root.createError("duration_s", "must equal the sum of the phases, " + durationMs / 1e3);
     }
-    long warmupMs = root.hasField("warmup_s") ? root.drawTimeMs("warmup_s", 0, random) : 0;
+    long warmupMs =
+        root.hasField("warmup_s") ? RangeFields.drawTimeMs(root, "warmup_s", 0, random) : 0;
     if (warmupMs >= durationMs) {
       throw root.createError("warmup_s", "must be less than the duration, " + durationMs / 1e3);
     }
@@ -73,7 +77,7 @@ final class WorkloadParser {
 
   private static void checkOption(String option, @Nullable Double value, double maximum) {
     if (value != null && !(value > 0 && value <= maximum)) {
-      throw new WorkloadException(
+      throw new IllegalArgumentException(
           "%s: expected a positive number of at most %.0f, found %s"
               .formatted(option, maximum, value));
     }
@@ -81,7 +85,7 @@ final class WorkloadParser {
 
   private static Phase applyOverrides(List<Phase> phases, WorkloadSource source) {
     if (phases.size() != 1 || phases.getFirst().getRatePerS() == 0) {
-      throw new WorkloadException(
+      throw new IllegalArgumentException(
           "--rate and --duration need a workload with one phase and a positive rate_per_s, found "
               + phases.size()
               + " phases");
@@ -124,7 +128,11 @@ final class WorkloadParser {
               .map(type -> weights.get(type.index()) * ratePerWeight * (type.scaled() ? scale : 1))
               .toList();
       phases.add(
-          new Phase(startMs, entry.drawTimeMs("duration_s", 1, random), ratePerS, ratesPerS));
+          new Phase(
+              startMs,
+              RangeFields.drawTimeMs(entry, "duration_s", 1, random),
+              ratePerS,
+              ratesPerS));
       startMs = phases.getLast().getEndMs();
     }
     if (phases.isEmpty()) {

@@ -1,8 +1,6 @@
 package dev.quorate.testkit.workload;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
+import dev.quorate.client.toml.TomlTable;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +20,12 @@ public record WorkloadSource(
     return new WorkloadSource(toml, 1, null, null, null);
   }
 
-  /** Returns the text of {@code file}, or throws {@link WorkloadException}. */
+  /** Returns the text of {@code file}, or throws {@link IllegalArgumentException}. */
   public static String readText(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (NoSuchFileException e) {
-      throw new WorkloadException("workload file " + file + " does not exist", e);
-    } catch (IOException e) {
-      throw new WorkloadException("cannot read workload file " + file + ": " + e, e);
-    }
+    return TomlTable.readText(file);
   }
 
-  /** Parses, validates and scales the workload, or throws {@link WorkloadException}. */
+  /** Parses, validates and scales the workload, or throws {@link IllegalArgumentException}. */
   public Workload parseWorkload() {
     return WorkloadParser.parseWorkload(this);
   }

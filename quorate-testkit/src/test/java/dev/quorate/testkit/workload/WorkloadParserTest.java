@@ -111,7 +111,7 @@ class WorkloadParserTest {
     String toml = readWorkload("checkout_faults.toml").replace(original, replacement);
 
     assertThatThrownBy(() -> WorkloadSource.fromText(toml).parseWorkload())
-        .isInstanceOf(WorkloadException.class)
+        .isInstanceOf(IllegalArgumentException.class)
         .hasMessageStartingWith(expectedMessage);
   }
 

@@ -8,7 +8,6 @@ import dev.quorate.testkit.cluster.Json;
 import dev.quorate.testkit.cluster.Workspace;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.workload.Workload;
-import dev.quorate.testkit.workload.WorkloadException;
 import dev.quorate.testkit.workload.WorkloadSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -110,7 +109,7 @@ public final class SeataBenchCommand implements Callable<Integer> {
     Workload workload;
     try {
       workload = parseWorkload();
-    } catch (WorkloadException | IllegalArgumentException e) {
+    } catch (IllegalArgumentException e) {
       System.err.println("bench-seata: " + e.getMessage());
       return CommandLine.ExitCode.USAGE;
     }

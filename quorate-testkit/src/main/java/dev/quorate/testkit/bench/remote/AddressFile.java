@@ -1,5 +1,6 @@
 package dev.quorate.testkit.bench.remote;
 
+import dev.quorate.client.toml.TomlTable;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.TlsConfig;
@@ -10,8 +11,6 @@ import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.cluster.ClusterFiles;
 import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.history.Catalog;
-import dev.quorate.testkit.workload.TomlTable;
-import dev.quorate.testkit.workload.WorkloadException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,39 +36,35 @@ public record AddressFile(
 
   /** Reads and validates {@code file}, or throws {@link IllegalArgumentException}. */
   public static AddressFile readFile(Path file) {
-    try {
-      TomlTable table =
-          TomlTable.parseDocument(Files.readString(file))
-              .checkFields("cluster_directory", "coordinators", "services", "load", "control_port");
-      List<String> loadHosts = table.getStrings("load").stream().distinct().toList();
-      if (loadHosts.isEmpty()) {
-        throw table.createError("load", "expected at least one host");
-      }
-      Path clusterDirectory =
-          file.toAbsolutePath()
-              .resolveSibling(
-                  table.hasField("cluster_directory")
-                      ? table.getString("cluster_directory")
-                      : "cluster");
-      AddressFile addresses =
-          new AddressFile(
-              new ClusterFiles(clusterDirectory.normalize()),
-              table.getStrings("coordinators").stream().map(Address::parse).toList(),
-              table.hasField("services") ? table.getStrings("services") : loadHosts,
-              loadHosts,
-              table.hasField("control_port")
-                  ? (int) table.getDouble("control_port", 1, 65_535)
-                  : DEFAULT_CONTROL_PORT);
-      if (addresses.serviceHosts().isEmpty()) {
-        throw table.createError("services", "expected at least one host");
-      }
-      addresses.listHostNames().forEach(addresses::getControlAddress);
-      return addresses;
-    } catch (IOException e) {
-      throw new IllegalArgumentException("cannot read address file " + file + ": " + e, e);
-    } catch (WorkloadException | IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    return TomlTable.readFile(file, table -> parseAddresses(table, file));
+  }
+
+  private static AddressFile parseAddresses(TomlTable table, Path file) {
+    table.checkFields("cluster_directory", "coordinators", "services", "load", "control_port");
+    List<String> loadHosts = table.getStrings("load").stream().distinct().toList();
+    if (loadHosts.isEmpty()) {
+      throw table.createError("load", "expected at least one host");
     }
+    Path clusterDirectory =
+        file.toAbsolutePath()
+            .resolveSibling(
+                table.hasField("cluster_directory")
+                    ? table.getString("cluster_directory")
+                    : "cluster");
+    AddressFile addresses =
+        new AddressFile(
+            new ClusterFiles(clusterDirectory.normalize()),
+            table.getStrings("coordinators").stream().map(Address::parse).toList(),
+            table.hasField("services") ? table.getStrings("services") : loadHosts,
+            loadHosts,
+            table.hasField("control_port")
+                ? table.getInteger("control_port", 1, 65_535)
+                : DEFAULT_CONTROL_PORT);
+    if (addresses.serviceHosts().isEmpty()) {
+      throw table.createError("services", "expected at least one host");
+    }
+    addresses.listHostNames().forEach(addresses::getControlAddress);
+    return addresses;
   }
 
   /** Returns the names of all machines, the controller's first. */

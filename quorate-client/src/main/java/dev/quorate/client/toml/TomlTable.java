@@ -1,20 +1,28 @@
-package dev.quorate.testkit.workload;
+package dev.quorate.client.toml;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.random.RandomGenerator;
+import java.util.function.Function;
 
-/** Typed access to one TOML table. Every error names the full path of the field. */
+/**
+ * Typed access to one TOML table. Every error is an {@link IllegalArgumentException} that names the
+ * full path of the field.
+ */
 public final class TomlTable {
-  private static final double MAX_DURATION_MS = 1e12;
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final JsonNode node;
   private final String path;
@@ -24,13 +32,38 @@ public final class TomlTable {
     this.path = path;
   }
 
+  /** Returns what {@code parser} makes of the root table of {@code file}. Errors name the file. */
+  public static <T> T readFile(Path file, Function<TomlTable, T> parser) {
+    String toml = readText(file);
+    try {
+      return parser.apply(parseDocument(toml));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the content of {@code file} without parsing it. Errors name the file. */
+  public static String readText(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException(file + ": the file does not exist", e);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + ": the file is not UTF-8 text", e);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(file + ": the file is not readable: " + e, e);
+    }
+  }
+
   /** Parses a TOML document and returns its root table. */
   public static TomlTable parseDocument(String toml) {
     try {
-      return new TomlTable(new TomlMapper().readTree(toml), "");
+      String text = toml.startsWith(BYTE_ORDER_MARK) ? toml.substring(1) : toml;
+      return new TomlTable(new TomlMapper().readTree(text), "");
     } catch (JsonProcessingException e) {
       String position = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-      throw new WorkloadException("invalid TOML" + position + ": " + e.getOriginalMessage(), e);
+      throw new IllegalArgumentException(
+          "invalid TOML" + position + ": " + e.getOriginalMessage(), e);
     }
   }
 
@@ -60,8 +93,8 @@ public final class TomlTable {
     return node.has(field);
   }
 
-  public WorkloadException createError(String field, String problem) {
-    return new WorkloadException(path + field + ": " + problem);
+  public IllegalArgumentException createError(String field, String problem) {
+    return new IllegalArgumentException(path + field + ": " + problem);
   }
 
   /** Returns a nested table, which is empty if the field is absent. */
@@ -122,6 +155,10 @@ public final class TomlTable {
     return node.path(field).asBoolean(defaultValue);
   }
 
+  public int getInteger(String field, int minimum, int maximum) {
+    return (int) toLong(getRequired(field), field, minimum, maximum);
+  }
+
   public long getLong(String field) {
     return toLong(getRequired(field), field, Long.MIN_VALUE, Long.MAX_VALUE);
   }
@@ -130,49 +167,16 @@ public final class TomlTable {
     return toDouble(getRequired(field), field, minimum, maximum);
   }
 
-  /** Returns a share in 0..1, which is 0 if the field is absent. */
-  double getShare(String field) {
-    return hasField(field) ? getDouble(field, 0, 1) : 0;
+  /** Returns the two bounds of a range {@code [a, b]} of integers. One integer is both bounds. */
+  public List<Long> getLongBounds(String field, long minimum, long maximum) {
+    return getBounds(field).stream().map(bound -> toLong(bound, field, minimum, maximum)).toList();
   }
 
-  CountRange getCountRange(String field, int minimum, int maximum) {
-    List<JsonNode> bounds = getBounds(field);
-    return new CountRange(
-        (int) toLong(bounds.getFirst(), field, minimum, maximum),
-        (int) toLong(bounds.getLast(), field, minimum, maximum));
-  }
-
-  /** Reads a field in milliseconds, or returns {@code defaultValue} if it is absent. */
-  DurationRange getDurationRange(String field, double minimumMs, DurationRange defaultValue) {
-    if (!hasField(field)) {
-      return defaultValue;
-    }
-    List<JsonNode> bounds = getBounds(field);
-    return new DurationRange(
-        Math.round(1e3 * toDouble(bounds.getFirst(), field, minimumMs, MAX_DURATION_MS)),
-        Math.round(1e3 * toDouble(bounds.getLast(), field, minimumMs, MAX_DURATION_MS)));
-  }
-
-  /** Reads a count that is used once, so a range is drawn now. */
-  long drawCount(String field, long minimum, long maximum, RandomGenerator random) {
-    List<JsonNode> bounds = getBounds(field);
-    return random.nextLong(
-        toLong(bounds.getFirst(), field, minimum, maximum),
-        toLong(bounds.getLast(), field, minimum, maximum) + 1);
-  }
-
-  /** Reads a time that is used once, in the unit of the field's suffix, so a range is drawn now. */
-  long drawTimeMs(String field, long minimumMs, RandomGenerator random) {
-    double unitMs = field.endsWith("_ms") ? 1 : 1000;
-    long[] boundsMs =
-        getBounds(field).stream()
-            .mapToLong(
-                bound ->
-                    Math.round(
-                        unitMs
-                            * toDouble(bound, field, minimumMs / unitMs, MAX_DURATION_MS / unitMs)))
-            .toArray();
-    return random.nextLong(boundsMs[0], boundsMs[1] + 1);
+  /** Returns the two bounds of a range {@code [a, b]} of numbers. One number is both bounds. */
+  public List<Double> getDoubleBounds(String field, double minimum, double maximum) {
+    return getBounds(field).stream()
+        .map(bound -> toDouble(bound, field, minimum, maximum))
+        .toList();
   }
 
   private List<JsonNode> getBounds(String field) {
