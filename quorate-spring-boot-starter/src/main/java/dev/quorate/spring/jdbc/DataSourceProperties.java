@@ -19,6 +19,7 @@ public record DataSourceProperties(
     @DefaultValue List<ReservableColumn> reservableColumns,
     @DefaultValue List<String> excludedTables,
     @DefaultValue List<String> tablesWithSafeTriggers,
+    @DefaultValue List<String> safeFunctions,
     boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
@@ -43,6 +44,7 @@ public record DataSourceProperties(
         column -> builder.addReservableColumn(column.table, column.column, column.lowerBound));
     excludedTables.forEach(builder::excludeTable);
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
+    safeFunctions.forEach(builder::declareFunctionSafe);
     if (strict) {
       builder.enableStrictMode();
     }
