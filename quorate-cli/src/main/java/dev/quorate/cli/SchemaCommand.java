@@ -11,7 +11,7 @@ import picocli.CommandLine.Spec;
 /** Prints DDL for databases in which the service's account may not create tables. */
 @Command(
     name = "schema",
-    description = "Prints the SQL that creates Quorate's tables in a service's database.")
+    description = "Print the SQL that creates Quorate's tables in a service's database.")
 final class SchemaCommand implements Runnable {
   @Spec
   @SuppressWarnings("NullAway.Init")

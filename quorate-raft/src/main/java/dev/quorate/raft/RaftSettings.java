@@ -57,18 +57,6 @@ public record RaftSettings(
         snapshotThresholdBytes);
   }
 
-  public RaftSettings withSnapshotThresholdBytes(long thresholdBytes) {
-    return new RaftSettings(
-        heartbeatIntervalMs,
-        electionTimeoutMs,
-        maxBatchBytes,
-        maxInFlightBytes,
-        maxUnappliedBytes,
-        maxRetainedBytes,
-        maxCatchUpBytes,
-        thresholdBytes);
-  }
-
   /** Returns how long a leader continues without hearing from a quorum. */
   long getQuorumTimeoutMs() {
     return electionTimeoutMs * 5L / 2;

@@ -11,10 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeConfigFileTest {
   private static final String MINIMAL =
@@ -34,6 +37,10 @@ class NodeConfigFileTest {
   private static final ClusterConfig CLUSTER =
       new ClusterConfig("shop", 12, 1, List.of(new NodeEndpoint(1, Address.parse("localhost"))));
 
+  /** A row of the manual with field names and their literal defaults. */
+  private static final Pattern DEFAULT_ROW =
+      Pattern.compile("(?m)^\\| (`[^|]+`) \\| ([0-9, ]+|true|false|`[^|]+`) \\|");
+
   @TempDir Path directory;
 
   @Test
@@ -48,6 +55,26 @@ class NodeConfigFileTest {
     NodeConfigFile.write(NodeConfig.create(1, Path.of("data"), CLUSTER), file);
 
     assertThat(file).hasContent(MINIMAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"runtime", "coordinator", "raft", "storage"})
+  void documentedDefaultsAreTheDefaults(String tableName) throws IOException {
+    String section =
+        Files.readString(Path.of("../docs/configuration.md"))
+            .split(Pattern.quote("## `[" + tableName + "]`"), -1)[1]
+            .split("\n## ", -1)[0];
+    StringBuilder settings = new StringBuilder();
+    for (MatchResult row : DEFAULT_ROW.matcher(section).results().toList()) {
+      String[] fields = row.group(1).replace("`", "").split(", ", -1);
+      String[] values = row.group(2).replace("`", "").split(", ", -1);
+      for (int index = 0; index < fields.length; index++) {
+        settings.append(fields[index]).append(" = ").append(values[index]).append('\n');
+      }
+    }
+
+    assertThat(settings).isNotEmpty();
+    assertThat(readText(MINIMAL + "[" + tableName + "]\n" + settings)).isEqualTo(readText(MINIMAL));
   }
 
   @Test
