@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Borrows connections from a pool and tracks whether the database is reachable. Thread-safe. */
 public final class SessionSource {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long OUTAGE_ASSUMPTION_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int PROBE_TIMEOUT_SECONDS = 2;
   private static final int MAX_KNOWN_CONNECTION_COUNT = 4_096;
 
@@ -41,7 +42,12 @@ public final class SessionSource {
       new ConcurrentHashMap<>();
 
   private final Lock probeLock = new ReentrantLock();
-  private volatile boolean isOutageAssumed;
+
+  /**
+   * Until then callers do not wait for a probe. It expires, because an idle database may recover.
+   */
+  private volatile long outageAssumedUntilNanos = System.nanoTime();
+
   private long nextProbeNanos = System.nanoTime();
   private volatile @Nullable SQLException connectionFailure;
 
@@ -61,8 +67,7 @@ public final class SessionSource {
       connection = pool.getConnection();
       return new Session(connection, dialect, initializeOnce(connection).orElse(null));
     } catch (SQLException failure) {
-      // A pool reports exhaustion as a transient failure without a cause; that is no outage.
-      if (!(failure instanceof SQLTransientConnectionException) || failure.getCause() != null) {
+      if (!isPoolExhausted(failure)) {
         connectionFailure = failure;
       }
       closeAfterFailure(connection, failure);
@@ -73,7 +78,9 @@ public final class SessionSource {
   /** Classifies {@code failure}, and remembers a lost connection for {@link #checkAvailable}. */
   public FailureKind recordFailure(SQLException failure) {
     FailureKind kind = dialect.classifyFailure(failure);
-    if (kind == FailureKind.CONNECTION && !(failure instanceof KnownOutageException)) {
+    if (kind == FailureKind.CONNECTION
+        && !(failure instanceof KnownOutageException)
+        && !isPoolExhausted(failure)) {
       connectionFailure = failure;
     }
     return kind;
@@ -100,29 +107,43 @@ public final class SessionSource {
     }
   }
 
+  /**
+   * A pool reports exhaustion as a transient failure without a cause or a state; that is no outage.
+   */
+  private static boolean isPoolExhausted(SQLException failure) {
+    return failure instanceof SQLTransientConnectionException
+        && failure.getCause() == null
+        && failure.getSQLState() == null;
+  }
+
   private boolean tryStartProbe() {
     try {
+      boolean isOutageAssumed = System.nanoTime() - outageAssumedUntilNanos < 0;
       if (probeLock.tryLock(isOutageAssumed ? 0 : PROBE_INTERVAL_NANOS, TimeUnit.NANOSECONDS)) {
         return true;
       }
-      isOutageAssumed = true;
+      assumeOutage();
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
     return false;
   }
 
+  private void assumeOutage() {
+    outageAssumedUntilNanos = System.nanoTime() + OUTAGE_ASSUMPTION_NANOS;
+  }
+
   private void probeDatabase() {
     try (Connection connection = pool.getConnection()) {
       if (connection.isValid(PROBE_TIMEOUT_SECONDS)) {
         connectionFailure = null;
-        isOutageAssumed = false;
+        outageAssumedUntilNanos = System.nanoTime();
         return;
       }
     } catch (SQLException failure) {
       connectionFailure = failure;
     }
-    isOutageAssumed = true;
+    assumeOutage();
     nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
   }
 

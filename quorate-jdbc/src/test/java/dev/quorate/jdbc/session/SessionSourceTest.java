@@ -10,6 +10,7 @@ import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,21 @@ class SessionSourceTest {
 
       assertThat(failure.getMessage()).containsOnlyOnce("unreachable");
       assertThat(failure.getCause()).hasNoCause();
+    }
+  }
+
+  @Test
+  void poolExhaustionIsNoOutage() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
+      Connection connection = database.getConnection();
+      Dialect dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+      HikariDataSource closedPool = new HikariDataSource();
+      closedPool.close();
+      SessionSource sessions = new SessionSource(closedPool, dialect, Duration.ofSeconds(10));
+
+      sessions.recordFailure(new SQLTransientConnectionException("Connection is not available"));
+
+      assertThat(catchThrowable(sessions::checkAvailable)).isNull();
     }
   }
 }
