@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Sampler implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(500);
+  private static final Duration CLOCK_INTERVAL = Duration.ofSeconds(5);
 
   private final Deployment deployment;
   private final ClusterObserver observer;
@@ -39,8 +40,19 @@ final class Sampler implements AutoCloseable {
     this.deployment = deployment;
     this.observer = observer;
     // The polls also tell each machine that the controller is alive.
-    deployment.machines().forEach(machine -> repeatInBackground(() -> pollMachine(machine)));
-    repeatInBackground(this::pollBacklogs);
+    deployment
+        .machines()
+        .forEach(machine -> repeatInBackground(INTERVAL, () -> pollMachine(machine)));
+    repeatInBackground(INTERVAL, this::pollBacklogs);
+    // The checks compare times from different machines, whose clocks drift by about 20 ms in 15
+    // minutes.
+    deployment.selectMachines(HostPlan::hasWorkers).stream()
+        .skip(1)
+        .forEach(
+            machine ->
+                repeatInBackground(
+                    CLOCK_INTERVAL,
+                    () -> machine.getHost().setClockOffsetUs(machine.measureClockOffsetUs())));
   }
 
   /** Polls the worker machines now, or throws {@link ProcessException}. */
@@ -125,7 +137,7 @@ final class Sampler implements AutoCloseable {
     return statesByHost.values().stream().map(HostState::counters).mapToLong(counter).sum();
   }
 
-  private void repeatInBackground(Runnable poll) {
+  private void repeatInBackground(Duration interval, Runnable poll) {
     Thread.ofPlatform()
         .name("sampler")
         .daemon()
@@ -137,7 +149,7 @@ final class Sampler implements AutoCloseable {
                 } catch (ProcessException e) {
                   LoggerFactory.getLogger(Sampler.class).debug("Sampling failed", e);
                 }
-                Tasks.sleepFor(INTERVAL);
+                Tasks.sleepFor(interval);
               }
             });
   }

@@ -20,10 +20,19 @@ public final class HistoryClock {
   private static final int CALIBRATION_SAMPLE_COUNT = 200;
   private static final long ORIGIN_NS = measureOriginNs() + 1_000 * OFFSET_US;
 
+  private static volatile long driftCorrectionUs;
+
   private HistoryClock() {}
 
+  /**
+   * Replaces the offset that the process started with, because the clocks of machines drift apart.
+   */
+  public static void setOffsetUs(long offsetUs) {
+    driftCorrectionUs = offsetUs - OFFSET_US;
+  }
+
   public static long getTimeUs() {
-    return (ORIGIN_NS + System.nanoTime()) / 1_000;
+    return (ORIGIN_NS + System.nanoTime()) / 1_000 + driftCorrectionUs;
   }
 
   /** A delay between the two clock readings only lowers a sample, so the highest is the best. */

@@ -32,6 +32,11 @@ public interface Host extends LoadControl {
    */
   Map<Integer, Address> startWorkers(long clockOffsetUs);
 
+  /**
+   * Updates the offset of {@link #startWorkers} in the running processes, without waiting for them.
+   */
+  void setClockOffsetUs(long clockOffsetUs);
+
   void applyNodeFault(int faultIndex, FaultStage stage, int nodeId);
 
   /** Returns the new addresses of the instances that the step restarted. */

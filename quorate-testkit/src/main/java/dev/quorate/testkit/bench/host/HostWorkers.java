@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.server.config.Address;
 import dev.quorate.testkit.bench.worker.LoadMain;
 import dev.quorate.testkit.bench.worker.LoadProcessControl;
+import dev.quorate.testkit.bench.worker.ParticipantControl;
 import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.cluster.ManagedProcess;
 import dev.quorate.testkit.cluster.Tasks;
@@ -54,6 +55,18 @@ final class HostWorkers {
     Tasks.runInParallel(serviceProcesses, process -> addresses.putAll(process.startInstances()));
     Tasks.awaitTask(loadStart);
     return addresses;
+  }
+
+  /**
+   * A paused process applies it when it resumes, and a killed one misses it until the next call.
+   */
+  void setClockOffsetUs(long clockOffsetUs) {
+    streamProcesses()
+        .flatMap(process -> process.findControl().stream())
+        .forEach(
+            control -> {
+              var _ = Tasks.startTask(() -> control.setClockOffsetUs(clockOffsetUs));
+            });
   }
 
   LoadProcessControl getLoadControl() {
@@ -113,7 +126,7 @@ final class HostWorkers {
         + streamProcesses().mapToLong(process -> process.measureUsage().cpuTimeUs()).sum();
   }
 
-  Stream<ManagedProcess<?>> streamProcesses() {
+  Stream<ManagedProcess<? extends ParticipantControl>> streamProcesses() {
     return Stream.concat(
         serviceProcesses.stream().map(ServiceProcess::getProcess), Stream.ofNullable(loadProcess));
   }

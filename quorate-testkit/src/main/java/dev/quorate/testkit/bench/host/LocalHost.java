@@ -89,6 +89,11 @@ public final class LocalHost implements Host {
   }
 
   @Override
+  public void setClockOffsetUs(long clockOffsetUs) {
+    workers.setClockOffsetUs(clockOffsetUs);
+  }
+
+  @Override
   public void setInstanceAddresses(Map<Integer, Address> addresses) {
     workers.getLoadControl().setInstanceAddresses(addresses);
   }

@@ -35,7 +35,13 @@ import javax.sql.DataSource;
  * database share a connection pool.
  */
 public final class ServiceHost implements ParticipantHost {
-  private static final long POOL_TIMEOUT_MS = 5_000;
+  /**
+   * Well below the workloads' transaction timeout. Otherwise a saturated database runs only
+   * branches that have timed out in the queue, and never recovers.
+   */
+  private static final long POOL_TIMEOUT_MS = 2_000;
+
+  private static final long CONNECT_TIMEOUT_MS = 5_000;
   private static final long RECONNECT_INTERVAL_NS = 100_000_000;
   private static final int CHECKPOINT_THREAD_COUNT = 4;
 
@@ -118,7 +124,7 @@ public final class ServiceHost implements ParticipantHost {
    * outage by as much. Retrying within one attempt keeps that delay short.
    */
   private static Connection connectWithRetries(SqlDatabase database) throws SQLException {
-    long deadlineNs = System.nanoTime() + 1_000_000 * POOL_TIMEOUT_MS;
+    long deadlineNs = System.nanoTime() + 1_000_000 * CONNECT_TIMEOUT_MS;
     while (true) {
       try {
         return database.openConnection();
