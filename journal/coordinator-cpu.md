@@ -1,0 +1,34 @@
+# CPU per checkout in the coordinator
+
+**Roofline.** A four-branch checkout is 19 commands (begin, 4 acquires, 4 syncs, 4 votes, decide, 4 resolves, forget) and
+505 bytes of log, applied on three replicas: 57 applications. At two cache misses of 100 ns each, that is 11 µs. The
+leader handles 10 client requests and 12 commands between groups. With 10 or more requests per packet, the kernel adds
+about 15 µs. So about 30 µs is reachable, and the first saturated runs took 85 to 119 µs.
+
+**Profile** at 30,000/s on saturated loops: applying entries 26%, socket writes 12%, JIT compilers 12% (40 s after the
+start), Protocol Buffers parsing 8%, log 6%, collector 6%. It is flat below that.
+
+To see the logic alone, leaders and followers of three groups ran on one thread with no I/O, old and new side by side on a
+busy machine.
+
+| Step | CPU per checkout | Allocation | Log |
+|---|---|---|---|
+| A message per command, an object per member | 25.6 to 31.6 µs | 18.2 KB | 518 B |
+| Sync, vote, resolve and acquire as words in a `bytes` field | Within noise of the above | 14.3 KB | 515 B |
+| And members in one `long` array, smaller initial tables, no copy of keys that are all new | 18.9 to 19.9 µs | 13.7 KB | 505 B |
+
+**The wrong guess** was allocation. Message objects and their builders were half of it, yet removing them gained no
+measurable time (that step was measured with 12 groups on the thread: 26 to 36 µs against 30 to 38). The time goes to cache
+misses in hash tables and the records behind them. On a saturated node one lookup of a transaction took about 330 ns, and
+those lookups were 27% of the process. The cost also feeds back: higher latency means more transactions in flight, a larger
+working set and slower lookups.
+
+| JVM setting (8 cores, 30,000/s, single runs) | Default | With it | Verdict |
+|---|---|---|---|
+| A 64 MB young generation | 103 µs | 91 µs | Not adopted: on 32 cores, 128 MB gave 80 against 87 µs but twice the p99 |
+| Parallel collector, 256 MB young | 112 µs, p99 1,424 ms | 104 µs, p99 245 ms | Not adopted: a full collection under a backlog of millions would cause elections |
+| Less inlining, for a faster warm-up | 123 µs | 115 µs | Within noise |
+
+**Next.** Transaction ids are dense, so a ring indexed by sequence would replace the hash table and keep live transactions
+in adjacent cache lines. Placing ids in the existing table by identity does not work: linear probing makes removal from a
+dense run linear in its length. Participations could be flat arrays likewise. Followers could apply in larger batches.
