@@ -69,7 +69,7 @@ final class DatabaseFailureTest {
     }
     refusesConnections.set(false);
     createWait()
-        .ignoreException(SQLTransientConnectionException.class)
+        .ignoreExceptionsInstanceOf(SQLTransientConnectionException.class)
         .untilAsserted(this::commitUpdate);
   }
 
