@@ -37,3 +37,19 @@ every table of `information_schema` itself.
 Excluding the system schemas cut that query from about 6 ms to 1.7 ms. Now one caller also reloads ahead of the
 expiry while the others keep the old definitions, and a cold table is loaded by one thread. The three changes were
 not measured separately under load.
+
+## Killing a database server
+
+All runs are `checkout_database_faults.toml --scale 0.025` (1,000 checkouts/s, fsync on, loopback) on a machine that
+other work kept at a load average of 40 to 90. Every run had zero safety violations.
+
+| Run | Result |
+|---|---|
+| PostgreSQL | No commit for 4.1 s after the server was back: HikariCP's reconnect backoff had grown to 5 s. The logs also showed 42,000-character messages, because each failed branch became the cause of the next |
+| PostgreSQL, both fixed | Passed: commit share 1, longest outage 134 ms |
+| MariaDB, twice | The catalog stalls above |
+| MariaDB, with the early reload | Commit share 0.36. The order service's 8 connections had 1,900 waiters, and with a pool timeout equal to the transaction timeout it served only branches that were about to expire |
+| MariaDB, 16 connections, confined to 12 cores shared with other work | Commit share 0.29, overloaded from the first second |
+
+So MariaDB has not passed this workload's expectations yet; it needs a run with about seven free cores. The collapse is
+real, though: a service that queues for its pool as long as the transaction may live does not recover from overload.
