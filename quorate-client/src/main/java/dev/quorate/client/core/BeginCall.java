@@ -29,7 +29,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   }
 
   @Override
-  void route(Dispatcher dispatcher, long nowNanos) {
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
     if (dispatcher.tryAdmitTransaction(submitNanos, nowNanos)) {
       moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
     } else {

@@ -162,7 +162,7 @@ final class BranchHandle implements Branch {
   private boolean awaitAcquire(
       Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys, int waitMs) {
     try {
-      return dispatcher.await(
+      return dispatcher.awaitResult(
           () -> startAcquire(writeKeys, reservationKeys, waitMs, Function.identity()));
     } catch (QuorateException e) {
       requestRollbackOnce(); // An interrupt ends the wait, but not the call.

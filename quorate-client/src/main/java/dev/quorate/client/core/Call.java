@@ -26,10 +26,10 @@ abstract class Call implements Task {
   @Override
   public final void start(Dispatcher dispatcher, long nowNanos) {
     startNanos = nowNanos;
-    route(dispatcher, nowNanos);
+    routeToGroup(dispatcher, nowNanos);
   }
 
-  void route(Dispatcher dispatcher, long nowNanos) {
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
     dispatcher.getSession(groupId).submit(this, nowNanos);
   }
 

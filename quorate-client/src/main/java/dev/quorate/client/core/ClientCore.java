@@ -57,7 +57,7 @@ public final class ClientCore implements QuorateClient {
   public GlobalTransaction begin(Duration timeout) {
     BeginCall call = createBeginCall(timeout);
     TransactionHandle transaction =
-        (TransactionHandle) dispatcher.await(() -> call.submitTo(dispatcher));
+        (TransactionHandle) dispatcher.awaitResult(() -> call.submitTo(dispatcher));
     transaction.bindToThread();
     return transaction;
   }
@@ -69,7 +69,7 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public Outcome queryOutcome(long transactionId) {
-    return dispatcher.await(() -> queryOutcomeAsync(transactionId));
+    return dispatcher.awaitResult(() -> queryOutcomeAsync(transactionId));
   }
 
   @Override
@@ -98,7 +98,7 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public Resource openResource(ResourceName name, PhaseTwoHandler handler) {
-    ResourceRoute route = ResourceRoute.compute(name, dispatcher.getGroupCount());
+    ResourceRoute route = ResourceRoute.computeRoute(name, dispatcher.getGroupCount());
     dispatcher.submit(
         (ignored, nowNanos) -> {
           dispatcher.getHomeGroupSelector().preferResourceGroup(route.groupId());

@@ -30,7 +30,7 @@ final class ClusterView {
     clusterId = welcome.getClusterId();
     groupCount = welcome.getTopology().getGroupsCount();
     seeds = config.seeds();
-    update(welcome.getTopology());
+    updateTopology(welcome.getTopology());
   }
 
   String getClusterId() {
@@ -41,7 +41,7 @@ final class ClusterView {
     return groupCount;
   }
 
-  void update(Topology topology) {
+  void updateTopology(Topology topology) {
     for (NodeAddress node : topology.getNodesList()) {
       nodeAddresses.put(node.getNodeId(), new ServerAddress(node.getHost(), node.getPort()));
     }

@@ -49,7 +49,7 @@ final class DecideCall extends FutureCall<Void> {
   static void awaitDecision(
       Dispatcher dispatcher, long transactionId, Supplier<CompletableFuture<Void>> decision) {
     try {
-      dispatcher.await(decision);
+      dispatcher.awaitResult(decision);
     } catch (QuorateException e) {
       throw e.getCode() == ErrorCode.INTERRUPTED
           ? new OutcomeUnknownException(transactionId, e)
@@ -58,9 +58,9 @@ final class DecideCall extends FutureCall<Void> {
   }
 
   @Override
-  void route(Dispatcher dispatcher, long nowNanos) {
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
     if (TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()) {
-      super.route(dispatcher, nowNanos);
+      super.routeToGroup(dispatcher, nowNanos);
     } else {
       handleFailure(
           new QuorateException(ErrorCode.INVALID_REQUEST, "This cluster did not issue the id"));

@@ -90,7 +90,7 @@ final class Dispatcher {
   /** Hands {@code task} to the event loop, or fails it if the client is closed. Thread-safe. */
   void submit(Task task) {
     mailbox.add(task);
-    // Read after the add: either this thread or terminate() sees the task.
+    // Read after the add: either this thread or finishClosing() sees the task.
     if (isClosed) {
       failQueuedTasks();
     } else {
@@ -99,7 +99,7 @@ final class Dispatcher {
   }
 
   /** Starts an operation and blocks until it completes. */
-  <T extends @Nullable Object> T await(Supplier<CompletableFuture<T>> operation) {
+  <T extends @Nullable Object> T awaitResult(Supplier<CompletableFuture<T>> operation) {
     return awaitResult(environment, operation);
   }
 
@@ -136,7 +136,7 @@ final class Dispatcher {
   /** Terminates without sending anything more. Thread-safe. */
   void startAbort() {
     isClosed = true;
-    environment.execute(this::terminate);
+    environment.execute(this::finishClosing);
   }
 
   /** Returns whether the loop keeps up well enough to begin what was submitted at that time. */
@@ -214,11 +214,11 @@ final class Dispatcher {
         mailbox.isEmpty()
             && sessions.stream().noneMatch(session -> session.hasCall(Call::isAwaitedOnClose));
     if (isDrained || nowNanos >= closeDeadlineNanos) {
-      terminate();
+      finishClosing();
     }
   }
 
-  private void terminate() {
+  private void finishClosing() {
     isClosed = true;
     for (GroupSession session : sessions) {
       session.getTracker().disconnect();

@@ -128,7 +128,7 @@ final class GroupSession implements LeaderTracker.Listener {
     }
     if (!tracker.isAvailable()) {
       // Writing to a suspected leader would grow the socket's queue without a bound.
-      tracker.search(nowNanos);
+      tracker.searchForLeader(nowNanos);
     } else if (nowNanos < holdUntilNanos) {
       scheduleHoldTimer(holdUntilNanos - nowNanos);
     } else {
@@ -149,7 +149,7 @@ final class GroupSession implements LeaderTracker.Listener {
       tracker.pingIfSilent(
           nowNanos,
           hasCall(call -> !call.isLongPoll()) ? PING_INTERVAL_NANOS : POLL_PING_INTERVAL_NANOS);
-      tracker.search(nowNanos);
+      tracker.searchForLeader(nowNanos);
     } else if (nowNanos - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
       lastUseNanos = nowNanos;
       tracker.disconnect();

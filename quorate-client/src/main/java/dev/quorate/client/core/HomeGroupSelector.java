@@ -60,7 +60,7 @@ final class HomeGroupSelector {
   GroupSession selectSession(long nowNanos) {
     if (currentGroupId != preferredGroupId && nowNanos - lastMoveNanos >= RETURN_DELAY_NANOS) {
       LeaderTracker preferred = sessions.apply(preferredGroupId).getTracker();
-      preferred.search(nowNanos);
+      preferred.searchForLeader(nowNanos);
       if (preferred.isAvailable()) {
         currentGroupId = preferredGroupId;
       }

@@ -145,7 +145,7 @@ final class LeaderTracker {
   }
 
   /** Starts a round of probes if no leader is available and the backoff has elapsed. */
-  void search(long nowNanos) {
+  void searchForLeader(long nowNanos) {
     if (isAvailable() || nowNanos < nextRoundNanos) {
       return;
     }
@@ -165,7 +165,7 @@ final class LeaderTracker {
     }
   }
 
-  /** Closes all connections. The next {@link #search} starts without a backoff. */
+  /** Closes all connections. The next {@link #searchForLeader} starts without a backoff. */
   void disconnect() {
     endSearch();
     closeLeader();
@@ -248,7 +248,7 @@ final class LeaderTracker {
     public void handleWelcome(Welcome welcome) {
       if (welcome.getRefusal().isEmpty()) {
         nodeId = welcome.getNodeId();
-        view.update(welcome.getTopology());
+        view.updateTopology(welcome.getTopology());
         connection.send(RequestBatch.getDefaultInstance());
       } else {
         handleClosed("refused: " + welcome.getRefusal());
@@ -296,7 +296,7 @@ final class LeaderTracker {
     }
 
     private void followRedirect(Redirect redirect) {
-      view.update(redirect.getTopology());
+      view.updateTopology(redirect.getTopology());
       ServerAddress target = view.findAddress(redirect.getLeaderNodeId());
       if (target == null) {
         handleClosed("the replica knows no leader");

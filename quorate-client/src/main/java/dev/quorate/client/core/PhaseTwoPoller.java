@@ -90,7 +90,7 @@ final class PhaseTwoPoller {
     }
 
     @Override
-    void route(Dispatcher dispatcher, long nowNanos) {
+    void routeToGroup(Dispatcher dispatcher, long nowNanos) {
       if (!handlers.isEmpty()) {
         session.submit(this, nowNanos);
       }

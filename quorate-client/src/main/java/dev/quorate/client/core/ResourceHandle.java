@@ -43,7 +43,7 @@ final class ResourceHandle implements Resource {
 
   @Override
   public boolean areUnlocked(Collection<LockKey> keys) {
-    return dispatcher.await(() -> areUnlockedAsync(keys));
+    return dispatcher.awaitResult(() -> areUnlockedAsync(keys));
   }
 
   @Override

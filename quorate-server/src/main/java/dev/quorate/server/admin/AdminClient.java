@@ -75,7 +75,7 @@ public final class AdminClient {
     List<NodeStatus> nodes = new ArrayList<>();
     addresses.forEach((id, address) -> nodes.add(findStatus(clusterId, id, address, answers)));
     int groupCount = welcomes.getFirst().getTopology().getGroupsCount();
-    return ClusterStatus.summarize(clusterId, groupCount, List.copyOf(nodes));
+    return ClusterStatus.summarizeReports(clusterId, groupCount, List.copyOf(nodes));
   }
 
   /**

@@ -13,14 +13,15 @@ import java.util.stream.IntStream;
  * @param groups indexed by group id
  */
 public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<GroupStatus> groups) {
-  static ClusterStatus summarize(String clusterId, int groupCount, List<NodeStatus> nodes) {
+  static ClusterStatus summarizeReports(String clusterId, int groupCount, List<NodeStatus> nodes) {
     Map<Integer, List<ReplicaStatus>> replicasByGroup =
         nodes.stream()
             .flatMap(node -> node.replicas().stream())
             .collect(groupingBy(ReplicaStatus::groupId));
     List<GroupStatus> groups =
         IntStream.range(0, groupCount)
-            .mapToObj(id -> GroupStatus.summarize(id, replicasByGroup.getOrDefault(id, List.of())))
+            .mapToObj(
+                id -> GroupStatus.summarizeReports(id, replicasByGroup.getOrDefault(id, List.of())))
             .toList();
     return new ClusterStatus(clusterId, nodes, groups);
   }

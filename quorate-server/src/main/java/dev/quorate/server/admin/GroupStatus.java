@@ -22,7 +22,7 @@ public record GroupStatus(
     long unsettledTransactionCount,
     List<ResourceStatus> resources) {
 
-  static GroupStatus summarize(int groupId, List<ReplicaStatus> replicas) {
+  static GroupStatus summarizeReports(int groupId, List<ReplicaStatus> replicas) {
     if (replicas.isEmpty()) {
       return new GroupStatus(groupId, 0, 0, List.of(), List.of(), List.of(), 0, 0, List.of());
     }

@@ -77,7 +77,8 @@ public final class CertificateAuthority {
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       PemFiles.writePrivateKey(keys.getPrivate(), files.privateKeyFile());
-      PemFiles.writeCertificate(sign(builder, keys.getPrivate()), files.certificateFile());
+      PemFiles.writeCertificate(
+          signCertificate(builder, keys.getPrivate()), files.certificateFile());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot create a certificate authority in " + directory, e);
     }
@@ -137,7 +138,7 @@ public final class CertificateAuthority {
                   false,
                   new JcaX509ExtensionUtils()
                       .createAuthorityKeyIdentifier(certificate.getPublicKey()));
-      X509Certificate issued = sign(builder, key);
+      X509Certificate issued = signCertificate(builder, key);
       issued.verify(certificate.getPublicKey());
       PemFiles.writePrivateKey(keys.getPrivate(), files.privateKeyFile());
       PemFiles.writeCertificate(issued, files.certificateFile());
@@ -195,7 +196,7 @@ public final class CertificateAuthority {
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(publicKey));
   }
 
-  private static X509Certificate sign(X509v3CertificateBuilder builder, PrivateKey key)
+  private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
       throws GeneralSecurityException, OperatorCreationException {
     String algorithm = TlsCredentials.selectSignatureAlgorithm(key);
     return new JcaX509CertificateConverter()

@@ -40,7 +40,7 @@ final class RejectionCheck {
       return values.floorEntry(timeUs).getValue();
     }
 
-    static StepFunction accumulate(Map<Long, Long> deltasByTime) {
+    static StepFunction accumulateDeltas(Map<Long, Long> deltasByTime) {
       StepFunction sums = new StepFunction(0);
       new TreeMap<>(deltasByTime)
           .forEach((timeUs, delta) -> sums.values.put(timeUs, sums.getValue(timeUs) + delta));
@@ -105,8 +105,8 @@ final class RejectionCheck {
         absoluteValues.merge(timeUs, write.operand(), Math::min);
       }
     }
-    StepFunction startedDebits = StepFunction.accumulate(debitStarts);
-    StepFunction endedDebits = StepFunction.accumulate(debitEnds);
+    StepFunction startedDebits = StepFunction.accumulateDeltas(debitStarts);
+    StepFunction endedDebits = StepFunction.accumulateDeltas(debitEnds);
     for (BranchEvidence branch : branches) {
       if (branch.result() == BranchResult.REJECTED) {
         long startUs = branch.beginTimeUs();

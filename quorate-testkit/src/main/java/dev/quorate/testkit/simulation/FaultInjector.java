@@ -123,9 +123,9 @@ final class FaultInjector {
           case CRASH_ALL_NODES -> crashNodes(cluster.getNodes());
           case CRASH_DURING_WRITE -> failDisk(node, node.getDisk()::failSoon);
           case FAILED_FSYNC -> failDisk(node, node.getDisk()::failNextFsync);
-          case FULL_DISK -> failDisk(node, node.getDisk()::fill);
+          case FULL_DISK -> failDisk(node, node.getDisk()::exhaustSpace);
           case SLOW_DISK -> node.getDisk().slowDown();
-          case EMPTY_DISK -> loseData(node, () -> node.getDisk()::wipe);
+          case EMPTY_DISK -> loseData(node, () -> node.getDisk()::deleteAllFiles);
           case OLD_DISK -> loseData(node, node.getDisk()::prepareRestore);
           case FLIPPED_BIT -> loseData(node, () -> flipBit(node));
           case TRANSFER_LEADERSHIP -> transferLeadership(groupId, anyNode.getId());

@@ -28,7 +28,7 @@ record Scenario(
     Set<FaultKind> faultKinds,
     boolean isFailoverTrial) {
 
-  static Scenario draw(Scheduler scheduler) {
+  static Scenario drawScenario(Scheduler scheduler) {
     int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 3, 4, 5));
     Set<FaultKind> faultKinds = EnumSet.of(scheduler.drawElement(List.of(FaultKind.values())));
     double enabledShare = scheduler.drawElement(List.of(0.15, 0.4, 0.9));

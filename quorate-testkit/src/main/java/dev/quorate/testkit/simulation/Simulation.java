@@ -37,7 +37,7 @@ public final class Simulation {
   private Simulation(long seed, @Nullable Consumer<String> trace) {
     scheduler = new Scheduler(seed);
     history = new History(scheduler, trace);
-    scenario = Scenario.draw(scheduler);
+    scenario = Scenario.drawScenario(scheduler);
     int hostCount =
         FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * scenario.instancesPerDatabase();
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());

@@ -33,7 +33,7 @@ public final class NodeDisk {
   }
 
   /** Leaves no free space until {@link #freeSpace}. */
-  public void fill() {
+  public void exhaustSpace() {
     isFailureExpected = true;
     disk.setCapacityBytes(disk.getUsedBytes());
   }
@@ -49,7 +49,7 @@ public final class NodeDisk {
   }
 
   /** Deletes all files. The node must be stopped. */
-  public void wipe() {
+  public void deleteAllFiles() {
     disk.deleteAllFiles();
   }
 
@@ -103,7 +103,7 @@ public final class NodeDisk {
     }
     // Damage to the last synced batch looks like a torn write, and no system can detect it alone.
     if (batchCountSinceFlip == 0 || batchCountSinceFlip == 1) {
-      wipe();
+      deleteAllFiles();
     }
     batchCountSinceFlip = NO_FLIP;
   }

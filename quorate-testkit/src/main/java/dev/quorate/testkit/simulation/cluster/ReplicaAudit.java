@@ -52,7 +52,7 @@ public final class ReplicaAudit {
       if (TransactionIds.getGroupId(transactionId) == group.getGroupId()) {
         Status outcome = table.getOutcome(transactionId);
         if (outcome == Status.COMMITTED || outcome == Status.ROLLED_BACK) {
-          history.record(
+          history.recordObservation(
               new Observation.OutcomeShown(transactionId, outcome == Status.COMMITTED, source));
         }
       }

@@ -107,7 +107,7 @@ public final class SimulatedCluster implements Connector {
     List<Stream> streams =
         connections.stream()
             .filter(connection -> connection.isOpen() && scheduler.drawChance(probability))
-            .map(SimulatedConnection::stall)
+            .map(SimulatedConnection::stallStream)
             .toList();
     return () -> streams.forEach(stream -> stream.setStalled(false));
   }
@@ -151,7 +151,7 @@ public final class SimulatedCluster implements Connector {
   void sendPeerFrame(int senderNodeId, int recipientNodeId, List<PeerMessage> messages) {
     for (PeerMessage message : messages) {
       if (message instanceof PeerMessage.Raft raft) {
-        history.record(new Observation.RaftMessageSent(raft.message()));
+        history.recordObservation(new Observation.RaftMessageSent(raft.message()));
       }
     }
     List<ByteBuffer> frames = messages.stream().map(SimulatedCluster::encodeMessage).toList();

@@ -59,7 +59,7 @@ final class SimulatedConnection implements Connection {
   }
 
   /** Stalls one direction, and returns it. */
-  Stream stall() {
+  Stream stallStream() {
     Stream stream = cluster.getScheduler().drawChance(0.7) ? upstream : downstream;
     stream.setStalled(true);
     return stream;
@@ -90,7 +90,7 @@ final class SimulatedConnection implements Connection {
     SimulatedLoop loop = node.findLoop(hello.getGroupId());
     if (loop != null) {
       nodeEnd = new NodeEnd(loop);
-      loop.handleInput(nodeEnd::welcome);
+      loop.handleInput(nodeEnd::sendWelcome);
     } else if (node.hasPower()) {
       sendReset();
     }
@@ -141,7 +141,7 @@ final class SimulatedConnection implements Connection {
       loop.getProcess().addExitAction(nodeExitAction);
     }
 
-    void welcome() {
+    void sendWelcome() {
       HelloValidator.findRefusal(hello, node.getConfig())
           .ifPresent(
               refusal -> {
@@ -159,7 +159,7 @@ final class SimulatedConnection implements Connection {
     void receive(RequestBatch requests) {
       cluster
           .getHistory()
-          .record(new Observation.RequestsArrived(id, hello.getGroupId(), requests));
+          .recordObservation(new Observation.RequestsArrived(id, hello.getGroupId(), requests));
       unreadBatches.add(requests);
       loop.handleInput(this::readBatches);
     }
@@ -180,7 +180,7 @@ final class SimulatedConnection implements Connection {
             () -> {
               cluster
                   .getHistory()
-                  .record(new Observation.RepliesSent(id, hello.getGroupId(), replies));
+                  .recordObservation(new Observation.RepliesSent(id, hello.getGroupId(), replies));
               sendToClient(() -> listener.handleReplies(replies));
             });
       }

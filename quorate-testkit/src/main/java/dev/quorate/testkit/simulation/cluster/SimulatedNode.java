@@ -195,7 +195,7 @@ public final class SimulatedNode {
           if (failed.isAlive()) {
             crash(scheduler.drawChance(0.5));
             if (isDamaged) {
-              disk.wipe(); // As the error message tells the operator.
+              disk.deleteAllFiles(); // As the error message tells the operator.
             }
             scheduler.schedule(scheduler.drawDelayNanos(20, 500), this::start);
           }

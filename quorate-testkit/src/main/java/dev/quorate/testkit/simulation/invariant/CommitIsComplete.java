@@ -9,7 +9,7 @@ final class CommitIsComplete implements Invariant {
   private final Map<Long, Integer> succeededCounts = new HashMap<>();
 
   @Override
-  public void check(Observation observation, long nowNanos) {
+  public void checkObservation(Observation observation, long nowNanos) {
     switch (observation) {
       case Observation.CommitRequested request ->
           requiredCounts.put(request.transactionId(), request.requiredBranchCount());

@@ -17,7 +17,7 @@ final class CommitPrecedesDeadline implements Invariant {
   private final Map<Long, Long> lastStepsNanos = new HashMap<>();
 
   @Override
-  public void check(Observation observation, long nowNanos) {
+  public void checkObservation(Observation observation, long nowNanos) {
     switch (observation) {
       case Observation.Began(long transactionId, int timeoutMs) ->
           deadlinesNanos.put(transactionId, nowNanos + MILLISECONDS.toNanos(timeoutMs));

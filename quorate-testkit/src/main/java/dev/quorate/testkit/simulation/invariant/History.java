@@ -26,19 +26,19 @@ public final class History {
   }
 
   /** Throws {@link InvariantViolation} if {@code observation} contradicts an invariant. */
-  public void record(Observation observation) {
+  public void recordObservation(Observation observation) {
     long nowNanos = scheduler.getTimeNanos();
     if (trace != null) {
       trace.accept(
           "%10.3f %s".formatted(nowNanos / 1e6, observation).replaceAll("\\s*\n\\s*", " "));
     }
     for (Invariant invariant : invariants) {
-      invariant.check(observation, nowNanos);
+      invariant.checkObservation(observation, nowNanos);
     }
   }
 
   public void recordNote(String text) {
-    record(new Observation.Note(text));
+    recordObservation(new Observation.Note(text));
   }
 
   /** Returns the ids of all transactions whose begin was answered. */

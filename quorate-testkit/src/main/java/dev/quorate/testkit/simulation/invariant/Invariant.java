@@ -2,7 +2,7 @@ package dev.quorate.testkit.simulation.invariant;
 
 /** A property that is checked against every observation. Its class names it in a violation. */
 interface Invariant {
-  void check(Observation observation, long nowNanos);
+  void checkObservation(Observation observation, long nowNanos);
 
   /** Returns the exception for a violation of this invariant. */
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a runtime dependency.

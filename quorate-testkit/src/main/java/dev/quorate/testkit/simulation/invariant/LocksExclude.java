@@ -20,7 +20,7 @@ final class LocksExclude implements Invariant {
   }
 
   @Override
-  public void check(Observation observation, long nowNanos) {
+  public void checkObservation(Observation observation, long nowNanos) {
     switch (observation) {
       case Observation.LocallyCommitted commit ->
           commit.changes().forEach(change -> addHolder(commit.transactionId(), change, nowNanos));
@@ -60,7 +60,7 @@ final class LocksExclude implements Invariant {
     if (isCredit(holder)) {
       throw createViolation("%s passed the pending credit of %s", source, holder);
     }
-    history.record(new Observation.OutcomeShown(holder.transactionId(), true, source));
+    history.recordObservation(new Observation.OutcomeShown(holder.transactionId(), true, source));
   }
 
   private List<Holder> getHolders(Row row) {

@@ -18,7 +18,7 @@ final class OutcomesAgree implements Invariant {
   private final Map<Long, Evidence> firstEvidence = new HashMap<>();
 
   @Override
-  public void check(Observation observation, long nowNanos) {
+  public void checkObservation(Observation observation, long nowNanos) {
     switch (observation) {
       case Observation.Began began -> {
         if (!transactionIds.add(began.transactionId())) {

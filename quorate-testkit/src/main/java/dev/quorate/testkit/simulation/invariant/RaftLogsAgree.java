@@ -25,7 +25,7 @@ final class RaftLogsAgree implements Invariant {
   private final Map<GroupIndex, Commit> commits = new HashMap<>();
 
   @Override
-  public void check(Observation observation, long nowNanos) {
+  public void checkObservation(Observation observation, long nowNanos) {
     if (observation instanceof Observation.RaftMessageSent(Message message)) {
       switch (message.body()) {
         case MessageBody.AppendRequest request -> checkAppend(message, request);

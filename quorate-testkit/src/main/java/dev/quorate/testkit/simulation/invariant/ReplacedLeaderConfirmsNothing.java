@@ -18,7 +18,7 @@ final class ReplacedLeaderConfirmsNothing implements Invariant {
   private final Map<RequestKey, Long> termsAtArrival = new HashMap<>();
 
   @Override
-  public void check(Observation observation, long nowNanos) {
+  public void checkObservation(Observation observation, long nowNanos) {
     if (observation instanceof Observation.RequestsArrived arrived) {
       RequestBatch requests = arrived.requests();
       requests.getBeginsList().forEach(request -> addRequest(arrived, request.getRequestId()));

@@ -13,7 +13,7 @@ final class RowsMatchReplay implements Invariant {
   }
 
   @Override
-  public void check(Observation observation, long nowNanos) {
+  public void checkObservation(Observation observation, long nowNanos) {
     if (observation instanceof Observation.LocallyCommitted commit) {
       localCommits.add(commit);
     } else if (observation instanceof Observation.FinalValue(Row row, long value)) {

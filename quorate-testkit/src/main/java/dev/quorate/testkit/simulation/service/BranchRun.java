@@ -51,7 +51,7 @@ final class BranchRun {
 
   void start() {
     if (scheduler.drawChance(0.01)) {
-      end(BranchVote.FAILED);
+      endBranch(BranchVote.FAILED);
     } else if (scheduler.drawChance(0.3)) {
       // As a JDBC branch with several statements: some keys first, the others without queueing.
       List<Change> first = changes.subList(0, scheduler.getRandom().nextInt(changes.size() + 1));
@@ -71,7 +71,7 @@ final class BranchRun {
             branch.acquireAsync(listKeys(subset, true), listKeys(subset, false), lockWait),
             (ignored, failure) -> {
               if (failure != null) {
-                end(BranchVote.FAILED);
+                endBranch(BranchVote.FAILED);
               } else {
                 isMember = true;
                 nextStep.run();
@@ -86,7 +86,7 @@ final class BranchRun {
             branch.tryAcquireAsync(listKeys(changes, true), listKeys(changes, false)),
             (isGranted, failure) -> {
               if (failure != null) {
-                end(BranchVote.FAILED);
+                endBranch(BranchVote.FAILED);
               } else if (isGranted) {
                 isMember = true;
                 runLocalTransaction();
@@ -109,7 +109,7 @@ final class BranchRun {
       }
       session.process().schedule(delayNanos, this::reportUnknownCommit);
     } else {
-      session.process().schedule(delayNanos, () -> end(decideVote()));
+      session.process().schedule(delayNanos, () -> endBranch(decideVote()));
     }
   }
 
@@ -137,7 +137,7 @@ final class BranchRun {
 
   private void recordSuccess() {
     if (isRequired) {
-      history.record(new Observation.RequiredBranchSucceeded(branch.getTransactionId()));
+      history.recordObservation(new Observation.RequiredBranchSucceeded(branch.getTransactionId()));
     }
   }
 
@@ -146,7 +146,7 @@ final class BranchRun {
     responder.accept(new Response(false, context.isRollbackOnly()));
   }
 
-  private void end(BranchVote vote) {
+  private void endBranch(BranchVote vote) {
     branch.vote(vote);
     session.votedBranches().add(branch);
     responder.accept(new Response(vote != BranchVote.FAILED, context.isRollbackOnly()));

@@ -65,7 +65,7 @@ public final class FinalAudit {
         () -> queryUndecidedIds().isEmpty() ? listUnsettledIds() : queryUndecidedIds());
     for (ModelDatabase database : services.listDatabases()) {
       for (Row row : database.listRows()) {
-        history.record(new Observation.FinalValue(row, database.getValue(row)));
+        history.recordObservation(new Observation.FinalValue(row, database.getValue(row)));
       }
     }
   }

@@ -108,7 +108,7 @@ public final class ModelDatabase {
         for (UndoRecord earlier : records) {
           earlier.entries().removeIf(entry -> entry.isCredit() && entry.change().row().equals(row));
         }
-        history.record(new Observation.CreditsApplied(transactionId, row));
+        history.recordObservation(new Observation.CreditsApplied(transactionId, row));
       }
       if (change.kind() != Change.Kind.CREDIT) {
         values[row.index()] = change.applyTo(before);
@@ -116,7 +116,7 @@ public final class ModelDatabase {
       entries.add(new UndoEntry(change, before, getValue(row)));
     }
     records.add(new UndoRecord(branchId, entries));
-    history.record(new Observation.LocallyCommitted(transactionId, changes));
+    history.recordObservation(new Observation.LocallyCommitted(transactionId, changes));
     return true;
   }
 
@@ -212,8 +212,8 @@ public final class ModelDatabase {
   }
 
   private List<UndoRecord> removeRecords(long transactionId, boolean isCommitted, String source) {
-    history.record(new Observation.OutcomeShown(transactionId, isCommitted, source));
-    history.record(new Observation.Settled(transactionId, name));
+    history.recordObservation(new Observation.OutcomeShown(transactionId, isCommitted, source));
+    history.recordObservation(new Observation.Settled(transactionId, name));
     List<UndoRecord> records = recordsByTransactionId.remove(transactionId);
     return records == null ? List.of() : records;
   }

@@ -103,11 +103,11 @@ public final class Services {
             session.client().queryOutcomeAsync(transactionId),
             (outcome, failure) -> {
               if (failure == null) {
-                history.record(
+                history.recordObservation(
                     new Observation.OutcomeQueried(transactionId, outcome, requestNanos));
                 if (outcome != Outcome.UNDECIDED) {
                   boolean isCommitted = outcome == Outcome.COMMITTED;
-                  history.record(
+                  history.recordObservation(
                       new Observation.OutcomeShown(transactionId, isCommitted, "a query"));
                 }
               }
@@ -154,7 +154,7 @@ public final class Services {
             session.resource().areUnlockedAsync(List.of(row.toLockKey())),
             (isUnlocked, failure) -> {
               if (failure == null && isUnlocked) {
-                history.record(new Observation.FoundUnlocked(row, requestNanos));
+                history.recordObservation(new Observation.FoundUnlocked(row, requestNanos));
               }
             });
   }

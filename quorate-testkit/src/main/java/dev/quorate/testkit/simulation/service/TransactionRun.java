@@ -50,7 +50,9 @@ final class TransactionRun {
             session.client().beginAsync(Duration.ofMillis(timeoutMs)),
             (transaction, failure) -> {
               if (failure == null) {
-                services.getHistory().record(new Observation.Began(transaction.getId(), timeoutMs));
+                services
+                    .getHistory()
+                    .recordObservation(new Observation.Began(transaction.getId(), timeoutMs));
                 new TransactionRun(services, session, transaction, timeoutMs).scheduleNextStep();
               }
             });
@@ -92,7 +94,7 @@ final class TransactionRun {
       rollBack();
       return;
     }
-    history.record(new Observation.CommitRequested(transaction.getId(), branchCount));
+    history.recordObservation(new Observation.CommitRequested(transaction.getId(), branchCount));
     session
         .process()
         .runOnCompletion(
@@ -115,7 +117,8 @@ final class TransactionRun {
       services.queryOutcome(session, transaction.getId(), outcome -> {});
     } else {
       boolean isCommitted = code == null ? isCommitRequest : code == ErrorCode.ALREADY_COMMITTED;
-      history.record(new Observation.OutcomeShown(transaction.getId(), isCommitted, "a reply"));
+      history.recordObservation(
+          new Observation.OutcomeShown(transaction.getId(), isCommitted, "a reply"));
     }
   }
 
