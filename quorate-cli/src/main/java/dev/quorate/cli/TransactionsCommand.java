@@ -1,25 +1,14 @@
 package dev.quorate.cli;
 
 import dev.quorate.coordinator.GroupInspector.LockWaitView;
-import dev.quorate.coordinator.GroupInspector.ParticipationView;
-import dev.quorate.coordinator.GroupInspector.ResolutionView;
 import dev.quorate.coordinator.GroupInspector.TransactionView;
-import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
-import dev.quorate.protocol.wire.UndoOrder;
-import dev.quorate.server.admin.AdminRequest;
 import dev.quorate.server.admin.TransactionAdmin;
 import dev.quorate.server.admin.TransactionReport;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -30,86 +19,11 @@ import picocli.CommandLine.Parameters;
       TransactionsCommand.Show.class,
       TransactionsCommand.ListWaits.class,
       TransactionsCommand.ListHotRows.class,
-      TransactionsCommand.ListConflicts.class,
-      TransactionsCommand.Resolve.class,
-      TransactionsCommand.ListResolutions.class
+      ConflictCommands.ListConflicts.class,
+      ConflictCommands.Resolve.class,
+      ConflictCommands.ListResolutions.class
     })
 final class TransactionsCommand {
-  abstract static class TransactionSubcommand extends ReportingSubcommand {
-    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
-
-    @Mixin private final ClusterOptions cluster = new ClusterOptions();
-
-    abstract void runOperation(TransactionAdmin admin) throws IOException;
-
-    @Override
-    public final Integer call() throws IOException {
-      runOperation(new TransactionAdmin(cluster.createAdminClient(), LEADER_TIMEOUT));
-      return ExitCode.OK;
-    }
-
-    final void printTransactions(List<TransactionView> transactions) {
-      printTable(
-          transactions,
-          each ->
-              List.of(
-                  TransactionIds.format(each.transactionId()),
-                  each.phase(),
-                  each.ageMs(),
-                  each.timeoutMs(),
-                  each.branches().size()),
-          "TRANSACTION",
-          "PHASE",
-          "AGE_MS",
-          "TIMEOUT_MS",
-          "BRANCHES");
-    }
-
-    final void printParticipations(List<ParticipationView> participations) {
-      printTable(
-          participations,
-          each ->
-              List.of(
-                  TransactionIds.format(each.transactionId()),
-                  each.resourceName(),
-                  each.state(),
-                  each.lockedKeyCount(),
-                  Objects.requireNonNullElse(each.conflict(), "")),
-          "TRANSACTION",
-          "RESOURCE",
-          "STATE",
-          "LOCKS",
-          "CONFLICT");
-    }
-  }
-
-  /** The size of a listing. */
-  static class LimitOption {
-    @Option(
-        names = "--limit",
-        paramLabel = "N",
-        description = "Print at most this many (default: ${DEFAULT-VALUE}).")
-    private int maxCount = 100;
-
-    final int getMaxCount() {
-      if (maxCount < 1 || maxCount > AdminRequest.MAX_PAGE_SIZE) {
-        throw new IllegalArgumentException(
-            "--limit must be between 1 and " + AdminRequest.MAX_PAGE_SIZE + ", but is " + maxCount);
-      }
-      return maxCount;
-    }
-  }
-
-  /** The size and start of a listing that is ordered by transaction id. */
-  static final class PageOptions extends LimitOption {
-    @Option(names = "--after", paramLabel = "ID", description = "Continue after this transaction.")
-    private @Nullable String afterId;
-
-    long parseAfterId() {
-      return afterId == null ? 0 : TransactionIds.parse(afterId);
-    }
-  }
-
   @Command(name = "list", description = "List the transactions in progress, by id.")
   static final class ListTransactions extends TransactionSubcommand {
     @Mixin private final PageOptions page = new PageOptions();
@@ -207,91 +121,6 @@ final class TransactionsCommand {
                   "WAITERS",
                   "HOLD_MS",
                   "REFUSALS"));
-    }
-  }
-
-  @Command(name = "conflicts", description = "List the transactions that wait for an operator.")
-  static final class ListConflicts extends TransactionSubcommand {
-    @Mixin private final PageOptions page = new PageOptions();
-
-    @Override
-    void runOperation(TransactionAdmin admin) throws IOException {
-      var conflicts = admin.listConflicts(page.parseAfterId(), page.getMaxCount());
-      printResult(conflicts, () -> printParticipations(conflicts));
-    }
-  }
-
-  @Command(name = "resolve", description = "Choose how a parked conflict ends.")
-  static final class Resolve extends TransactionSubcommand {
-    enum Choice {
-      RETRY,
-      RESTORE,
-      KEEP
-    }
-
-    @Parameters(index = "0", paramLabel = "ID", description = "The transaction.")
-    private String transactionId = "";
-
-    @Parameters(index = "1", paramLabel = "RESOURCE", description = "Where it is parked.")
-    private String resourceName = "";
-
-    @Parameters(
-        index = "2",
-        paramLabel = "CHOICE",
-        description = {
-          "retry: compare the rows again, after you have repaired them.",
-          "restore: write the before images over the current rows.",
-          "keep: leave the current rows and drop the undo records."
-        })
-    private Choice choice = Choice.RETRY;
-
-    @Option(
-        names = "--note",
-        paramLabel = "TEXT",
-        description = "A reason, logged with the choice.")
-    private String note = "";
-
-    @Override
-    void runOperation(TransactionAdmin admin) throws IOException {
-      UndoOrder.Mode mode =
-          switch (choice) {
-            case RETRY -> UndoOrder.Mode.VERIFY;
-            case RESTORE -> UndoOrder.Mode.RESTORE;
-            case KEEP -> UndoOrder.Mode.KEEP;
-          };
-      long id = TransactionIds.parse(transactionId);
-      if (!admin.resolveConflict(new ResourceName(resourceName), id, mode, note)) {
-        throw new IOException(
-            "transaction %s is not parked in %s; see 'quorate transactions resolutions'"
-                .formatted(transactionId, resourceName));
-      }
-      printResult(
-          Map.of("transaction_id", id, "resource_name", resourceName, "mode", mode),
-          () ->
-              getOutput().println("The choice is logged. An instance of the service applies it."));
-    }
-  }
-
-  @Command(name = "resolutions", description = "List who resolved recent conflicts, and how.")
-  static final class ListResolutions extends TransactionSubcommand {
-    @Override
-    void runOperation(TransactionAdmin admin) throws IOException {
-      List<ResolutionView> resolutions = admin.listResolutions();
-      printResult(
-          resolutions,
-          () ->
-              printTable(
-                  resolutions,
-                  each ->
-                      List.of(
-                          TransactionIds.format(each.transactionId()),
-                          each.resourceName(),
-                          each.mode(),
-                          each.attribution()),
-                  "TRANSACTION",
-                  "RESOURCE",
-                  "MODE",
-                  "BY"));
     }
   }
 }
