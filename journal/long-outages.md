@@ -53,5 +53,7 @@ another 10 s its groups served nothing for 27.9 s, without an election. It happe
   append capacity neither reads requests nor hands over. Snapshots are requested only when a segment is sealed, which may
   stop happening once nothing is appended.
 
-It was not reproduced, so nothing was changed. The next steps are to log when the log becomes full, to request snapshots
-while it is, and to let `Leader` start a transfer for a full log as it does for a stalled disk.
+It was not reproduced. Two changes follow from that reading, each with a test: a full log repeats its snapshot requests
+with every batch, and a leader whose log has been full for a second hands over. The duration fits too: while nothing is
+appended, only small batches fill the 16 MiB segment whose seal would have repeated an ignored request. The full-length
+run has not been repeated since, so the cause is still a hypothesis. Until then, a leader handed over only for a stalled disk.

@@ -28,6 +28,7 @@ final class Leader {
   private long round = 1;
 
   private long quorumContactMs;
+  private long logWritableMs;
   private long nextPublicationMs;
   private boolean isServing;
 
@@ -41,6 +42,7 @@ final class Leader {
     transfer = new LeadershipTransfer(context, replicators);
     membershipChanger = new MembershipChanger(context, replicators, transfer);
     quorumContactMs = clock.getNowMs();
+    logWritableMs = clock.getNowMs();
     nextPublicationMs = clock.getNowMs() + context.getSettings().heartbeatIntervalMs();
     context.groupClock().startTerm(context.getTerm(), log);
     firstIndex = appendCommand(Applier.EMPTY_PAYLOAD);
@@ -151,7 +153,10 @@ final class Leader {
     if (clock.getNowMs() >= nextPublicationMs) {
       publishAcknowledgements();
     }
-    if (applier.isLoadingSnapshot() || isDiskStalled()) {
+    if (!context.channel().isOverloaded()) {
+      logWritableMs = clock.getNowMs();
+    }
+    if (applier.isLoadingSnapshot() || isDiskStalled() || isLogBlocked()) {
       // This replica cannot serve, or soon will not, and another may be able to.
       transfer.startTransfer(0);
     }
@@ -179,6 +184,11 @@ final class Leader {
   private boolean isDiskStalled() {
     return log.getCommitIndex() > log.getDurableIndex()
         && log.getWriteDelayMs(clock.getNowMs()) > context.getSettings().getProgressTimeoutMs();
+  }
+
+  /** Returns whether the node's log has been too full to accept entries for a progress timeout. */
+  private boolean isLogBlocked() {
+    return clock.getElapsedMs(logWritableMs) > context.getSettings().getProgressTimeoutMs();
   }
 
   private void publishAcknowledgements() {

@@ -219,7 +219,8 @@ final class LogWriter implements Closeable {
       pool.prepareSuccessor(segmentWriter.getSegment());
     }
     retention.updateLogBytes(segmentWriter.getOffset());
-    if (header.sealed()) {
+    // A full log seals no segment for long, and a replica may have had to ignore the last request.
+    if (header.sealed() || retention.isLogFull()) {
       retention.requestSnapshots();
     }
   }

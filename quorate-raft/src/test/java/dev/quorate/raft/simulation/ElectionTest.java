@@ -82,6 +82,18 @@ class ElectionTest {
         .isLessThan(1_200);
   }
 
+  @Property(seed = "70", tries = 3)
+  void leaderWithFullLogTransfersLeadership(@ForAll long seed) {
+    Consumer<SimulatedCluster> fillLog =
+        cluster -> {
+          // No snapshot of node 1 completes, so its log is full after about 2 s.
+          cluster.getNode(1).setMinBackgroundDelayMs(600_000);
+          cluster.startLoad(5, 64 << 10);
+        };
+
+    assertThat(measureFailoverMs(seed, fillLog)).isBetween(1_000L, 4_000L);
+  }
+
   @Property(seed = "8", tries = 5)
   void shortPausesAndSlowDisksCauseNoElection(@ForAll long seed) {
     SimulatedCluster cluster = startLoadedGroup(seed);

@@ -100,6 +100,22 @@ class GroupStorageTest {
   }
 
   @Test
+  void fullLogRepeatsAnIgnoredSnapshotRequestWithEveryBatch() {
+    GroupStorage pinningGroup = node.channel.openGroup(1);
+    List<String> requests = new ArrayList<>();
+    pinningGroup.setSnapshotRequestHandler(() -> requests.add("ignored"));
+    appendWithSnapshots(600, 10);
+    requests.clear();
+
+    for (int count = 0; count < 3; count++) {
+      pinningGroup.saveHardState(ByteString.copyFromUtf8("state " + count));
+      node.runUntilIdle();
+    }
+
+    assertThat(requests).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
   void slowFsyncOverloadsNodeUntilWriterCatchesUp() {
     node.channel.openGroup(0).appendEntry(createEntry(1, 1, 1 << 20));
     node.channel.flush();
