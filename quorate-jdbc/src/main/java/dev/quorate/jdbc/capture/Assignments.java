@@ -3,6 +3,7 @@ package dev.quorate.jdbc.capture;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.Operand.ColumnReference;
@@ -34,8 +35,14 @@ final class Assignments {
   Assignments(Table table, List<Assignment> assignments, boolean isJoin) throws SQLException {
     this.table = table;
     for (Assignment assignment : assignments) {
-      int columnIndex = table.getColumnIndex(assignment.column().name());
-      Operand value = assignment.value();
+      // In PostgreSQL, "address.city" assigns a field of the column "address".
+      Identifier qualifier = assignment.column().qualifier();
+      Identifier name = assignment.column().name();
+      boolean mayBeField = qualifier != null && table.findColumn(qualifier) >= 0;
+      int columnIndex =
+          table.getColumnIndex(
+              qualifier != null && mayBeField && table.findColumn(name) < 0 ? qualifier : name);
+      Operand value = mayBeField ? OPAQUE : assignment.value();
       ColumnReference source =
           value instanceof Delta delta
               ? delta.column()

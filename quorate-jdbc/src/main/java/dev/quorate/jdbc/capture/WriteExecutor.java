@@ -1,6 +1,9 @@
 package dev.quorate.jdbc.capture;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.quorate.jdbc.catalog.ImageFormat;
+import dev.quorate.jdbc.catalog.StaleSchemaException;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Dialect;
@@ -13,6 +16,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /** Sends a write, with one RETURNING clause for both the after images and the application. */
@@ -34,7 +38,11 @@ final class WriteExecutor {
     return new SqlFragment(names.isEmpty() || names.contains("*") ? "*" : list, List.of());
   }
 
-  /** Appends the RETURNING clause to {@code sql}, if one is needed, and executes it. */
+  /**
+   * Appends the RETURNING clause to {@code sql}, if one is needed, and executes it. The separator
+   * column holds the table's validity condition. Only the write itself can evaluate that in time:
+   * it may wait for DDL that the preceding locking read did not wait for.
+   */
   static Outcome executeWrite(
       Capture capture,
       SqlBuilder sql,
@@ -44,47 +52,57 @@ final class WriteExecutor {
       Parameters parameters)
       throws SQLException {
     Session session = capture.getSession();
-    if (!returnsImages && returningList.isEmpty()) {
-      long updateCount = session.executeUpdate(sql);
-      // Without a counted row only a trigger can have written.
-      if (updateCount > 0 || table.hasTriggers()) {
-        capture.markWritten();
+    String condition = table.getMetadata().validityCondition();
+    Outcome outcome;
+    if (!returnsImages && returningList.isEmpty() && condition == null) {
+      outcome = new Outcome(new WriteResult(session.executeUpdate(sql), null), List.of());
+    } else {
+      boolean hasSeparator = condition != null || !returningList.isEmpty();
+      StringJoiner selections = new StringJoiner(", ", " RETURNING ", "");
+      if (returnsImages) {
+        selections.add(table.getImageFormat().getSelection());
       }
-      return new Outcome(new WriteResult(updateCount, null), List.of());
+      if (hasSeparator) {
+        selections.add(requireNonNullElse(condition, "1") + " AS " + ImageFormat.SEPARATOR_LABEL);
+      }
+      sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
+      outcome =
+          session.executeQuery(
+              sql,
+              rows -> {
+                if (returnsImages) {
+                  capture.markWritten();
+                  table.getImageFormat().checkShape(rows, hasSeparator);
+                }
+                return readOutcome(capture, rows, table, returnsImages, !returningList.isEmpty());
+              });
     }
-    sql.appendText(" RETURNING ");
-    if (returnsImages) {
-      sql.appendText(table.getImageFormat().getSelection());
+    // Without a counted row only a trigger can have written.
+    if (outcome.result().updateCount() > 0 || table.hasTriggers()) {
+      capture.markWritten();
     }
-    sql.appendFragment(
-        returnsImages ? ", 0 AS " + ImageFormat.SEPARATOR_LABEL + ", " : "",
-        returningList,
-        parameters);
-    return session.executeQuery(
-        sql,
-        rows -> {
-          capture.markWritten();
-          return readOutcome(rows, table.getImageFormat(), returnsImages, !returningList.isEmpty());
-        });
+    return outcome;
   }
 
   private static Outcome readOutcome(
-      ResultSet rows, ImageFormat format, boolean hasImages, boolean hasReturningList)
+      Capture capture, ResultSet rows, Table table, boolean hasImages, boolean hasReturningList)
       throws SQLException {
-    if (hasImages) {
-      format.checkShape(rows, hasReturningList);
-    }
-    int firstIndex = hasImages ? format.getResultColumnCount() + 2 : 1;
+    ImageFormat format = table.getImageFormat();
+    int separatorIndex = hasImages ? format.getResultColumnCount() + 1 : 1;
     BufferedRows returned =
-        hasReturningList ? BufferedRows.describeColumns(rows, firstIndex) : null;
+        hasReturningList ? BufferedRows.describeColumns(rows, separatorIndex + 1) : null;
     List<Tuple> images = new ArrayList<>();
     long rowCount = 0;
     for (; rows.next(); rowCount++) {
+      capture.markWritten();
+      if (table.getMetadata().validityCondition() != null && !rows.getBoolean(separatorIndex)) {
+        throw new StaleSchemaException(table.getName());
+      }
       if (hasImages) {
         images.add(format.readImage(rows));
       }
       if (returned != null) {
-        returned.addCurrentRow(rows, firstIndex);
+        returned.addCurrentRow(rows, separatorIndex + 1);
       }
     }
     return new Outcome(new WriteResult(rowCount, returned), images);

@@ -10,15 +10,12 @@ import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +35,7 @@ public final class Schema {
   /** Concurrent catalog queries slow each other down on MariaDB, so one thread loads at a time. */
   private final Lock loadLock = new ReentrantLock();
 
-  private volatile @Nullable Set<String> writingFunctions;
+  private volatile @Nullable WritingFunctions writingFunctions;
 
   Schema(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
@@ -61,19 +58,14 @@ public final class Schema {
     return findTable(sessions, name);
   }
 
-  /** Returns the lower-case names of the functions that may write and are not declared safe. */
-  public Set<String> getWritingFunctions(SessionSupplier sessions) throws SQLException {
-    Set<String> names = writingFunctions;
-    if (names == null) {
-      names =
-          dialect.findWritingFunctions(sessions.getSession().getConnection()).stream()
-              .filter(
-                  name -> declarations.safeFunctions().stream().noneMatch(name::equalsIgnoreCase))
-              .map(name -> name.toLowerCase(Locale.ROOT))
-              .collect(Collectors.toUnmodifiableSet());
-      writingFunctions = names;
+  public WritingFunctions getWritingFunctions(SessionSupplier sessions) throws SQLException {
+    WritingFunctions functions = writingFunctions;
+    if (functions == null) {
+      functions =
+          new WritingFunctions(sessions.getSession().getConnection(), dialect, declarations);
+      writingFunctions = functions;
     }
-    return names;
+    return functions;
   }
 
   public Optional<Table> findTable(SessionSupplier sessions, TableName name) throws SQLException {

@@ -7,7 +7,7 @@ import java.sql.SQLTransientException;
 public final class StaleSchemaException extends SQLTransientException {
   private static final long serialVersionUID = 1;
 
-  StaleSchemaException(TableName table) {
-    super("The columns of " + table + " differ from its catalog definition", "40001");
+  public StaleSchemaException(TableName table) {
+    super("The definition of " + table + " has changed", "40001");
   }
 }

@@ -123,6 +123,16 @@ public final class Table {
     return !metadata.triggerNames().isEmpty();
   }
 
+  /** Evaluates the {@linkplain TableMetadata#validityCondition validity condition}, if any. */
+  public void verifyDefinition(Session session) throws SQLException {
+    String condition = metadata.validityCondition();
+    if (condition != null
+        && !session.executeQuery(
+            new SqlBuilder("SELECT " + condition), rows -> rows.next() && rows.getBoolean(1))) {
+      throw new StaleSchemaException(getName());
+    }
+  }
+
   /** Returns the index of a column, or -1. */
   public int findColumn(Identifier name) {
     return columnIndexes.getOrDefault(dialect.foldIdentifier(name), -1);

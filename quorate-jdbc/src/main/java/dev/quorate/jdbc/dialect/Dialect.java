@@ -47,6 +47,14 @@ public interface Dialect {
     return List.of();
   }
 
+  /** Returns the stored functions and views that views and column defaults use, in any schema. */
+  default List<Dependency> findDependencies(Connection connection) throws SQLException {
+    return List.of();
+  }
+
+  /** Returns how an undo writes rows whose constraints no order of single writes satisfies. */
+  CycleStrategy getCycleStrategy();
+
   /**
    * Returns a query for a number that changes with any DDL, if it is cheap enough for every write
    * transaction. Without it, the wrapper notices a schema change by the columns of {@code SELECT *}

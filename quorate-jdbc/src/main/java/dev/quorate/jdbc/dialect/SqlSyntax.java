@@ -16,6 +16,8 @@ public record SqlSyntax(Set<Feature> features) {
     DOUBLE_QUOTED_STRINGS,
     BACKTICK_IDENTIFIERS,
     BRACKET_IDENTIFIERS,
+    /** An unquoted identifier may start with a digit. */
+    LEADING_DIGIT_IDENTIFIERS,
     NESTED_COMMENTS,
     /**
      * {@code #} starts a comment, {@code --} needs whitespace after it, and a block comment that

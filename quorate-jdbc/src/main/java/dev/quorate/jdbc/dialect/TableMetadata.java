@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkConstraints the SQL expression of each CHECK constraint
  * @param triggerNames the application's triggers on the table
  * @param refusalReason why no write to the table can be undone, such as "it is a view"
+ * @param validityCondition an SQL condition that is false once the table's triggers, unique indexes
+ *     or foreign keys have changed; null unless one is cheap enough for every write to return
  */
 public record TableMetadata(
     TableName name,
@@ -25,4 +27,5 @@ public record TableMetadata(
     List<ForeignKey> foreignKeys,
     List<String> checkConstraints,
     List<String> triggerNames,
-    @Nullable String refusalReason) {}
+    @Nullable String refusalReason,
+    @Nullable String validityCondition) {}

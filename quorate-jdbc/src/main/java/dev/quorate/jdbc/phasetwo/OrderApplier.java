@@ -4,6 +4,7 @@ import dev.quorate.client.PhaseTwoBatch.Undo;
 import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.phasetwo.RowOperation.Write;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.undo.Change;
@@ -14,6 +15,7 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -81,28 +83,48 @@ final class OrderApplier {
     List<RowOperation> remaining = operations;
     while (!remaining.isEmpty()) {
       List<RowOperation> rejected = new ArrayList<>();
+      String violation = "";
       for (RowOperation operation : remaining) {
         session.executeUpdate(new SqlBuilder(SAVEPOINT));
         try {
           operation.applyOperation(session);
         } catch (SQLException failure) {
-          FailureKind kind = session.getDialect().classifyFailure(failure);
-          if (kind != FailureKind.DUPLICATE_KEY && kind != FailureKind.CONSTRAINT) {
-            throw failure;
-          }
+          checkIsViolation(failure);
           rejected.add(operation);
-          if (rejected.size() == remaining.size()) {
-            throw new UndoConflictException(
-                String.format(
-                    "Row %s of %s cannot be restored: %s",
-                    operation.key(), operation.table(), failure.getMessage()));
-          }
+          violation =
+              String.format(
+                  "Row %s of %s cannot be restored: %s",
+                  operation.key(), operation.table(), failure.getMessage());
           session.executeUpdate(new SqlBuilder("ROLLBACK TO " + SAVEPOINT));
         }
         session.executeUpdate(new SqlBuilder("RELEASE " + SAVEPOINT));
       }
+      if (rejected.size() == remaining.size() && !removeCycle(rejected)) {
+        throw new UndoConflictException(violation);
+      }
       Collections.reverse(rejected);
       remaining = rejected;
+    }
+  }
+
+  /** Applies and removes operations that only succeed together, and returns whether any did. */
+  private boolean removeCycle(List<RowOperation> rejected) throws SQLException {
+    List<Write> writes =
+        rejected.stream().filter(Write.class::isInstance).map(Write.class::cast).toList();
+    try {
+      return !writes.isEmpty()
+          && rejected.removeAll(
+              new HashSet<>(new CycleWriter(session, schema).applyTogether(writes)));
+    } catch (SQLException failure) {
+      checkIsViolation(failure);
+      return false;
+    }
+  }
+
+  private void checkIsViolation(SQLException failure) throws SQLException {
+    FailureKind kind = session.getDialect().classifyFailure(failure);
+    if (kind != FailureKind.DUPLICATE_KEY && kind != FailureKind.CONSTRAINT) {
+      throw failure;
     }
   }
 }

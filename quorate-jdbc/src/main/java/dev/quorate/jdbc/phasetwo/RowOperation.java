@@ -2,6 +2,7 @@ package dev.quorate.jdbc.phasetwo;
 
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
@@ -20,11 +21,20 @@ sealed interface RowOperation {
 
   void applyOperation(Session session) throws SQLException;
 
-  record Insert(Table table, Tuple key, Map<Integer, @Nullable Object> values)
-      implements RowOperation {
+  /** An operation that is one SQL statement. */
+  sealed interface Write extends RowOperation {
+    SqlBuilder appendSql(SqlBuilder sql, Dialect dialect);
+
     @Override
-    public void applyOperation(Session session) throws SQLException {
-      SqlBuilder sql = new SqlBuilder("INSERT INTO " + table.getSqlName());
+    default void applyOperation(Session session) throws SQLException {
+      session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect()));
+    }
+  }
+
+  record Insert(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
+    @Override
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      sql.appendText("INSERT INTO " + table.getSqlName());
       StringJoiner columns = new StringJoiner(", ", " (", ")");
       StringJoiner placeholders = new StringJoiner(", ", " VALUES (", ")");
       values.forEach(
@@ -34,17 +44,21 @@ sealed interface RowOperation {
             placeholders.add(codec.getPlaceholder());
             sql.addImageValue(codec, value);
           });
-      session.executeUpdate(
-          sql.appendText(
-              columns + session.getDialect().getIdentityOverrideClause() + placeholders));
+      return sql.appendText(columns + dialect.getIdentityOverrideClause() + placeholders);
     }
   }
 
-  record Update(Table table, Tuple key, Map<Integer, @Nullable Object> values)
-      implements RowOperation {
+  record Update(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
     @Override
     public void applyOperation(Session session) throws SQLException {
-      SqlBuilder sql = new SqlBuilder("UPDATE " + table.getSqlName() + " SET ");
+      if (values.keySet().stream().anyMatch(index -> !table.getKey().contains(index))) {
+        Write.super.applyOperation(session);
+      }
+    }
+
+    @Override
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      sql.appendText("UPDATE " + table.getSqlName() + " SET ");
       StringJoiner assignments = new StringJoiner(", ");
       values.forEach(
           (columnIndex, value) -> {
@@ -57,19 +71,16 @@ sealed interface RowOperation {
               sql.addImageValue(codec, value);
             }
           });
-      if (sql.getParameterCount() > 0) {
-        sql.appendText(assignments + " WHERE " + table.getKeyPredicate());
-        session.executeUpdate(table.getKey().bindValues(sql, key));
-      }
+      sql.appendText(assignments + " WHERE " + table.getKeyPredicate());
+      return table.getKey().bindValues(sql, key);
     }
   }
 
-  record Delete(Table table, Tuple key) implements RowOperation {
+  record Delete(Table table, Tuple key) implements Write {
     @Override
-    public void applyOperation(Session session) throws SQLException {
-      SqlBuilder sql =
-          new SqlBuilder("DELETE FROM " + table.getSqlName() + " WHERE " + table.getKeyPredicate());
-      session.executeUpdate(table.getKey().bindValues(sql, key));
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      sql.appendText("DELETE FROM " + table.getSqlName() + " WHERE " + table.getKeyPredicate());
+      return table.getKey().bindValues(sql, key);
     }
   }
 

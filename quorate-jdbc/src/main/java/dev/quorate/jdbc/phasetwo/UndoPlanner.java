@@ -15,14 +15,19 @@ import dev.quorate.jdbc.undo.Counters;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns the changes of a transaction into the writes that undo them. It locks all their rows and
@@ -30,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * triggers and cascades that the undo itself fires cannot look like one.
  */
 final class UndoPlanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UndoPlanner.class);
+
   private final Session session;
   private final Schema schema;
   private final boolean verifiesRows;
@@ -58,7 +65,7 @@ final class UndoPlanner {
     Map<Table, List<Tuple>> insertedRows = planner.findInsertedRows(statements);
     if (verifiesRows) {
       for (Map.Entry<Table, List<Tuple>> inserted : insertedRows.entrySet()) {
-        planner.checkNoForeignChildren(inserted.getKey(), inserted.getValue());
+        planner.checkNoForeignChildren(inserted.getKey(), inserted.getValue(), statements);
       }
     }
     List<List<RowOperation>> plan = new ArrayList<>();
@@ -67,9 +74,9 @@ final class UndoPlanner {
       List<RowOperation> operations = new ArrayList<>();
       for (int index = changes.size() - 1; index >= 0; index--) {
         if (changes.get(index) instanceof RowChange change) {
-          operations.add(planner.revertRow(change));
+          planner.revertRow(change).ifPresent(operations::add);
         } else if (changes.get(index) instanceof CounterChange change && !change.isDeferred()) {
-          operations.add(planner.revertCounter(change));
+          planner.revertCounter(change).ifPresent(operations::add);
         }
       }
       plan.add(operations);
@@ -81,7 +88,7 @@ final class UndoPlanner {
     Map<Table, Set<Tuple>> keys = new LinkedHashMap<>();
     for (List<Change> statement : statements) {
       for (Change change : statement) {
-        if (change instanceof RowChange) {
+        if (change instanceof RowChange || !verifiesRows) {
           keys.computeIfAbsent(getBinding(change).table(), table -> new LinkedHashSet<>())
               .add(change.getKey());
         }
@@ -111,7 +118,9 @@ final class UndoPlanner {
   }
 
   /** Deleting an inserted row must not cascade to a row that another writer has added. */
-  private void checkNoForeignChildren(Table parent, List<Tuple> images) throws SQLException {
+  private void checkNoForeignChildren(
+      Table parent, List<Tuple> images, List<List<Change>> statements) throws SQLException {
+    parent.verifyDefinition(session);
     for (ForeignKey foreignKey : parent.getChildKeys()) {
       Table child =
           foreignKey.deleteAction() == ForeignKey.Action.RESTRICT
@@ -126,8 +135,9 @@ final class UndoPlanner {
                 parentColumns,
                 images.stream().map(parentColumns::selectValues).toList(),
                 "");
+        Set<Tuple> ownKeys = findReferencingKeys(child, foreignKey, statements);
         for (Tuple key : child.selectKeys(children)) {
-          if (!getRows(child).containsKey(key)) {
+          if (!ownKeys.contains(key)) {
             throw new UndoConflictException(
                 String.format(
                     "Row %s of %s was written outside Quorate and references a row of %s that the"
@@ -139,33 +149,64 @@ final class UndoPlanner {
     }
   }
 
-  private RowOperation revertRow(RowChange change) throws SQLException {
+  /** Returns the keys of the rows of {@code child} whose reference the transaction wrote. */
+  private static Set<Tuple> findReferencingKeys(
+      Table child, ForeignKey foreignKey, List<List<Change>> statements) {
+    // No change lists a generated column.
+    boolean isGenerated =
+        !child.getStoredColumns().getNames().containsAll(foreignKey.childColumns());
+    return statements.stream()
+        .flatMap(List::stream)
+        .filter(
+            change ->
+                change instanceof RowChange && change.layout().table().equals(child.getName()))
+        .filter(
+            change -> isGenerated || writesAnyColumn((RowChange) change, foreignKey.childColumns()))
+        .map(Change::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean writesAnyColumn(RowChange change, List<String> columnNames) {
+    List<String> columns = change.layout().columns();
+    int firstIndex = change.before() == null ? 0 : change.layout().keyColumnCount();
+    return !Collections.disjoint(columns.subList(firstIndex, columns.size()), columnNames);
+  }
+
+  private Optional<RowOperation> revertRow(RowChange change) throws SQLException {
     LayoutBinding binding = getBinding(change);
     Table table = binding.table();
     Tuple key = change.getKey();
     Tuple current = getRows(table).get(key);
     Tuple before = change.before();
-    // An update's images omit the unchanged columns, so they cannot recreate a deleted row.
-    boolean isRowLost = current == null && before != null && change.after() != null;
-    if (isRowLost || (verifiesRows && !matchesImage(binding, current, change.after()))) {
+    if (verifiesRows && !matchesImage(binding, current, change.after())) {
       throw ConflictReport.createConflict(
           change, current == null ? null : selectLayout(binding, current));
     }
     if (before == null) {
       getRows(table).remove(key);
-      return new RowOperation.Delete(table, key);
+      return Optional.of(new RowOperation.Delete(table, key));
+    } else if (current == null && change.after() != null) {
+      // An update's images omit the unchanged columns, so they cannot recreate a deleted row.
+      return skipDeletedRow(table, key);
     }
     Map<Integer, @Nullable Object> values = binding.selectWritableValues(before);
     @Nullable Object[] restored =
         current == null ? table.createUnknownImage() : current.copyValues();
     values.forEach((columnIndex, value) -> restored[columnIndex] = value);
     getRows(table).put(key, new Tuple(restored));
-    return current == null
-        ? new RowOperation.Insert(table, key, values)
-        : new RowOperation.Update(table, key, values);
+    return Optional.of(
+        current == null
+            ? new RowOperation.Insert(table, key, values)
+            : new RowOperation.Update(table, key, values));
   }
 
-  private RowOperation revertCounter(CounterChange change) throws SQLException {
+  private static Optional<RowOperation> skipDeletedRow(Table table, Tuple key) {
+    LOGGER.warn(
+        "Row {} of {} was deleted outside Quorate, and the restore leaves it so", key, table);
+    return Optional.empty();
+  }
+
+  private Optional<RowOperation> revertCounter(CounterChange change) throws SQLException {
     LayoutBinding binding = getBinding(change);
     Table table = binding.table();
     int columnIndex = binding.getCounterIndex();
@@ -179,19 +220,22 @@ final class UndoPlanner {
       restored[columnIndex] =
           Counters.computeSum(table, columnIndex, restored[columnIndex], amount);
       getRows(table).put(change.key(), new Tuple(restored));
+    } else if (!verifiesRows) {
+      return skipDeletedRow(table, change.key());
     }
-    return new RowOperation.Addition(table, change.key(), columnIndex, amount);
+    return Optional.of(new RowOperation.Addition(table, change.key(), columnIndex, amount));
   }
 
-  /** Auto-updated columns are restored but not compared: a reservation changes them unrecorded. */
+  /** Where a reservation can change auto-updated columns unrecorded, they are not compared. */
   private static boolean matchesImage(
       LayoutBinding binding, @Nullable Tuple current, @Nullable Tuple image) {
     if (current == null || image == null) {
       return current == null && image == null;
     }
+    boolean hasCounters = !binding.table().getPolicy().lowerBounds().isEmpty();
     for (Map.Entry<Integer, @Nullable Object> value :
         binding.selectWritableValues(image).entrySet()) {
-      if (!binding.table().getColumn(value.getKey()).hasTrait(Trait.AUTO_UPDATED)
+      if (!(hasCounters && binding.table().getColumn(value.getKey()).hasTrait(Trait.AUTO_UPDATED))
           && !Objects.deepEquals(value.getValue(), current.getValue(value.getKey()))) {
         return false;
       }

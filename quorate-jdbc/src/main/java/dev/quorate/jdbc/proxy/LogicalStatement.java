@@ -1,10 +1,12 @@
 package dev.quorate.jdbc.proxy;
 
 import dev.quorate.jdbc.capture.KeyRequest;
+import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.sql.StatementParser;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -146,7 +148,13 @@ final class LogicalStatement extends JdbcProxy {
 
   private Command createCommand(Arguments arguments) throws SQLException {
     if (preparedSql == null) {
-      return new Command(arguments.getRequired(0, String.class), Parameters.NONE);
+      SqlSyntax syntax = connection.getParticipant().sessions().getDialect().getSyntax();
+      String sql = arguments.getRequired(0, String.class);
+      try {
+        return new Command(StatementParser.escapeQuestionMarks(sql, syntax), Parameters.NONE);
+      } catch (SQLException refusal) {
+        throw connection.recordRefusal(refusal);
+      }
     } else if (arguments.size() > 0) {
       throw new SQLException("A prepared statement does not accept SQL text", "HY010");
     }

@@ -10,11 +10,13 @@ import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
 import java.util.function.Supplier;
@@ -45,7 +47,6 @@ final class ParameterRecorder {
     arguments.set(parameterIndex - 1, createArgument(setter, call));
   }
 
-  @SuppressWarnings("JavaUtilDate") // The temporal classes of JDBC extend it.
   private static Argument createArgument(Method setter, Arguments call) throws SQLException {
     Object value = call.getValue(1);
     if (value instanceof Long number && setter.getName().equals("setLong")) {
@@ -55,17 +56,29 @@ final class ParameterRecorder {
       return new Argument(Parameters.UNKNOWN_VALUE, createBinding(setter, call, copies));
     }
     // The application may reuse a mutable value before a batch or a replay binds it.
-    Object copy =
-        value instanceof byte[] bytes
-            ? bytes.clone()
-            : value instanceof Date date ? date.clone() : value;
+    Object copy = copyValue(value);
+    Arguments copiedCall =
+        call.size() == 3 ? call.replaceValue(2, copyValue(call.getValue(2))) : call;
     Object knownValue =
         setter.getName().equals("setNull") || copy == null
             ? null
             : isSentUnchanged(call, copy)
                 ? Parameters.normalizeValue(copy)
                 : Parameters.UNKNOWN_VALUE;
-    return new Argument(knownValue, createBinding(setter, call, () -> copy));
+    return new Argument(knownValue, createBinding(setter, copiedCall, () -> copy));
+  }
+
+  @SuppressWarnings("JavaUtilDate") // The temporal classes of JDBC extend it.
+  private static @Nullable Object copyValue(@Nullable Object value) {
+    if (value != null && value.getClass().isArray()) {
+      int length = Array.getLength(value);
+      Object copy = Array.newInstance(value.getClass().getComponentType(), length);
+      System.arraycopy(value, 0, copy, 0, length);
+      return copy;
+    } else if (value instanceof Calendar calendar) {
+      return calendar.clone();
+    }
+    return value instanceof Date date ? date.clone() : value;
   }
 
   private static Binding createBinding(

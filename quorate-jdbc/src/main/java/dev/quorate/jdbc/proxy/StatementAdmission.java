@@ -4,12 +4,11 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may run in the calling thread's transaction context. */
@@ -59,14 +58,12 @@ final class StatementAdmission {
         && direct.kind() != Direct.Kind.SESSION) {
       return direct.construct() + " in a global transaction";
     }
-    List<String> names = planned.calls().names();
-    Set<String> writingFunctions =
-        names.isEmpty() ? Set.of() : participant.catalog().getSchema().getWritingFunctions(holder);
-    for (String name : names) {
-      if (writingFunctions.contains(name)) {
-        return "a call of the function " + name + ", which may write and is not declared safe";
-      }
-    }
-    return null;
+    String insertedTable =
+        planned.statement() instanceof Insert insert ? insert.table().name().text() : null;
+    return participant
+        .catalog()
+        .getSchema()
+        .getWritingFunctions(holder)
+        .findCall(planned.calls(), insertedTable);
   }
 }

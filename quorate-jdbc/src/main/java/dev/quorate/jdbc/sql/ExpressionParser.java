@@ -56,7 +56,8 @@ final class ExpressionParser {
     List<Assignment> assignments = new ArrayList<>();
     for (Tokens assignment : list.splitList()) {
       int equalsIndex = assignment.findIndex(0, index -> assignment.isSymbol(index, "="));
-      Tokens left = assignment.slice(0, equalsIndex);
+      Tokens left =
+          assignment.slice(0, equalsIndex - (assignment.isSymbol(equalsIndex - 1, ":") ? 1 : 0));
       ColumnReference column = parseColumn(left);
       if (column != null) {
         assignments.add(

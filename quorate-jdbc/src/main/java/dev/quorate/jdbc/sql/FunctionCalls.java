@@ -7,13 +7,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The functions that a statement may call, and what they mean for its session.
  *
  * @param names every lower-case name before a parenthesis, so keywords too, but no insert's target
+ * @param identifiers every lower-case word and quoted name, any of which may be a view
  */
-public record FunctionCalls(List<String> names, SessionUse sessionUse) {
+public record FunctionCalls(List<String> names, Set<String> identifiers, SessionUse sessionUse) {
   private static final Set<String> GENERATED_KEY_FUNCTIONS =
       Set.of("last_insert_id", "last_insert_rowid", "lastval", "currval");
   private static final Set<String> STATE_FUNCTIONS =
@@ -46,6 +48,10 @@ public record FunctionCalls(List<String> names, SessionUse sessionUse) {
     } else if (!Collections.disjoint(GENERATED_KEY_FUNCTIONS, names)) {
       sessionUse = SessionUse.READS_GENERATED_KEY;
     }
-    return new FunctionCalls(names.stream().distinct().toList(), sessionUse);
+    Set<String> identifiers =
+        ExpressionParser.findIdentifiers(tokens).stream()
+            .map(identifier -> identifier.text().toLowerCase(Locale.ROOT))
+            .collect(Collectors.toUnmodifiableSet());
+    return new FunctionCalls(names.stream().distinct().toList(), identifiers, sessionUse);
   }
 }

@@ -169,7 +169,8 @@ final class Lexer {
   private void readNumber() {
     int start = offset;
     skipDigits();
-    if (peek(0) == '.') {
+    boolean hasFraction = peek(0) == '.';
+    if (hasFraction) {
       offset++;
       skipDigits();
     }
@@ -178,6 +179,13 @@ final class Lexer {
       offset += exponentLength;
       skipDigits();
       addToken(Token.Type.OPAQUE_LITERAL, start);
+      return;
+    }
+    if (!hasFraction
+        && isWordCharacter(peek(0))
+        && syntax.hasFeature(Feature.LEADING_DIGIT_IDENTIFIERS)) {
+      skipWordCharacters();
+      addToken(Token.Type.WORD, start); // Like a column, a literal such as 0x1F is then opaque.
       return;
     }
     // A suffix is a token of its own: a database may read "1WHERE" as a number and a keyword.

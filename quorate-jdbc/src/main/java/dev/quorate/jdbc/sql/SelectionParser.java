@@ -78,10 +78,19 @@ final class SelectionParser {
         && !tokens.isKeyword(verbIndex + 2, "ABORT", "IGNORE")) {
       return new Unsupported("UPDATE OR " + tokens.getIdentifier(verbIndex + 2), targets);
     }
+    List<Assignment> assignments =
+        ExpressionParser.parseAssignments(tokens.slice(setIndex + 1, fromIndex));
+    if (tokens.findKeyword(verbIndex, "IGNORE") < targetIndex) {
+      // The server may skip a row or adjust a value, so only a read tells what the row holds.
+      assignments =
+          assignments.stream()
+              .map(assignment -> new Assignment(assignment.column(), new Operand.Expression(false)))
+              .toList();
+    }
     return createModification(
         WriteKind.UPDATE,
         targets,
-        ExpressionParser.parseAssignments(tokens.slice(setIndex + 1, fromIndex)),
+        assignments,
         List.of(targetSources, tokens.slice(fromIndex + 1, tailIndex)),
         tailIndex);
   }
@@ -131,6 +140,12 @@ final class SelectionParser {
       throws SQLException {
     if (tokens.isKeyword(tailIndex + 1, "CURRENT") && tokens.isKeyword(tailIndex + 2, "OF")) {
       return new Unsupported("WHERE CURRENT OF", targets);
+    } else if (tokens.containsMatch(
+        index -> tokens.isKeyword(index, "FOR") && tokens.isKeyword(index + 1, "PORTION"))) {
+      return new Unsupported("FOR PORTION OF", targets);
+    } else if (targets.stream().anyMatch(this::isShadowed)) {
+      return new Unsupported(
+          "a common table expression with the name of the written table", targets);
     }
     RowSelection selection =
         createSelection(
@@ -170,6 +185,17 @@ final class SelectionParser {
         ExpressionParser.findIdentifiers(predicate),
         orderClause.toFragment(),
         limitClause.toFragment());
+  }
+
+  /** The write means the table by such a name, but the query for its images would not. */
+  private boolean isShadowed(TableReference target) {
+    return target.schema() == null
+        && tokens.findIndex(
+                0,
+                index ->
+                    tokens.isIdentifier(index)
+                        && tokens.getToken(index).text().equalsIgnoreCase(target.name().text()))
+            < verbIndex;
   }
 
   /** Returns the clause of an UPDATE or a DELETE that starts at {@code index}. */

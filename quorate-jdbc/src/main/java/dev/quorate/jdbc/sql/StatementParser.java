@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.sql;
 
+import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
@@ -8,10 +9,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** Classifies a statement. What it does not recognize is unsupported, never a read. */
 public final class StatementParser {
   private static final String[] WRITE_VERBS = {"INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE"};
+
+  /** They would change how the database splits a statement, or truncate the query for images. */
+  private static final Set<String> FIXED_SETTINGS =
+      Set.of("sql_mode", "standard_conforming_strings", "sql_select_limit");
 
   private StatementParser() {}
 
@@ -46,6 +52,21 @@ public final class StatementParser {
       case "DELETE" -> selectionParser.parseDelete();
       default -> classifyOther(tokens.sliceFrom(verbIndex), verb);
     };
+  }
+
+  /** Doubles the question marks of a plain statement, where they are operators. */
+  public static String escapeQuestionMarks(String sql, SqlSyntax syntax) throws SQLException {
+    if (!syntax.hasFeature(SqlSyntax.Feature.ESCAPED_QUESTION_MARKS) || sql.indexOf('?') < 0) {
+      return sql;
+    }
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    StringBuilder escaped = new StringBuilder(sql);
+    for (int index = tokens.size() - 1; index >= 0; index--) {
+      if (tokens.hasType(index, Token.Type.PARAMETER)) {
+        escaped.insert(tokens.getToken(index).startOffset(), '?');
+      }
+    }
+    return escaped.toString();
   }
 
   /** Parses a table name with an optional schema. */
@@ -99,11 +120,7 @@ public final class StatementParser {
                   && mayExecuteWrite(tokens)
               ? createUnsupported("EXPLAIN ANALYZE of a write")
               : new Direct(Direct.Kind.READ, verb);
-      case "SET", "RESET", "USE", "PRAGMA" ->
-          changesTransactionControl(tokens)
-              ? createUnsupported(
-                  verb + " in a form that can commit or run a write; use the Connection API")
-              : new Direct(Direct.Kind.SESSION, verb);
+      case "SET", "RESET", "USE", "PRAGMA" -> classifySetting(tokens, verb);
       case "ANALYZE" ->
           mayExecuteWrite(tokens)
               ? createUnsupported("ANALYZE of a write")
@@ -122,6 +139,20 @@ public final class StatementParser {
                   TableParser.parseTable(tokens.sliceFrom(tokens.isKeyword(1, "INTO") ? 2 : 1))));
       default -> createUnsupported(verb);
     };
+  }
+
+  private static ParsedStatement classifySetting(Tokens tokens, String verb) throws SQLException {
+    if (changesTransactionControl(tokens)) {
+      return createUnsupported(
+          verb + " in a form that can commit or run a write; use the Connection API");
+    }
+    for (Identifier name : ExpressionParser.findIdentifiers(tokens)) {
+      if (FIXED_SETTINGS.contains(name.text().toLowerCase(Locale.ROOT))) {
+        return createUnsupported(
+            verb + " of " + name.text() + ", on which the capture of writes depends");
+      }
+    }
+    return new Direct(Direct.Kind.SESSION, verb);
   }
 
   private static boolean mayExecuteWrite(Tokens tokens) {

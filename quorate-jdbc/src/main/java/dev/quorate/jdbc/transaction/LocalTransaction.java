@@ -105,6 +105,7 @@ public final class LocalTransaction {
     abortCause = isEnded ? cause : null;
     try {
       runStep(rollback);
+      holder.refreshNamespace();
     } catch (SQLException failure) {
       abortCause = abortCause == null ? cause : abortCause;
       throw failure;

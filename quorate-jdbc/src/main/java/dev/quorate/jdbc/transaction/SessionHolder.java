@@ -95,7 +95,8 @@ public final class SessionHolder implements SessionSupplier {
     refreshNamespace();
   }
 
-  private void refreshNamespace() throws SQLException {
+  /** Also follows a rollback to a savepoint, which can revert a change of the namespace. */
+  void refreshNamespace() throws SQLException {
     Session current = session;
     if (isSessionModified && current != null) {
       namespace = current.getDialect().readNamespace(current.getConnection());

@@ -120,6 +120,30 @@ final class ConflictTest extends EngineTest {
     assertThat(database.queryRows("SELECT id FROM line ORDER BY id")).containsExactly("1", "2");
   }
 
+  @Test
+  void undoNeverCascadesToRowWhoseReferenceAnotherWriterSet() throws Exception {
+    database.execute(
+        "CREATE TABLE purchase (id INT PRIMARY KEY)",
+        "CREATE TABLE line (id INT PRIMARY KEY, purchase_id INT, quantity INT,"
+            + " FOREIGN KEY (purchase_id) REFERENCES purchase (id) ON DELETE CASCADE)",
+        "INSERT INTO line VALUES (1, NULL, 1)");
+    wrapped.execute(transaction, "INSERT INTO purchase VALUES (1)", "UPDATE line SET quantity = 2");
+    database.execute("UPDATE line SET purchase_id = 1");
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("line was written outside");
+    assertThat(database.queryRows("SELECT * FROM line")).containsExactly("1,1,2");
+  }
+
+  @Test
+  void restoreLeavesUpdatedRowDeletedAndRestoresOthers() throws Exception {
+    database.execute("DELETE FROM stock WHERE id = 1");
+    transaction.rollback();
+    resolveConflict(UndoOrder.Mode.RESTORE);
+
+    assertThat(readStock()).containsExactly("2,20,2", "3,30,2");
+  }
+
   private void resolveConflict(UndoOrder.Mode mode) {
     createWait()
         .until(() -> TestCluster.resolveConflict(database.getName(), transaction.getId(), mode));

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.quorate.client.GlobalTransaction;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,7 +26,7 @@ class EverydayStatementTest extends EngineTest {
         "INSERT INTO item VALUES (1, 'lamp', 10, 1), (2, 'mug', 2.5, 1), (3, 'desk', 90, NULL)",
         "CREATE TABLE member (id INTEGER PRIMARY KEY, email VARCHAR(40) UNIQUE, visits INT DEFAULT 0)",
         "INSERT INTO member VALUES (1, 'a@example.com', 1), (2, 'b@example.com', 2)");
-    List<String> statements = readStatements();
+    List<String> statements = TestResources.readStatements("everyday-statements.txt", engine);
     assertThat(statements).hasSizeGreaterThan(20);
     assertAll(statements.stream().map(sql -> () -> checkStatement(sql)));
   }
@@ -69,19 +67,5 @@ class EverydayStatementTest extends EngineTest {
       statement.execute(sql);
       return statement.getUpdateCount();
     }
-  }
-
-  /** Returns the statements under the headings that name this engine's dialect. */
-  private List<String> readStatements() throws IOException {
-    List<String> statements = new ArrayList<>();
-    boolean isSelected = false;
-    for (String line : TestResources.readLines("everyday-statements.txt")) {
-      if (!line.startsWith(" ")) {
-        isSelected = line.contains(engine.getDialectName());
-      } else if (isSelected) {
-        statements.add(line.strip());
-      }
-    }
-    return statements;
   }
 }

@@ -167,4 +167,17 @@ class MysqlFamilyTest extends EngineTest {
       database.execute("SET GLOBAL innodb_flush_log_at_trx_commit = 1");
     }
   }
+
+  @Test
+  void undoDoesNotOverwriteAutoUpdatedValueOfAnotherWriter() throws Exception {
+    database.execute(
+        "CREATE TABLE listing (id INT PRIMARY KEY, price INT, changed_at DATETIME ON UPDATE CURRENT_TIMESTAMP)",
+        "INSERT INTO listing VALUES (1, 10, NULL)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE listing SET price = 9 WHERE id = 1");
+    database.execute("UPDATE listing SET changed_at = '2001-02-03'");
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("2001-02-03");
+  }
 }

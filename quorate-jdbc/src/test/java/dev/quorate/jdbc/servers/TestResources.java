@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the text files of this package. */
@@ -15,5 +16,19 @@ final class TestResources {
       String text = new String(input.readAllBytes(), StandardCharsets.UTF_8);
       return text.lines().filter(line -> !line.startsWith("#")).toList();
     }
+  }
+
+  /** Returns the indented lines of {@code name} under the headings that name the dialect. */
+  static List<String> readStatements(String name, Engine engine) throws IOException {
+    List<String> statements = new ArrayList<>();
+    boolean isSelected = false;
+    for (String line : readLines(name)) {
+      if (!line.startsWith(" ")) {
+        isSelected = line.contains(engine.getDialectName());
+      } else if (isSelected) {
+        statements.add(line.strip());
+      }
+    }
+    return statements;
   }
 }

@@ -118,7 +118,8 @@ final class MysqlCatalog {
                     + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
                 row -> row.getString(3),
                 name),
-            refusalReason));
+            refusalReason,
+            null));
   }
 
   private static @Nullable String findRefusalReason(Table table) {

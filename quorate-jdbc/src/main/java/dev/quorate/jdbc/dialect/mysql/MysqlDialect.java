@@ -1,6 +1,8 @@
 package dev.quorate.jdbc.dialect.mysql;
 
 import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.CycleStrategy;
+import dev.quorate.jdbc.dialect.Dependency;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
@@ -13,14 +15,18 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL fragments and session settings of MariaDB and MySQL. */
 final class MysqlDialect implements Dialect {
   private static final int MAX_PARAMETER_COUNT = Short.MAX_VALUE;
+
+  private static final Pattern QUOTED_NAME = Pattern.compile("`(?=([^`]+)`)");
 
   /** Space in a packet for the text of the undo insert. */
   private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
@@ -95,6 +101,28 @@ final class MysqlDialect implements Dialect {
         WHERE routine_type = 'FUNCTION' AND routine_schema <> 'sys'
           AND sql_data_access NOT IN ('NO SQL', 'READS SQL DATA')
         """);
+  }
+
+  /** A default cannot call a stored function. The server quotes the names in a stored view. */
+  @Override
+  public List<Dependency> findDependencies(Connection connection) throws SQLException {
+    List<Dependency> dependencies = new ArrayList<>();
+    for (List<String> view :
+        Queries.queryRows(
+            connection,
+            "SELECT table_name, COALESCE(view_definition, '') FROM information_schema.views WHERE table_schema NOT IN ('sys', 'mysql')",
+            row -> List.of(row.getString(1), row.getString(2)))) {
+      QUOTED_NAME
+          .matcher(view.get(1))
+          .results()
+          .forEach(name -> dependencies.add(new Dependency(view.get(0), name.group(1), false)));
+    }
+    return dependencies;
+  }
+
+  @Override
+  public CycleStrategy getCycleStrategy() {
+    return CycleStrategy.UNCHECKED_FOREIGN_KEYS;
   }
 
   /** Locks every joined table: any other would be read from the snapshot, unlike in the write. */

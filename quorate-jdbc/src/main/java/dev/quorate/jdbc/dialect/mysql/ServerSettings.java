@@ -60,7 +60,11 @@ record ServerSettings(
   }
 
   SqlSyntax getSyntax() {
-    Set<Feature> features = EnumSet.of(Feature.BACKTICK_IDENTIFIERS, Feature.MYSQL_COMMENTS);
+    Set<Feature> features =
+        EnumSet.of(
+            Feature.BACKTICK_IDENTIFIERS,
+            Feature.MYSQL_COMMENTS,
+            Feature.LEADING_DIGIT_IDENTIFIERS);
     Map.of(
             "NO_BACKSLASH_ESCAPES", Feature.BACKSLASH_ESCAPES,
             "ANSI_QUOTES", Feature.DOUBLE_QUOTED_STRINGS,

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.CycleStrategy;
+import dev.quorate.jdbc.dialect.Dependency;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
@@ -29,6 +31,9 @@ final class PostgresqlDialect implements Dialect {
 
   /** The server sends a value as hexadecimal text, in a message of at most 1 GiB. */
   private static final long MAX_UNDO_PAYLOAD_BYTES = 256L << 20;
+
+  /** No setting can contain it. */
+  private static final char NAMESPACE_SEPARATOR = '\0';
 
   private final String homeSchema;
   private final String undoTable;
@@ -78,14 +83,21 @@ final class PostgresqlDialect implements Dialect {
     return new String(characters);
   }
 
+  /** The role is a part of it, because it is what {@code $user} in the search path means. */
   @Override
   public String readNamespace(Connection connection) throws SQLException {
-    return readSetting(connection, "search_path");
+    return Queries.queryRows(
+            connection,
+            "SELECT current_setting('role'), current_setting('search_path')",
+            row -> row.getString(1) + NAMESPACE_SEPARATOR + row.getString(2))
+        .get(0);
   }
 
   @Override
   public void restoreNamespace(Connection connection, String namespace) throws SQLException {
-    writeSetting(connection, "search_path", namespace);
+    int separatorIndex = namespace.indexOf(NAMESPACE_SEPARATOR);
+    writeSetting(connection, "role", namespace.substring(0, separatorIndex));
+    writeSetting(connection, "search_path", namespace.substring(separatorIndex + 1));
   }
 
   @Override
@@ -102,17 +114,19 @@ final class PostgresqlDialect implements Dialect {
     return catalog.loadTable(connection, table);
   }
 
-  /** Only a volatile function can write. Those in C, such as UUID generators, are trusted. */
   @Override
   public List<String> findWritingFunctions(Connection connection) throws SQLException {
-    return Queries.queryStrings(
-        connection,
-        """
-        SELECT DISTINCT proname FROM pg_catalog.pg_proc routine
-        JOIN pg_catalog.pg_language language ON language.oid = prolang
-        WHERE provolatile = 'v' AND lanname NOT IN ('c', 'internal')
-          AND pronamespace <> 'pg_catalog'::regnamespace AND prorettype <> 'trigger'::regtype
-        """);
+    return PostgresqlFunctions.findWritingFunctions(connection);
+  }
+
+  @Override
+  public List<Dependency> findDependencies(Connection connection) throws SQLException {
+    return PostgresqlFunctions.findDependencies(connection);
+  }
+
+  @Override
+  public CycleStrategy getCycleStrategy() {
+    return CycleStrategy.SINGLE_STATEMENT;
   }
 
   @Override

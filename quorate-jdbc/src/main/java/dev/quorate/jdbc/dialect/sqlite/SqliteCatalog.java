@@ -103,7 +103,7 @@ final class SqliteCatalog {
 
   private static TableMetadata refuseTable(TableName table, String reason) {
     return new TableMetadata(
-        table, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), reason);
+        table, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), reason, null);
   }
 
   private TableMetadata readDefinition() throws SQLException {
@@ -149,7 +149,8 @@ final class SqliteCatalog {
             connection,
             "SELECT name FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
             table.name()),
-        findRefusalReason(definition, indexParts));
+        findRefusalReason(definition, indexParts),
+        null);
   }
 
   private Column createColumn(

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.dialect.sqlite;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
@@ -133,6 +134,11 @@ final class SqliteDialect implements Dialect {
   @Override
   public String getLockingClause(@Nullable String tableReference) {
     return "";
+  }
+
+  @Override
+  public CycleStrategy getCycleStrategy() {
+    return CycleStrategy.DEFERRED_FOREIGN_KEYS;
   }
 
   @Override
