@@ -42,4 +42,4 @@ A search for repeated lines found almost nothing. The real duplicates did the sa
 | Typed TOML fields | Client, test kit | Merged into `TomlTable`. The workload's ranges, its second job, moved to `RangeFields`. All 15 workload files parse to the same values |
 | TOML as records | Server | Retained. It also writes files, and the server must not depend on the client. Sharing it would need a new module |
 | TLS credentials | Client, server | Retained. The client uses Netty's builder and ships no Bouncy Castle; the server needs the chain for roles, expiry and its own authority |
-| Parsing `host:port` | Client, server | Open. `ServerAddress` and `Address` should share one parser in `quorate-protocol` |
+| Parsing `host:port` | Client, server | Merged into `AddressSyntax`. The two grammars differed: only the server accepted a hyphen in an IPv6 zone |

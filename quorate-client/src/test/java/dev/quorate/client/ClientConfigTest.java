@@ -64,8 +64,8 @@ class ClientConfigTest {
           tls.certificate_file = "a"          | tls.ca_certificate_file: required field is missing
           seeds = "a"                         | seeds: expected an array
           seeds = []                          | seeds must list at least one address
-          seeds = ["a:0"]                     | a port from 1 to 65535
-          seeds = ["http://a"]                | but is 'http://a'
+          seeds = ["a:0"]                     | port must be between 1 and 65535
+          seeds = ["http://a"]                | "http://a" does not have the form
           lock_wait_ms = 0                    | lock_wait_ms: expected an integer in 1..3600000
           lock_wait_ms = 1.5                  | lock_wait_ms: expected an integer, found 1.5
           max_batch_delay_us = 50001          | max_batch_delay_us: expected an integer in 0..50000
