@@ -55,3 +55,10 @@ What a comparison of values cannot see is listed in `docs/jdbc.md`.
 `restore` still cannot recreate a row that was updated and then deleted outside. That needs every column, large objects
 included, in every update's record, for a case that needs an operator anyway. It used to park again, which left only `keep` and
 so kept the transaction's other writes. It now leaves that row deleted and restores the rest.
+
+## A deadlock with another transaction's undo
+
+`RandomTransactionTest` failed in one of four runs on MariaDB: a branch's locking scan and the undo of an unrelated
+transaction deadlocked inside InnoDB, and the application got SQLSTATE 40001 although it ran on one thread. The test was
+left as it is. The wrapper now treats a deadlock in the database like a conflict: it replays the local transaction, twice at
+most. No test forces this deadlock yet.

@@ -148,6 +148,11 @@ public interface Dialect {
 
   FailureKind classifyFailure(SQLException failure);
 
+  /** Returns whether the database itself chose the transaction as the victim of a deadlock. */
+  default boolean isDeadlock(SQLException failure) {
+    return false;
+  }
+
   /** Describes a setting with which a power loss can lose a committed transaction, if any. */
   Optional<String> findDurabilityRisk(Connection connection) throws SQLException;
 

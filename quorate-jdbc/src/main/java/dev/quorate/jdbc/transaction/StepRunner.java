@@ -196,7 +196,9 @@ final class StepRunner {
     if (isStale) {
       participant.catalog().invalidateSchema();
     }
-    return (isStale || failure instanceof ConcurrentInsertException)
+    // A locking scan can deadlock with another transaction's undo, which the caller cannot avoid.
+    boolean isDeadlock = participant.sessions().getDialect().isDeadlock(failure);
+    return (isStale || isDeadlock || failure instanceof ConcurrentInsertException)
         && ++failedAttemptCount < MAX_FAILED_ATTEMPT_COUNT;
   }
 }

@@ -197,6 +197,11 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean isDeadlock(SQLException failure) {
+    return failure.getErrorCode() == 1213; // ER_LOCK_DEADLOCK
+  }
+
+  @Override
   public FailureKind classifyFailure(SQLException failure) {
     FailureKind kind = MysqlErrors.classifyFailure(failure);
     return kind == FailureKind.LOCK_TIMEOUT && settings.rollsBackOnLockTimeout()

@@ -199,6 +199,11 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
+  public boolean isDeadlock(SQLException failure) {
+    return "40P01".equals(failure.getSQLState()); // deadlock_detected
+  }
+
+  @Override
   public FailureKind classifyFailure(SQLException failure) {
     String state = Objects.requireNonNullElse(failure.getSQLState(), "");
     return switch (state) {
