@@ -76,3 +76,9 @@ The test now requires that. Seeds 45,000 to 45,999 pass.
 
 The recorder uses SQLite, single-statement branches and groups of three, and it kills instances inside its own process. Inserts, deletes,
 PostgreSQL, MariaDB, membership changes and the peak load are left to `quorate bench` and the modules' tests.
+
+## The same check on later code
+
+`black-box-check/run-locally` on one 8-core machine, after the SQL fixes and the full-log handover (13,560 transactions): every safety
+check held, and the minority refused within 947 ms. It exited with 1 on finding 2, which is not fixed: after all nodes were killed and
+one was wiped, the first begin took 2.2 s for a client and 2.6 s for a group. The check was not repeated on separate machines.
