@@ -24,12 +24,14 @@ final class ClusterView {
   /** Entries are never removed, because a stale topology may lack the only reachable node. */
   private final Map<Integer, ServerAddress> nodeAddresses = new TreeMap<>();
 
-  private List<GroupRoute> routes = List.of();
+  private final GroupRoute[] routes;
+  private boolean isAnyLeaderKnown;
 
   ClusterView(ClientConfig config, Welcome welcome) {
     clusterId = welcome.getClusterId();
     groupCount = welcome.getTopology().getGroupsCount();
     seeds = config.seeds();
+    routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
     updateTopology(welcome.getTopology());
   }
 
@@ -46,12 +48,25 @@ final class ClusterView {
       nodeAddresses.put(node.getNodeId(), new ServerAddress(node.getHost(), node.getPort()));
     }
     if (topology.getGroupsCount() == groupCount) {
-      routes = topology.getGroupsList();
+      isAnyLeaderKnown = false;
+      for (int groupId = 0; groupId < groupCount; groupId++) {
+        GroupRoute route = topology.getGroups(groupId);
+        isAnyLeaderKnown |= route.getLeaderNodeId() != NO_NODE;
+        // A restarted node knows no route until a leader announces it.
+        if (route.getReplicaNodeIdsCount() > 0) {
+          routes[groupId] = route;
+        }
+      }
     }
   }
 
+  /** Returns false if the last node that answered has heard of no leader since it started. */
+  boolean isAnyLeaderKnown() {
+    return isAnyLeaderKnown;
+  }
+
   int getLeaderNodeId(int groupId) {
-    return routes.get(groupId).getLeaderNodeId();
+    return routes[groupId].getLeaderNodeId();
   }
 
   @Nullable ServerAddress findAddress(int nodeId) {
@@ -59,7 +74,7 @@ final class ClusterView {
   }
 
   List<ServerAddress> listReplicaAddresses(int groupId) {
-    return routes.get(groupId).getReplicaNodeIdsList().stream()
+    return routes[groupId].getReplicaNodeIdsList().stream()
         .map(nodeAddresses::get)
         .filter(Objects::nonNull)
         .toList();

@@ -61,7 +61,7 @@ final class Dispatcher {
         new HomeGroupSelector(
             environment,
             this::getSession,
-            view.getGroupCount(),
+            view,
             clientIndex,
             config.beginTimeout().toNanos());
     environment.schedule(TICK_INTERVAL_NANOS, this::tick);

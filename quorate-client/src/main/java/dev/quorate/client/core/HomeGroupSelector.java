@@ -14,6 +14,9 @@ final class HomeGroupSelector {
   /** Bounds the connections that a client opens while every group is unavailable. */
   private static final long MIN_MOVE_INTERVAL_NANOS = MILLISECONDS.toNanos(60);
 
+  /** After a restart of all nodes no group is better, and each move costs TLS handshakes. */
+  private static final long LEADERLESS_MOVE_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
+
   private static final long RETURN_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** How likely a group is to accept a begin, most likely first. */
@@ -26,6 +29,7 @@ final class HomeGroupSelector {
 
   private final ClientEnvironment environment;
   private final IntFunction<GroupSession> sessions;
+  private final ClusterView view;
   private final int groupCount;
   private final long beginTimeoutNanos;
 
@@ -37,12 +41,13 @@ final class HomeGroupSelector {
   HomeGroupSelector(
       ClientEnvironment environment,
       IntFunction<GroupSession> sessions,
-      int groupCount,
+      ClusterView view,
       int clientIndex,
       long beginTimeoutNanos) {
     this.environment = environment;
     this.sessions = sessions;
-    this.groupCount = groupCount;
+    this.view = view;
+    groupCount = view.getGroupCount();
     this.beginTimeoutNanos = beginTimeoutNanos;
     preferredGroupId = Math.floorMod(clientIndex, groupCount);
     currentGroupId = preferredGroupId;
@@ -73,7 +78,9 @@ final class HomeGroupSelector {
 
   /** Tries to move away from {@code groupId}, and returns whether another group is current. */
   private boolean leaveGroup(int groupId, long nowNanos) {
-    if (groupId == currentGroupId && nowNanos - lastMoveNanos >= MIN_MOVE_INTERVAL_NANOS) {
+    long intervalNanos =
+        view.isAnyLeaderKnown() ? MIN_MOVE_INTERVAL_NANOS : LEADERLESS_MOVE_INTERVAL_NANOS;
+    if (groupId == currentGroupId && nowNanos - lastMoveNanos >= intervalNanos) {
       currentGroupId = findBestOtherGroup(nowNanos);
       lastMoveNanos = nowNanos;
     }

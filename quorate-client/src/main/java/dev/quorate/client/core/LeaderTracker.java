@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * <p>A probe is a connection that sends a ping; the one that is answered without a redirect becomes
  * the leader connection. A leader that leaves a ping unanswered is suspected. It keeps its
  * connection while the other replicas are probed, so a leader that is merely slow loses nothing.
+ *
+ * <p>A redirected probe stays open and pings again in later rounds, so a search costs one TLS
+ * handshake per replica however long the election takes. See journal/restart-time.md.
  */
 final class LeaderTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
@@ -185,17 +188,26 @@ final class LeaderTracker {
 
   private long computeBackoffNanos() {
     long limitNanos =
-        roundCount > ELECTION_ROUND_COUNT
+        roundCount > ELECTION_ROUND_COUNT && probes.stream().noneMatch(probe -> probe.isRedirected)
             ? OUTAGE_BACKOFF_NANOS
             : Math.min(FIRST_BACKOFF_NANOS * roundCount, ELECTION_BACKOFF_NANOS);
     return limitNanos - Math.floorMod(environment.nextRandomLong(), limitNanos / 2);
   }
 
   private void startProbe(ServerAddress address, long nowNanos) {
+    if (!addressesOfRound.add(address)) {
+      return;
+    }
+    for (Link probe : probes) {
+      if (probe.isRedirected && probe.address.equals(address)) {
+        probe.repeatPing(nowNanos);
+        return;
+      }
+    }
     boolean isRedundant =
         (leader != null && leader.isRecentLinkTo(address, nowNanos))
             || probes.stream().anyMatch(probe -> probe.isRecentLinkTo(address, nowNanos));
-    if (addressesOfRound.add(address) && !isRedundant) {
+    if (!isRedundant) {
       probes.add(new Link(address, nowNanos));
     }
   }
@@ -225,7 +237,10 @@ final class LeaderTracker {
     private final Connection connection;
     private int nodeId;
 
-    /** When the probe started, or when the leader last sent a frame. */
+    /** Whether the probe's last ping was answered with a redirect. */
+    private boolean isRedirected;
+
+    /** When the probe started or repeated its ping, or when the leader last sent a frame. */
     private long activeNanos;
 
     Link(ServerAddress address, long nowNanos) {
@@ -242,6 +257,14 @@ final class LeaderTracker {
 
     boolean isRecentLinkTo(ServerAddress target, long nowNanos) {
       return address.equals(target) && nowNanos - activeNanos < PARALLEL_CONNECTION_DELAY_NANOS;
+    }
+
+    void repeatPing(long nowNanos) {
+      isRedirected = false;
+      activeNanos = nowNanos;
+      probes.remove(this);
+      probes.add(this);
+      connection.send(RequestBatch.getDefaultInstance());
     }
 
     @Override
@@ -292,31 +315,31 @@ final class LeaderTracker {
       lastFailure = address + ": " + reason;
       LOGGER.debug("Connection for group {} ended: {}", groupId, lastFailure);
       hasProbeFailed |= !equals(leader);
-      release();
-    }
-
-    private void followRedirect(Redirect redirect) {
-      view.updateTopology(redirect.getTopology());
-      ServerAddress target = view.findAddress(redirect.getLeaderNodeId());
-      if (target == null) {
-        handleClosed("the replica knows no leader");
-        hasProbeFailed = true;
-        return;
-      }
-      release();
-      if (leader == null) {
-        presumedLeaderNodeId = redirect.getLeaderNodeId();
-      }
-      startProbe(target, environment.getTimeNanos());
-    }
-
-    private void release() {
       if (equals(leader)) {
         closeLeader();
       } else {
         probes.remove(this);
         connection.close();
       }
+    }
+
+    private void followRedirect(Redirect redirect) {
+      view.updateTopology(redirect.getTopology());
+      if (equals(leader)) {
+        closeLeader();
+      } else {
+        isRedirected = true;
+      }
+      ServerAddress target = view.findAddress(redirect.getLeaderNodeId());
+      if (target == null) {
+        lastFailure = address + ": the replica knows no leader";
+        hasProbeFailed = true;
+        return;
+      }
+      if (leader == null) {
+        presumedLeaderNodeId = redirect.getLeaderNodeId();
+      }
+      startProbe(target, environment.getTimeNanos());
     }
   }
 }

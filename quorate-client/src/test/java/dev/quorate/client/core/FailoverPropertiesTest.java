@@ -50,6 +50,34 @@ class FailoverPropertiesTest {
     assertThat(cluster.connections).hasSizeLessThan(500);
   }
 
+  @Property(tries = 50, seed = "4")
+  void longElectionCostsOneConnectionPerLiveReplica(@ForAll long seed) {
+    CompletableFuture<Void> commit = beginAndFailLeader(seed, true).commitAsync();
+    cluster.connections.clear();
+    cluster.runFor(3_500);
+    cluster.setLeader(0, 3);
+
+    assertThat(cluster.measureMs(() -> commit)).isLessThan(200);
+    assertThat(commit).isCompleted();
+    assertThat(cluster.connections.stream().map(connection -> connection.nodeId))
+        .filteredOn(nodeId -> nodeId != 1)
+        .containsExactlyInAnyOrder(2, 3);
+    assertThat(cluster.listOpenConnections()).hasSize(1);
+  }
+
+  @Property(tries = 50, seed = "5")
+  void beginDoesNotTryEveryGroupWhileNoneHasALeader(@ForAll long seed) {
+    beginAndFailLeader(seed, true);
+    for (int groupId = 0; groupId < MockCluster.GROUP_COUNT; groupId++) {
+      cluster.setLeader(groupId, 0);
+    }
+    cluster.connections.clear();
+    var unused = cluster.runUntilDone(client.beginAsync(TIMEOUT));
+
+    assertThat(cluster.connections.stream().map(link -> link.hello.getGroupId()).distinct())
+        .hasSizeBetween(1, 3);
+  }
+
   private GlobalTransaction beginAndFailLeader(long seed, boolean isCrash) {
     cluster = new MockCluster(seed);
     client = cluster.connectClient(MockCluster.createConfig(), 0);

@@ -22,6 +22,9 @@ public final class ClientSession implements ClientConnection {
   private final ClientLink link;
   private boolean isClosed;
 
+  /** Whether every frame so far was a ping that was answered with a redirect. */
+  private boolean isProbe = true;
+
   ClientSession(
       LoopCore core, Hello hello, Predicate<ResourceName> authorization, ClientLink link) {
     this.core = core;
@@ -38,6 +41,10 @@ public final class ClientSession implements ClientConnection {
       return;
     }
     HostedGroup group = core.findGroup(groupId);
+    isProbe =
+        isProbe
+            && (group == null || !group.getClients().isLeader())
+            && batch.equals(RequestBatch.getDefaultInstance());
     if (group == null) {
       redirect(core.getRouter().createRedirect(groupId));
     } else {
@@ -83,11 +90,11 @@ public final class ClientSession implements ClientConnection {
     link.setReadingPaused(isPaused);
   }
 
-  /** Sends {@code redirect} as the last frame. */
+  /** Sends {@code redirect}. It is the last frame unless this is a probe, which may ping again. */
   void redirect(ReplyBatch redirect) {
-    if (!isClosed) {
+    send(redirect);
+    if (!isClosed && !isProbe) {
       isClosed = true;
-      link.send(redirect);
       link.closeAfterFlush();
     }
   }

@@ -37,8 +37,13 @@ final class GroupClients {
     this.router = router;
   }
 
+  /** Returns whether this replica was elected. It may not be able to serve yet. */
+  boolean isLeader() {
+    return replica.getLeaderNodeId() == nodeId;
+  }
+
   void handleRequests(ClientSession session, RequestBatch batch) {
-    if (replica.getLeaderNodeId() != nodeId || orphanedSessions.contains(session)) {
+    if (!isLeader() || orphanedSessions.contains(session)) {
       session.redirect(createRedirect());
     } else if (heldBatches.isEmpty() && canServe()) {
       serveBatch(session, batch);
@@ -62,7 +67,7 @@ final class GroupClients {
 
   /** Serves or redirects whatever was waiting for the replica's state to change. */
   void releaseWaitingSessions() {
-    if (!heldBatches.isEmpty() && replica.getLeaderNodeId() != nodeId) {
+    if (!heldBatches.isEmpty() && !isLeader()) {
       orphanHeldSessions();
     }
     redirectOrphanedSessions();
