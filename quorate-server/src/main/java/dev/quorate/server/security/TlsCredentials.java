@@ -1,6 +1,9 @@
 package dev.quorate.server.security;
 
 import dev.quorate.server.config.TlsConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -12,7 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -24,6 +27,8 @@ public final class TlsCredentials {
   private final List<X509Certificate> authorities;
   private final List<X509Certificate> chain;
   private final Identity identity;
+  private final KeyManagerFactory keyManagers;
+  private final TrustManagerFactory trustManagers;
   private final SSLContext context;
 
   private TlsCredentials(TlsConfig config) throws IOException, GeneralSecurityException {
@@ -36,7 +41,10 @@ public final class TlsCredentials {
     }
     chain.getFirst().checkValidity();
     identity = Identity.read(chain.getFirst());
-    context = createContext(authorities, chain, key);
+    keyManagers = createKeyManagers(chain, key);
+    trustManagers = createTrustManagers(authorities);
+    context = SSLContext.getInstance(PROTOCOL);
+    context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
   }
 
   /** Reads the files, and checks that the key fits a certificate that is valid now. */
@@ -60,11 +68,20 @@ public final class TlsCredentials {
     return context;
   }
 
-  /** Creates an engine with {@link #createParameters}. The caller sets its mode. */
-  public SSLEngine createEngine() {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setSSLParameters(createParameters());
-    return engine;
+  /**
+   * Creates a context for one side of a node's connections, with the policy of {@link
+   * #createParameters}. It uses BoringSSL where that loads, and otherwise the JDK, whose handshakes
+   * cost several times as much until they are compiled. See journal/restart-time.md.
+   */
+  public SslContext createChannelContext(boolean isOutgoing) throws SSLException {
+    SslContextBuilder builder =
+        isOutgoing
+            // The caller verifies the node id in the certificate instead of a host name.
+            ? SslContextBuilder.forClient()
+                .keyManager(keyManagers)
+                .endpointIdentificationAlgorithm(null)
+            : SslContextBuilder.forServer(keyManagers).clientAuth(ClientAuth.OPTIONAL);
+    return builder.trustManager(trustManagers).protocols(PROTOCOL).build();
   }
 
   /**
@@ -83,24 +100,24 @@ public final class TlsCredentials {
     return authorities.equals(other.authorities) && chain.equals(other.chain);
   }
 
-  private static SSLContext createContext(
-      List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key)
+  private static KeyManagerFactory createKeyManagers(List<X509Certificate> chain, PrivateKey key)
       throws IOException, GeneralSecurityException {
     KeyStore keyStore = createEmptyStore();
     keyStore.setKeyEntry("own", key, NO_PASSWORD, chain.toArray(Certificate[]::new));
     KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
     keyManagers.init(keyStore, NO_PASSWORD);
+    return keyManagers;
+  }
 
+  private static TrustManagerFactory createTrustManagers(List<X509Certificate> authorities)
+      throws IOException, GeneralSecurityException {
     KeyStore trustStore = createEmptyStore();
     for (int index = 0; index < authorities.size(); index++) {
       trustStore.setCertificateEntry("authority-" + index, authorities.get(index));
     }
     TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
     trustManagers.init(trustStore);
-
-    SSLContext context = SSLContext.getInstance(PROTOCOL);
-    context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
-    return context;
+    return trustManagers;
   }
 
   private static KeyStore createEmptyStore() throws IOException, GeneralSecurityException {

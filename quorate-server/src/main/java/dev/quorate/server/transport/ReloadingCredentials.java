@@ -3,6 +3,7 @@ package dev.quorate.server.transport;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.Identity;
 import dev.quorate.server.security.TlsCredentials;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,19 +14,32 @@ import org.slf4j.LoggerFactory;
 final class ReloadingCredentials {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingCredentials.class);
 
+  private record Contexts(TlsCredentials credentials, SslContext incoming, SslContext outgoing) {
+    static Contexts create(TlsCredentials credentials) throws IOException {
+      return new Contexts(
+          credentials,
+          credentials.createChannelContext(/* isOutgoing= */ false),
+          credentials.createChannelContext(/* isOutgoing= */ true));
+    }
+  }
+
   private final TlsConfig files;
   private final int nodeId;
-  private volatile TlsCredentials current;
+  private volatile Contexts current;
   private @Nullable String lastFailure;
 
   ReloadingCredentials(TlsConfig files, int nodeId) throws IOException {
     this.files = files;
     this.nodeId = nodeId;
-    current = loadCredentials(files, nodeId);
+    current = Contexts.create(loadCredentials(files, nodeId));
   }
 
   TlsCredentials getCurrent() {
-    return current;
+    return current.credentials();
+  }
+
+  SslContext getChannelContext(boolean isOutgoing) {
+    return isOutgoing ? current.outgoing() : current.incoming();
   }
 
   /** Reads the files again, which blocks. While they are unusable, the old credentials stay. */
@@ -33,8 +47,8 @@ final class ReloadingCredentials {
     try {
       TlsCredentials loaded = loadCredentials(files, nodeId);
       lastFailure = null;
-      if (!loaded.hasSameCertificates(current)) {
-        current = loaded;
+      if (!loaded.hasSameCertificates(current.credentials())) {
+        current = Contexts.create(loaded);
         LOGGER.info("New connections use the changed TLS files");
       }
     } catch (IOException e) {

@@ -15,7 +15,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and configures a node's sockets, with epoll where it is available. */
@@ -74,9 +73,8 @@ final class SocketProvider {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     customizer.customizeChannel(channel);
     if (credentials != null) {
-      SSLEngine engine = credentials.getCurrent().createEngine();
-      engine.setUseClientMode(isOutgoing);
-      SslHandler tls = new SslHandler(engine, handshakeExecutor);
+      SslHandler tls =
+          credentials.getChannelContext(isOutgoing).newHandler(allocator, handshakeExecutor);
       tls.setCloseNotifyFlushTimeoutMillis(1);
       channel.pipeline().addLast(tls);
     }
