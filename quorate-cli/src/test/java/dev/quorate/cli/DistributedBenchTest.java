@@ -16,6 +16,29 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class DistributedBenchTest extends EndToEndFixture {
   private static final String WORKLOAD = getWorkloadPath("short/contention.toml");
+  private static final String SPREAD_WORKLOAD =
+      """
+      name = "spread"
+      seed = 1
+      warmup_s = 4
+      [load]
+      phases = [{ duration_s = 10, rate_per_s = 200 }]
+      [topology]
+      replicas_per_group = 3
+      order = { databases = 2, instances = 4 }
+      stock = { databases = 3, instances = 6 }
+      [keys]
+      orders = { service = "order", distribution = "unique" }
+      stock = { service = "stock", row_count = 9000, distribution = "zipf", exponent = 0.5 }
+      [[transaction]]
+      name = "sale"
+      weight = 1
+      business_rollback_share = 0.02
+      branches = [
+        { table = "orders", statement = "insert" },
+        { table = "stock", statement = "counter_delta", rows = [1, 2], delta = -1 },
+      ]
+      """;
 
   @Test
   void runSurvivesReplacementOfCoordinatorMachine() throws IOException {
@@ -64,6 +87,31 @@ class DistributedBenchTest extends EndToEndFixture {
     assertThat(report.get("coordinator_cpu_us_per_transaction").isNull()).isTrue();
   }
 
+  @Test
+  void memoryParticipantsRunOnSeveralLoadMachines() throws IOException {
+    writeAddressFile(
+        """
+        coordinators = ["%s", "%s", "%s"]
+        load = ["127.0.0.1", "127.0.0.2"]
+        """
+            .formatted(
+                Ports.allocateAddress("127.0.0.1"),
+                Ports.allocateAddress("127.0.0.1"),
+                Ports.allocateAddress("127.0.0.2")));
+    Files.writeString(directory.resolve("spread.toml"), SPREAD_WORKLOAD);
+    List<RunningCommand> machines = new ArrayList<>();
+    for (int index = 1; index <= 2; index++) {
+      machines.add(
+          startBench(
+              "spread.toml", "127.0.0." + index, "output-" + index, "--participants=memory"));
+    }
+
+    machines.forEach(machine -> machine.assertExitCode(0));
+    JsonNode report = machines.getFirst().parseLastLine();
+    assertSafe(report);
+    assertThat(report.get("settled_per_s").asDouble()).isBetween(140.0, 240.0);
+  }
+
   private void writeAddressFile(String roles) throws IOException {
     Files.writeString(
         directory.resolve("addresses.toml"),
@@ -73,16 +121,24 @@ class DistributedBenchTest extends EndToEndFixture {
   }
 
   private RunningCommand startMachine(String hostName, String outputDirectory) throws IOException {
-    return launcher.startCommand(
-        "bench",
-        WORKLOAD,
-        "--addresses=addresses.toml",
-        "--host=" + hostName,
-        "--output=" + outputDirectory,
-        "--audit",
-        "--rate=60",
-        "--duration=25",
-        "--jvm-option=-XX:TieredStopAtLevel=1");
+    return startBench(WORKLOAD, hostName, outputDirectory, "--rate=60", "--duration=25");
+  }
+
+  private RunningCommand startBench(
+      String workload, String hostName, String outputDirectory, String... options)
+      throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "bench",
+                workload,
+                "--addresses=addresses.toml",
+                "--host=" + hostName,
+                "--output=" + outputDirectory,
+                "--audit",
+                "--jvm-option=-XX:TieredStopAtLevel=1"));
+    arguments.addAll(List.of(options));
+    return launcher.startCommand(arguments.toArray(String[]::new));
   }
 
   private static void assertSafe(JsonNode report) {

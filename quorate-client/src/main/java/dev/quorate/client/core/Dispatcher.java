@@ -59,11 +59,7 @@ final class Dispatcher {
     sessionsByGroupId = new @Nullable GroupSession[view.getGroupCount()];
     homeGroupSelector =
         new HomeGroupSelector(
-            environment,
-            this::getSession,
-            view,
-            clientIndex,
-            config.beginTimeout().toNanos());
+            environment, this::getSession, view, clientIndex, config.beginTimeout().toNanos());
     environment.schedule(TICK_INTERVAL_NANOS, this::tick);
   }
 

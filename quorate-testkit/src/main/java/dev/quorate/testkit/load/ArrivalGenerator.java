@@ -2,6 +2,7 @@ package dev.quorate.testkit.load;
 
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.HistoryClock;
+import dev.quorate.testkit.workload.DatabasePartition;
 import dev.quorate.testkit.workload.Phase;
 import dev.quorate.testkit.workload.Workload;
 import java.util.List;
@@ -15,9 +16,14 @@ public final class ArrivalGenerator {
   private final TransactionPlanner planner;
 
   public ArrivalGenerator(
-      Catalog catalog, SourcePool sourcePool, int generatorIndex, int generatorCount) {
+      Catalog catalog,
+      SourcePool sourcePool,
+      DatabasePartition partition,
+      int generatorIndex,
+      int generatorCount) {
     workload = catalog.getWorkload();
-    planner = new TransactionPlanner(catalog, sourcePool, generatorIndex, generatorCount);
+    planner =
+        new TransactionPlanner(catalog, sourcePool, partition, generatorIndex, generatorCount);
   }
 
   /**

@@ -56,7 +56,9 @@ public final class LoadWorker implements AutoCloseable {
     generators =
         IntStream.range(firstGeneratorIndex, firstGeneratorIndex + spec.generatorCount())
             .mapToObj(
-                index -> new ArrivalGenerator(catalog, sourcePool, index, totalGeneratorCount))
+                index ->
+                    new ArrivalGenerator(
+                        catalog, sourcePool, spec.partition(), index, totalGeneratorCount))
             .toList();
     environment =
         new TransactionRun.Environment(

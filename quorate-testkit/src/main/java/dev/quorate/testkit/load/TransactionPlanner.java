@@ -5,6 +5,7 @@ import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.Ending;
 import dev.quorate.testkit.workload.Branch;
+import dev.quorate.testkit.workload.DatabasePartition;
 import dev.quorate.testkit.workload.KeySource;
 import dev.quorate.testkit.workload.Table;
 import dev.quorate.testkit.workload.TransactionType;
@@ -39,6 +40,7 @@ final class TransactionPlanner {
 
   private final Catalog catalog;
   private final SourcePool sourcePool;
+  private final DatabasePartition partition;
   private final int generatorIndex;
   private final int generatorCount;
   private final RandomGenerator random;
@@ -47,7 +49,12 @@ final class TransactionPlanner {
   private long planCount;
 
   TransactionPlanner(
-      Catalog catalog, SourcePool sourcePool, int generatorIndex, int generatorCount) {
+      Catalog catalog,
+      SourcePool sourcePool,
+      DatabasePartition partition,
+      int generatorIndex,
+      int generatorCount) {
+    this.partition = partition;
     this.catalog = catalog;
     this.sourcePool = sourcePool;
     this.generatorIndex = generatorIndex;
@@ -134,7 +141,10 @@ final class TransactionPlanner {
     if (distribution == null) {
       return createUniqueRows(table, rowCount);
     }
-    long firstRow = distribution.drawRow(random, offsetMs);
+    long firstRow;
+    do {
+      firstRow = distribution.drawRow(random, offsetMs);
+    } while (!partition.containsRow(table, firstRow));
     if (rowCount == 1) {
       return new LongImmutableList(new long[] {firstRow});
     }
@@ -162,7 +172,10 @@ final class TransactionPlanner {
 
   private LongList createUniqueRows(Table table, int rowCount) {
     long[] keyCounts = uniqueKeyCounts[table.index()];
-    int databaseIndex = random.nextInt(keyCounts.length);
+    int databaseIndex;
+    do {
+      databaseIndex = random.nextInt(keyCounts.length);
+    } while (!partition.containsDatabase(databaseIndex));
     long[] rows = new long[rowCount];
     for (int position = 0; position < rowCount; position++) {
       rows[position] =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.Ending;
+import dev.quorate.testkit.workload.DatabasePartition;
 import dev.quorate.testkit.workload.WorkloadSource;
 import java.util.List;
 import java.util.stream.Stream;
@@ -113,7 +114,8 @@ class TransactionPlannerTest {
     SourcePool sources = new SourcePool(catalog.getWorkload());
     List<TransactionPlan> sales = planSales(1, 0, 10);
     sales.forEach(sources::addCommitted);
-    TransactionPlanner planner = new TransactionPlanner(catalog, sources, 1, 2);
+    TransactionPlanner planner =
+        new TransactionPlanner(catalog, sources, DatabasePartition.ALL, 1, 2);
 
     List<TransactionPlan> refunds =
         Stream.generate(() -> planner.planTransaction(createMix(catalog, REFUND), 0))
@@ -129,7 +131,12 @@ class TransactionPlannerTest {
   private static List<TransactionPlan> planSales(long seed, int generatorIndex, int count) {
     Catalog catalog = createCatalog(seed);
     TransactionPlanner planner =
-        new TransactionPlanner(catalog, new SourcePool(catalog.getWorkload()), generatorIndex, 2);
+        new TransactionPlanner(
+            catalog,
+            new SourcePool(catalog.getWorkload()),
+            DatabasePartition.ALL,
+            generatorIndex,
+            2);
     TrafficMix mix = createMix(catalog, SALE);
     return Stream.generate(() -> planner.planTransaction(mix, 0)).limit(count).toList();
   }

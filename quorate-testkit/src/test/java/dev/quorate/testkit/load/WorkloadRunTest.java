@@ -28,6 +28,7 @@ import dev.quorate.testkit.participant.sql.ServiceHost;
 import dev.quorate.testkit.participant.sql.ServiceHostSpec;
 import dev.quorate.testkit.participant.sql.SqlDatabase;
 import dev.quorate.testkit.participant.sql.SqlSettings;
+import dev.quorate.testkit.workload.DatabasePartition;
 import dev.quorate.testkit.workload.WorkloadSource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +83,8 @@ class WorkloadRunTest {
     ParticipantSettings settings = new ParticipantSettings(isReservable, true);
     MemoryParticipants participants =
         workspace.addResource(
-            new MemoryParticipants(catalog, settings, clientFactory, historyDirectory));
+            new MemoryParticipants(
+                catalog, DatabasePartition.ALL, settings, clientFactory, historyDirectory));
 
     runLoad(
         participants,
@@ -163,7 +165,11 @@ class WorkloadRunTest {
     LoadWorker load =
         workspace.addResource(
             new LoadWorker(
-                catalog, new LoadWorkerSpec(0, 1, 2), clientFactory, caller, historyDirectory));
+                catalog,
+                new LoadWorkerSpec(0, 1, 2, DatabasePartition.ALL),
+                clientFactory,
+                caller,
+                historyDirectory));
     CompletableFuture<Void> faults =
         CompletableFuture.runAsync(
             () -> faultScript.accept(load), task -> Thread.ofVirtual().start(task));

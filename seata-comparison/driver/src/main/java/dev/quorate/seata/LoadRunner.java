@@ -7,6 +7,7 @@ import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.load.ArrivalGenerator;
 import dev.quorate.testkit.load.SourcePool;
 import dev.quorate.testkit.load.TransactionPlan;
+import dev.quorate.testkit.workload.DatabasePartition;
 import dev.quorate.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +44,7 @@ final class LoadRunner {
     this.tracker = tracker;
     this.clients = clients;
     sourcePool = new SourcePool(catalog.getWorkload());
-    generator = new ArrivalGenerator(catalog, sourcePool, 0, 1);
+    generator = new ArrivalGenerator(catalog, sourcePool, DatabasePartition.ALL, 0, 1);
     // Seata's API blocks. Virtual threads wake up cheaply, but HikariCP's hand-off spins on them.
     initiators =
         databases instanceof MemoryDatabases

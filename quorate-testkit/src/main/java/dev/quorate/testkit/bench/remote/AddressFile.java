@@ -11,6 +11,7 @@ import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.cluster.ClusterFiles;
 import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.workload.DatabasePartition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,14 +77,11 @@ public record AddressFile(
         .toList();
   }
 
-  /** Assigns the databases to the service machines in rotation. */
+  /** Assigns the databases in rotation to the service machines, or the load machines' memory. */
   public List<HostPlan> planHosts(Catalog catalog, ParticipantKind participants) {
-    if (participants == ParticipantKind.MEMORY && loadHosts.size() > 1) {
-      throw new IllegalArgumentException(
-          "--participants memory needs exactly one load host, but the address file lists "
-              + loadHosts);
+    if (participants == ParticipantKind.MEMORY) {
+      DatabasePartition.checkWorkload(catalog.getWorkload(), loadHosts.size());
     }
-    List<String> databaseHosts = participants == ParticipantKind.MEMORY ? loadHosts : serviceHosts;
     return listHostNames().stream()
         .map(
             name ->
@@ -93,10 +91,9 @@ public record AddressFile(
                         .filter(nodeId -> coordinators.get(nodeId - 1).host().equals(name))
                         .boxed()
                         .toList(),
-                    IntStream.range(0, catalog.listDatabases().size())
-                        .filter(
-                            index -> databaseHosts.get(index % databaseHosts.size()).equals(name))
-                        .boxed()
+                    catalog.listDatabases().stream()
+                        .filter(database -> isDatabaseOnHost(database, name, participants))
+                        .map(Catalog.Database::index)
                         .toList(),
                     loadHosts.indexOf(name),
                     loadHosts.size()))
@@ -151,6 +148,16 @@ public record AddressFile(
             directory.resolve("ca.pem"),
             directory.resolve(name + ".pem"),
             directory.resolve(name + ".key")));
+  }
+
+  private boolean isDatabaseOnHost(
+      Catalog.Database database, String hostName, ParticipantKind participants) {
+    if (participants != ParticipantKind.MEMORY) {
+      return serviceHosts.get(database.index() % serviceHosts.size()).equals(hostName);
+    }
+    return loadHosts.contains(hostName)
+        && new DatabasePartition(loadHosts.indexOf(hostName), loadHosts.size())
+            .containsDatabase(database.indexInService());
   }
 
   private Path getControlDirectory() {

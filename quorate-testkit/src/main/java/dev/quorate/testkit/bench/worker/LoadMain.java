@@ -15,6 +15,7 @@ import dev.quorate.testkit.participant.BranchCaller;
 import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.participant.memory.MemoryParticipants;
 import dev.quorate.testkit.participant.rpc.SocketBranchCaller;
+import dev.quorate.testkit.workload.DatabasePartition;
 import dev.quorate.testkit.workload.Phase;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,22 +48,30 @@ public final class LoadMain implements LoadProcessControl {
     ClientFactory clientFactory = spec.createClientFactory();
     BranchCaller caller;
     int generatorCount = 1;
+    DatabasePartition partition = DatabasePartition.ALL;
     if (spec.run().participants() == ParticipantKind.MEMORY) {
+      partition = new DatabasePartition(workerIndex, workerCount);
       MemoryParticipants participants =
           new MemoryParticipants(
-              catalog, spec.run().settings().participant(), clientFactory, spec.getHistoryPath());
+              catalog,
+              partition,
+              spec.run().settings().participant(),
+              clientFactory,
+              spec.getHistoryPath());
       memoryParticipants = participants;
       hooks = new InstanceHooks(participants);
       caller = participants;
-      // Workers must agree on this count, and memory participants have only one worker.
-      generatorCount = Math.ceilDiv(spec.eventLoopCount(), EVENT_LOOPS_PER_GENERATOR);
+      // Workers must agree on this count, but may differ in their event loops.
+      if (workerCount == 1) {
+        generatorCount = Math.ceilDiv(spec.eventLoopCount(), EVENT_LOOPS_PER_GENERATOR);
+      }
     } else {
       caller = socketCaller = new SocketBranchCaller(catalog, spec.eventLoopCount());
     }
     worker =
         new LoadWorker(
             catalog,
-            new LoadWorkerSpec(workerIndex, workerCount, generatorCount),
+            new LoadWorkerSpec(workerIndex, workerCount, generatorCount, partition),
             clientFactory,
             caller,
             spec.getHistoryPath());

@@ -1,5 +1,7 @@
 package dev.quorate.testkit.participant.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
@@ -10,16 +12,19 @@ import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.participant.InstanceFaults;
 import dev.quorate.testkit.participant.ParticipantHost;
 import dev.quorate.testkit.participant.ParticipantSettings;
+import dev.quorate.testkit.workload.DatabasePartition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * All databases and instances of a workload, inside the process of its only load worker.
+ * The databases and instances of one partition, inside the process of its load worker.
  *
  * <p>Signals would take the databases and the load down with an instance, so instance faults are
  * applied here. A kill aborts the instance's client and drops its branches at whatever step they
@@ -29,13 +34,14 @@ import java.util.stream.Stream;
 public final class MemoryParticipants implements ParticipantHost, BranchCaller {
   private final Catalog catalog;
   private final MemoryInstance.Environment environment;
-  private final List<MemoryDatabase> databases;
+  private final Map<Integer, MemoryDatabase> databases;
   private final List<InstanceFaults> faults;
   private final AtomicReferenceArray<MemoryInstance> instances;
 
   /** Creates the databases and connects one client per instance. */
   public MemoryParticipants(
       Catalog catalog,
+      DatabasePartition partition,
       ParticipantSettings settings,
       ClientFactory clientFactory,
       Path historyDirectory) {
@@ -47,14 +53,18 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
             clientFactory,
             Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("memory-commit-delay").daemon().factory()),
-            new StripedRecordWriter<>(DeliveryRecord.FORMAT, historyDirectory, "memory"));
+            new StripedRecordWriter<>(
+                DeliveryRecord.FORMAT, historyDirectory, "memory-" + partition.index()));
     databases =
         catalog.listDatabases().stream()
-            .map(database -> new MemoryDatabase(catalog, database, settings, historyDirectory))
-            .toList();
+            .filter(database -> partition.containsDatabase(database.indexInService()))
+            .collect(
+                Collectors.toMap(
+                    Catalog.Database::index,
+                    database -> new MemoryDatabase(catalog, database, settings, historyDirectory)));
     faults = Stream.generate(InstanceFaults::new).limit(catalog.listInstances().size()).toList();
     instances = new AtomicReferenceArray<>(faults.size());
-    IntStream.range(0, faults.size()).forEach(this::restartInstance);
+    streamInstanceIndexes().forEach(this::restartInstance);
   }
 
   @Override
@@ -81,7 +91,7 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
   /** Replaces a killed instance with one that has a new client. Blocks until it is connected. */
   public void restartInstance(int instanceIndex) {
     Catalog.Instance instance = catalog.getInstance(instanceIndex);
-    MemoryDatabase database = databases.get(instance.database().index());
+    MemoryDatabase database = requireNonNull(databases.get(instance.database().index()));
     instances.set(
         instanceIndex,
         new MemoryInstance(environment, instance, database, faults.get(instanceIndex)));
@@ -97,12 +107,12 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
 
   /** Sums, over the databases, the transactions that have undo records there. */
   public long countUnsettledTransactions() {
-    return databases.stream().mapToLong(MemoryDatabase::countUnsettledTransactions).sum();
+    return databases.values().stream().mapToLong(MemoryDatabase::countUnsettledTransactions).sum();
   }
 
   /** Writes the content of every database to the history. Call it once, after the drain. */
   public void exportDatabases() {
-    databases.parallelStream().forEach(MemoryDatabase::exportContent);
+    databases.values().parallelStream().forEach(MemoryDatabase::exportContent);
   }
 
   @Override
@@ -112,9 +122,15 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
 
   @Override
   public void close() {
-    IntStream.range(0, instances.length()).forEach(this::killInstance);
+    streamInstanceIndexes().forEach(this::killInstance);
     environment.timer().shutdownNow();
     environment.deliveryWriter().close();
-    databases.forEach(MemoryDatabase::close);
+    databases.values().forEach(MemoryDatabase::close);
+  }
+
+  private IntStream streamInstanceIndexes() {
+    return catalog.listInstances().stream()
+        .filter(instance -> databases.containsKey(instance.database().index()))
+        .mapToInt(Catalog.Instance::index);
   }
 }
