@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,9 @@ public record DataSourceOptions(
     boolean createsTables,
     Duration lockWaitTimeout,
     Duration idleTransactionTimeout,
-    @Nullable DataSource phaseTwoDataSource) {
+    @Nullable DataSource phaseTwoDataSource,
+    boolean retainsPhaseTwoConnection,
+    @Nullable Executor phaseTwoExecutor) {
 
   public static final DataSourceOptions DEFAULTS = builder().build();
 
@@ -62,6 +65,8 @@ public record DataSourceOptions(
     private Duration lockWaitTimeout = Duration.ofSeconds(10);
     private Duration idleTransactionTimeout = Duration.ofSeconds(10);
     private @Nullable DataSource phaseTwoDataSource;
+    private boolean retainsPhaseTwoConnection = true;
+    private @Nullable Executor phaseTwoExecutor;
 
     private Builder() {}
 
@@ -149,6 +154,29 @@ public record DataSourceOptions(
       return this;
     }
 
+    /**
+     * Makes phase two borrow a connection for each batch instead of retaining one, so a pool of one
+     * connection suffices. A statement that would hold its connection through a wait for global
+     * locks then fails with SQLSTATE 40001, because it could block the undo that it waits for.
+     *
+     * <p>Use it with SQLite, where a write on a second connection empties the page cache of the
+     * first. It is off by default because an undo then queues for the pool, and a database server
+     * configures the session for every batch. See journal/service-event-loops.md.
+     */
+    public Builder borrowPhaseTwoConnectionPerBatch() {
+      retainsPhaseTwoConnection = false;
+      return this;
+    }
+
+    /**
+     * Runs phase two on {@code executor} instead of the library's own threads. Its tasks block, and
+     * must not queue behind branches that wait for global locks.
+     */
+    public Builder setPhaseTwoExecutor(Executor executor) {
+      phaseTwoExecutor = executor;
+      return this;
+    }
+
     public DataSourceOptions build() {
       return new DataSourceOptions(
           reservableColumns,
@@ -160,7 +188,9 @@ public record DataSourceOptions(
           createsTables,
           lockWaitTimeout,
           idleTransactionTimeout,
-          phaseTwoDataSource);
+          phaseTwoDataSource,
+          retainsPhaseTwoConnection,
+          phaseTwoExecutor);
     }
   }
 }

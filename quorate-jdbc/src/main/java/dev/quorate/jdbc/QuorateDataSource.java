@@ -26,8 +26,8 @@ import javax.sql.DataSource;
  * global locks, commits with an undo record, and is undone if the global transaction rolls back. A
  * write that could not be undone exactly is refused with SQLSTATE 0A000.
  *
- * <p>It is thread-safe. It retains one connection of the pool for phase two until it is closed, so
- * the pool needs at least two.
+ * <p>It is thread-safe. By default it retains one connection of the pool for phase two until it is
+ * closed, so the pool needs at least two.
  */
 public final class QuorateDataSource implements DataSource, AutoCloseable {
   private static final int MAX_WAITING_CONNECTION_COUNT = 4;
@@ -70,7 +70,13 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
             : new SessionSource(
                 options.phaseTwoDataSource(), dialect, options.idleTransactionTimeout());
     PhaseTwoWorker worker =
-        new PhaseTwoWorker(phaseTwoSessions, catalog, undoTable, setup.resourceTable());
+        new PhaseTwoWorker(
+            phaseTwoSessions,
+            catalog,
+            undoTable,
+            setup.resourceTable(),
+            options.retainsPhaseTwoConnection(),
+            options.phaseTwoExecutor());
     try {
       Resource resource = client.openResource(name, worker);
       resource.witnessTerm(setup.storedTerm());
@@ -84,7 +90,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               new Planner(dialect, catalog),
               undoTable,
               setup.poolDefaults(),
-              new Semaphore(MAX_WAITING_CONNECTION_COUNT),
+              new Semaphore(options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),
               options.lockWaitTimeout(),
               options.isStrict()),
           worker);

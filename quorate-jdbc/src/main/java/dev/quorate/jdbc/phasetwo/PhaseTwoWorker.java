@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies one database's batches on a connection that it retains, so that application threads
+ * Applies one database's batches. By default it retains a connection, so that application threads
  * waiting for an undo can never keep that undo from getting a connection.
  */
 public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
@@ -49,24 +49,36 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
   private final Catalog catalog;
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
+  private final boolean retainsConnection;
+  private final Executor executor;
   private final Lock lock = new ReentrantLock();
   private @Nullable RetainedSession retained;
   private boolean isClosed;
 
-  /** Borrows the connection now, before the application can exhaust the pool. */
+  /**
+   * With {@code retainsConnection}, borrows the connection now, before the application can exhaust
+   * the pool. A null {@code executor} selects threads that all workers share.
+   */
   public PhaseTwoWorker(
-      SessionSource sessions, Catalog catalog, UndoTable undoTable, ResourceTable resourceTable)
+      SessionSource sessions,
+      Catalog catalog,
+      UndoTable undoTable,
+      ResourceTable resourceTable,
+      boolean retainsConnection,
+      @Nullable Executor executor)
       throws SQLException {
     this.sessions = sessions;
     this.catalog = catalog;
     this.undoTable = undoTable;
     this.resourceTable = resourceTable;
-    retained = retainSession(sessions);
+    this.retainsConnection = retainsConnection;
+    this.executor = executor == null ? THREADS : executor;
+    retained = retainsConnection ? retainSession(sessions) : null;
   }
 
   @Override
   public CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
-    return CompletableFuture.supplyAsync(() -> runBatch(batch), THREADS);
+    return CompletableFuture.supplyAsync(() -> runBatch(batch), executor);
   }
 
   /** Waits for the current batch and returns the connection. */
@@ -84,9 +96,17 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
   private PhaseTwoReport runBatch(PhaseTwoBatch batch) {
     lock.lock();
     try {
-      if (isClosed) {
-        return new PhaseTwoReport.Failed("The data source is closed");
-      } else if (retained == null) {
+      return isClosed
+          ? new PhaseTwoReport.Failed("The data source is closed")
+          : executeBatch(batch);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
+    try {
+      if (retained == null) {
         retained = retainSession(sessions);
       }
       return new BatchExecution(retained.session, catalog, undoTable, resourceTable, batch)
@@ -97,7 +117,9 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
       }
       return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
     } finally {
-      lock.unlock();
+      if (!retainsConnection) {
+        releaseSession();
+      }
     }
   }
 

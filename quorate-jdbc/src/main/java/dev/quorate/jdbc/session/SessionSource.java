@@ -163,7 +163,7 @@ public final class SessionSource {
     knownConnections.keySet().removeIf(SessionSource::isClosed);
     Optional<StatementCache> cache =
         dialect.needsStatementCache()
-            ? Optional.of(new StatementCache(driverConnection))
+            ? Optional.of(StatementCache.forConnection(driverConnection))
             : Optional.empty();
     knownConnections.put(driverConnection, cache);
     return cache;

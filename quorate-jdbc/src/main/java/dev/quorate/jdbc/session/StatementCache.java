@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.session;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -15,13 +17,21 @@ final class StatementCache {
   private static final int MAX_STATEMENT_COUNT = 256;
   private static final int MAX_SQL_LENGTH = 8_192;
 
+  /** By driver connection, for as long as a data source knows it. Several may share one pool. */
+  private static final Cache<Connection, StatementCache> CACHES =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().weakValues().build();
+
   private final Connection driverConnection;
 
   /** In order of return. A statement in use is absent, so two executions never share one. */
   private final Map<String, PreparedStatement> idleStatements = new LinkedHashMap<>();
 
-  StatementCache(Connection driverConnection) {
+  private StatementCache(Connection driverConnection) {
     this.driverConnection = driverConnection;
+  }
+
+  static StatementCache forConnection(Connection driverConnection) {
+    return CACHES.get(driverConnection, StatementCache::new);
   }
 
   PreparedStatement takeStatement(String sql) throws SQLException {

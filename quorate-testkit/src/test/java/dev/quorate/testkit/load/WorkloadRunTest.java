@@ -141,7 +141,8 @@ class WorkloadRunTest {
     ServiceHostSpec spec =
         new ServiceHostSpec("host", instanceIndexes, jdbcUrls, settings, Ports.LOOPBACK_HOST, 0);
     ServiceHost host =
-        workspace.addResource(new ServiceHost(catalog, spec, clientFactory, historyDirectory));
+        workspace.addResource(
+            new ServiceHost(catalog, spec, List.of(clientFactory), historyDirectory));
     SocketBranchCaller caller = workspace.addResource(new SocketBranchCaller(catalog, 1));
     instanceIndexes.forEach(index -> caller.setAddress(index, host.getAddress()));
 

@@ -9,6 +9,7 @@ import dev.quorate.testkit.fault.ClockStepAgent;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.participant.sql.DatabaseSync;
+import dev.quorate.testkit.participant.sql.EventLoopThreads;
 import dev.quorate.testkit.workload.FaultKind;
 import dev.quorate.testkit.workload.FaultTarget;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public record HostContext(
   <C> ManagedProcess<C> createWorkerProcess(
       String name, Class<?> mainClass, Class<C> controlType, long clockOffsetUs) {
     List<String> options = new ArrayList<>(WORKER_JVM_OPTIONS);
+    options.add(EventLoopThreads.JVM_OPTION);
     options.add("-D" + HistoryClock.OFFSET_PROPERTY + "=" + clockOffsetUs);
     // SQLite unpacks its native library, and a killed process would leave it behind.
     options.add("-Djava.io.tmpdir=" + getOutput().getDataDirectory());

@@ -5,8 +5,7 @@ import java.util.List;
 /**
  * How the processes of one machine use it. Machines may differ in these.
  *
- * @param serviceProcessCount processes for the instances that are not fault targets; 0 derives it
- *     from the processor count
+ * @param serviceProcessCount processes for the instances that are not fault targets; 0 means one
  * @param loadThreadCount event loops of the load process; 0 derives it from the processor count
  * @param jvmOptions added to the options of every child process
  */
@@ -24,12 +23,15 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
     }
   }
 
+  /** Every further process compiles the same code again. */
   int computeServiceProcessCount() {
-    return serviceProcessCount > 0 ? serviceProcessCount : Math.clamp(countProcessors() / 16, 1, 4);
+    return Math.max(1, serviceProcessCount);
   }
 
+  /** The event loops of a service process, which also run the branches on SQLite. */
   int computeServiceThreadCount(int instanceCount) {
-    return Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
+    return Math.max(
+        1, Math.min(instanceCount / 16, countProcessors() / 2 / computeServiceProcessCount()));
   }
 
   /** Few, busy carriers of virtual threads sleep less. See journal/sqlite-stand-in.md. */

@@ -117,6 +117,8 @@ final class HostWorkers {
     if (usesMemory) {
       getLoadControl().exportDatabases();
     } else {
+      // A service process may hold an exclusive lock on its SQLite files.
+      serviceProcesses.forEach(service -> service.getProcess().killProcess());
       databases.exportDatabases();
     }
   }

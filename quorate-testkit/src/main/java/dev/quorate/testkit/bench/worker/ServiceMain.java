@@ -29,7 +29,7 @@ public final class ServiceMain implements ServiceControl {
               new ServiceHost(
                   worker.run().createCatalog(),
                   spec,
-                  worker.createClientFactory(),
+                  worker.createClientFactoryPerLoop(),
                   worker.getHistoryPath()));
     } catch (SQLException e) {
       throw new IllegalStateException("cannot start the instances: " + e.getMessage(), e);

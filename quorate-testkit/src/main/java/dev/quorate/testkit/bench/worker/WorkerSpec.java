@@ -5,6 +5,8 @@ import dev.quorate.client.ClientRuntime;
 import dev.quorate.testkit.participant.ClientFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a service or load process is started with.
@@ -23,10 +25,19 @@ public record WorkerSpec(
     return Path.of(historyDirectory);
   }
 
-  /** The runtime lives as long as the process. */
+  /** Returns a factory whose clients rotate over all event loops. */
   ClientFactory createClientFactory() {
+    return createClientFactory(eventLoopCount);
+  }
+
+  List<ClientFactory> createClientFactoryPerLoop() {
+    return Stream.generate(() -> createClientFactory(1)).limit(eventLoopCount).toList();
+  }
+
+  /** The runtime lives as long as the process. */
+  private ClientFactory createClientFactory(int threadCount) {
     ClientConfig base = ClientConfig.load(Path.of(clientFile));
-    ClientRuntime runtime = ClientRuntime.create(eventLoopCount);
+    ClientRuntime runtime = ClientRuntime.create(threadCount);
     return clientName ->
         runtime.connect(
             ClientConfig.builder()

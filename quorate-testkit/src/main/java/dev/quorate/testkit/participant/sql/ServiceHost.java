@@ -19,6 +19,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -55,27 +56,41 @@ public final class ServiceHost implements ParticipantHost {
   private final RecordWriter<DeliveryRecord> deliveryWriter;
   private final BranchServer server;
 
-  /** Starts the instances, on databases that {@link SqlDatabase#createTables} has prepared. */
+  /**
+   * Starts the instances, on databases that {@link SqlDatabase#createTables} has prepared. Until
+   * the host is closed, no other process can open a SQLite database whose instances all run here.
+   *
+   * @param clientFactories one per event loop; the instances of a database use the same one
+   */
   public ServiceHost(
-      Catalog catalog, ServiceHostSpec spec, ClientFactory clientFactory, Path historyDirectory)
+      Catalog catalog,
+      ServiceHostSpec spec,
+      List<ClientFactory> clientFactories,
+      Path historyDirectory)
       throws SQLException {
     deliveryWriter = new RecordWriter<>(DeliveryRecord.FORMAT, historyDirectory, spec.name());
     SqlInstance.Environment environment =
-        new SqlInstance.Environment(
-            catalog, spec.settings(), clientFactory, threads, this::recordDelivery);
+        new SqlInstance.Environment(catalog, spec.settings(), threads, this::recordDelivery);
     Map<Catalog.Database, List<Catalog.Instance>> instancesByDatabase =
         spec.instanceIndexes().stream()
             .map(catalog::getInstance)
-            .collect(Collectors.groupingBy(Catalog.Instance::database));
+            .collect(
+                Collectors.groupingBy(
+                    Catalog.Instance::database, LinkedHashMap::new, Collectors.toList()));
     for (var entry : instancesByDatabase.entrySet()) {
       int databaseIndex = entry.getKey().index();
       String jdbcUrl =
           requireNonNull(
               spec.jdbcUrls().get(databaseIndex), () -> "jdbcUrls lacks database " + databaseIndex);
-      SqlDatabase database = new SqlDatabase(catalog, databaseIndex, jdbcUrl, spec.settings());
+      boolean isExclusive = entry.getValue().containsAll(catalog.listInstances(databaseIndex));
+      SqlDatabase database =
+          new SqlDatabase(catalog, databaseIndex, jdbcUrl, spec.settings(), isExclusive);
+      ClientFactory clientFactory = clientFactories.get(pools.size() % clientFactories.size());
       DataSource pool = openDatabase(database, entry.getKey());
       for (Catalog.Instance instance : entry.getValue()) {
-        instances.put(instance.index(), new SqlInstance(environment, instance, database, pool));
+        instances.put(
+            instance.index(),
+            new SqlInstance(environment, clientFactory, instance, database, pool));
       }
     }
     server =
@@ -164,7 +179,7 @@ public final class ServiceHost implements ParticipantHost {
     if (instance == null) {
       callback.accept(BranchResult.UNREACHABLE);
     } else {
-      threads.execute(() -> callback.accept(instance.runBranch(call)));
+      instance.startBranch(call, callback);
     }
   }
 

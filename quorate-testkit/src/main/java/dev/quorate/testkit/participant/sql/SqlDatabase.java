@@ -33,8 +33,20 @@ public final class SqlDatabase {
   private final String jdbcUrl;
   private final SqlSettings settings;
   private final SqlProduct product;
+  private final boolean isExclusive;
 
   public SqlDatabase(Catalog catalog, int databaseIndex, String jdbcUrl, SqlSettings settings) {
+    this(catalog, databaseIndex, jdbcUrl, settings, /* isExclusive= */ false);
+  }
+
+  /** {@code isExclusive} promises that no other process opens the database meanwhile. */
+  SqlDatabase(
+      Catalog catalog,
+      int databaseIndex,
+      String jdbcUrl,
+      SqlSettings settings,
+      boolean isExclusive) {
+    this.isExclusive = isExclusive;
     this.catalog = catalog;
     this.jdbcUrl = jdbcUrl;
     this.settings = settings;
@@ -114,7 +126,14 @@ public final class SqlDatabase {
   }
 
   Connection openConnection() throws SQLException {
-    return product.openConnection(jdbcUrl, settings.sync());
+    return product.openConnection(jdbcUrl, settings.sync(), isExclusive);
+  }
+
+  /** Returns whether its statements wait neither for a server, nor for a process, nor for fsync. */
+  boolean isNonBlocking() {
+    return product instanceof SqliteProduct
+        && isExclusive
+        && settings.sync() == DatabaseSync.NORMAL;
   }
 
   SqlProduct getProduct() {

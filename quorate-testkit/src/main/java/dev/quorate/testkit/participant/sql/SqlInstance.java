@@ -49,7 +49,6 @@ final class SqlInstance implements AutoCloseable {
   record Environment(
       Catalog catalog,
       SqlSettings settings,
-      ClientFactory clientFactory,
       Executor threads,
       Consumer<DeliveryRecord> deliveryRecorder) {}
 
@@ -57,6 +56,7 @@ final class SqlInstance implements AutoCloseable {
   private final Catalog.Instance instance;
   private final SqlDatabase database;
   private final DataSource pool;
+  private final Executor threads;
   private final boolean isAudited;
   private final InstanceFaults faults = new InstanceFaults();
   private final List<TableStatements> tables;
@@ -67,7 +67,11 @@ final class SqlInstance implements AutoCloseable {
   private volatile long nextLogTimeUs;
 
   SqlInstance(
-      Environment environment, Catalog.Instance instance, SqlDatabase database, DataSource pool)
+      Environment environment,
+      ClientFactory clientFactory,
+      Catalog.Instance instance,
+      SqlDatabase database,
+      DataSource pool)
       throws SQLException {
     this.environment = environment;
     this.instance = instance;
@@ -83,8 +87,11 @@ final class SqlInstance implements AutoCloseable {
             .toList();
     client =
         new InterceptingClient(
-            environment.clientFactory().connectClient(instance.formatName()),
-            this::decorateHandler);
+            clientFactory.connectClient(instance.formatName()), this::decorateHandler);
+    threads =
+        database.isNonBlocking()
+            ? new EventLoopThreads(client.getEventLoop())
+            : environment.threads();
     ConnectionSource branchConnections = this::borrowConnection;
     dataSource =
         QuorateDataSource.wrap(
@@ -95,8 +102,12 @@ final class SqlInstance implements AutoCloseable {
     return faults;
   }
 
-  /** Runs {@code call} as one local transaction, and blocks until it has ended. */
-  BranchResult runBranch(BranchCall call) {
+  /** Runs {@code call} as one local transaction on a virtual thread. */
+  void startBranch(BranchCall call, Consumer<BranchResult> callback) {
+    threads.execute(() -> callback.accept(runBranch(call)));
+  }
+
+  private BranchResult runBranch(BranchCall call) {
     if (isAudited) {
       BRANCH_CONTEXT.set(AuditContext.forBranch(call));
     }
@@ -153,6 +164,9 @@ final class SqlInstance implements AutoCloseable {
             .skipDurabilityCheck()
             .skipTableCreation()
             .setPhaseTwoDataSource(phaseTwoConnections);
+    if (database.isNonBlocking()) {
+      options.borrowPhaseTwoConnectionPerBatch().setPhaseTwoExecutor(threads);
+    }
     for (Table table : environment.catalog().listTables(instance.database())) {
       if (isAudited) {
         options.declareTriggersSafe(table.name());
@@ -173,8 +187,11 @@ final class SqlInstance implements AutoCloseable {
 
   private Connection openPhaseTwoConnection() throws SQLException {
     checkReachable();
-    Connection connection =
-        prepareSession(database.openConnection(), AuditContext.forPhaseTwo(phaseTwoTerm));
+    AuditContext context = AuditContext.forPhaseTwo(phaseTwoTerm);
+    if (database.isNonBlocking()) {
+      return prepareSession(pool.getConnection(), context);
+    }
+    Connection connection = prepareSession(database.openConnection(), context);
     phaseTwoConnection = connection;
     return connection;
   }
@@ -234,7 +251,15 @@ final class SqlInstance implements AutoCloseable {
     long nowUs = HistoryClock.getTimeUs();
     if (nowUs >= nextLogTimeUs) {
       nextLogTimeUs = nowUs + LOG_INTERVAL_US;
-      LOGGER.warn("A branch of instance {} failed: {}", instance.formatName(), failure.toString());
+      // A thread of EventLoopThreads must not take the logger's lock.
+      environment
+          .threads()
+          .execute(
+              () ->
+                  LOGGER.warn(
+                      "A branch of instance {} failed: {}",
+                      instance.formatName(),
+                      failure.toString()));
     }
   }
 }

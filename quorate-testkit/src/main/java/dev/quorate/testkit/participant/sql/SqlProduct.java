@@ -26,7 +26,8 @@ sealed interface SqlProduct permits SqliteProduct, PostgresqlProduct, MariadbPro
   /** Returns the name that {@link QuorateSchema#getStatements} knows. */
   String getDialectName();
 
-  default Connection openConnection(String jdbcUrl, DatabaseSync sync) throws SQLException {
+  default Connection openConnection(String jdbcUrl, DatabaseSync sync, boolean isExclusive)
+      throws SQLException {
     return DriverManager.getConnection(jdbcUrl);
   }
 

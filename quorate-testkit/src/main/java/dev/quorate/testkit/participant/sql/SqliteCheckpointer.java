@@ -38,8 +38,10 @@ final class SqliteCheckpointer implements Runnable {
       if (runCheckpoint("NOOP") >= THRESHOLD_PAGE_COUNT) {
         runCheckpoint("PASSIVE");
         runCheckpoint("PASSIVE");
-        try (var _ = writerPool.getConnection()) {
+        try (Connection writer = writerPool.getConnection()) {
           runCheckpoint("PASSIVE");
+          // The write that restarts the WAL syncs its header, which a branch should not do.
+          SqlProduct.executeSessionSql(writer, "PRAGMA user_version = 0");
         }
       }
     } catch (SQLException failure) {

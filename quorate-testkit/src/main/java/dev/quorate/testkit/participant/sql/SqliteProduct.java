@@ -14,6 +14,7 @@ import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
+import org.sqlite.SQLiteOpenMode;
 
 /** SQLite in WAL mode. It has no session variables, so triggers call a function instead. */
 final class SqliteProduct implements SqlProduct {
@@ -33,12 +34,17 @@ final class SqliteProduct implements SqlProduct {
     return "sqlite";
   }
 
+  /** The VFS unix-excl locks the file once, which saves each commit six system calls. */
   @Override
-  public Connection openConnection(String jdbcUrl, DatabaseSync sync) throws SQLException {
+  public Connection openConnection(String jdbcUrl, DatabaseSync sync, boolean isExclusive)
+      throws SQLException {
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(BUSY_TIMEOUT_MS);
     config.setGetGeneratedKeys(false);
-    Connection connection = DriverManager.getConnection(jdbcUrl, config.toProperties());
+    config.setOpenMode(SQLiteOpenMode.NOMUTEX); // The driver serializes the calls itself.
+    Connection connection =
+        DriverManager.getConnection(
+            isExclusive ? jdbcUrl + "?vfs=unix-excl" : jdbcUrl, config.toProperties());
     try (var statement = connection.createStatement()) {
       // The page size applies only before the first write, which the change of journal mode is.
       statement.execute("PRAGMA page_size = " + PAGE_BYTES);
