@@ -133,7 +133,7 @@ public final class GroupCoordinator {
     TransactionTable table = state.getTransactions();
     return new GroupStatistics(
         table.getUndecidedCount(),
-        table.getTransactions().size() - table.getUndecidedCount(),
+        table.getTransactionCount() - table.getUndecidedCount(),
         state.getResources().stream().map(this::getStatistics).toList(),
         counters.toMap(),
         counters.copyCommitDurationCounts());

@@ -7,8 +7,4 @@ public record Member(int groupId, long resourceId, long branchId, Vote vote) {
   public boolean hasVoted() {
     return vote != Vote.VOTE_UNSPECIFIED;
   }
-
-  Member withVote(Vote newVote) {
-    return new Member(groupId, resourceId, branchId, newVote);
-  }
 }

@@ -1,21 +1,39 @@
 package dev.quorate.coordinator.home;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Vote;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * A transaction from its begin until every resource group has logged its outcome. It is immutable,
- * {@code members} included, so a snapshot only copies references.
+ * A transaction from its begin until every resource group has logged its outcome. Only its {@link
+ * TransactionTable} changes it, and never after a snapshot has captured it.
+ *
+ * <p>The members are words of one array. Every command searches them, and an object per member
+ * would cost a cache miss each.
  */
-@SuppressWarnings("ArrayRecordComponent") // See Members.
-public record Transaction(
-    long id,
-    long beginMs,
-    long deadlineMs,
-    Phase phase,
-    RollbackCause rollbackCause,
-    long[] members) {
+public final class Transaction {
+  private static final int BRANCH_ID = 0;
+  private static final int RESOURCE_ID = 1;
+  private static final int GROUP_ID_AND_VOTE = 2;
+  private static final int WORDS_PER_MEMBER = 3;
+  private static final int INITIAL_MEMBER_CAPACITY = 5;
+
+  private final long id;
+  private final long beginMs;
+  private long deadlineMs;
+  private Phase phase;
+  private RollbackCause rollbackCause;
+  private long[] memberWords = new long[INITIAL_MEMBER_CAPACITY * WORDS_PER_MEMBER];
+  private int memberCount;
+  private int voteCount;
+
+  /** The number of snapshots that the table had captured when it stored this object. */
+  int snapshotCount;
+
   public enum Phase {
     OPEN,
     /** Commit was requested. No branch can join, and some vote is still missing. */
@@ -24,9 +42,50 @@ public record Transaction(
     ROLLED_BACK
   }
 
-  static Transaction begin(long id, long beginMs, long deadlineMs) {
-    return new Transaction(
-        id, beginMs, deadlineMs, Phase.OPEN, RollbackCause.CAUSE_UNKNOWN, Members.NONE);
+  /** Creates a transaction without members. */
+  Transaction(long id, long beginMs, long deadlineMs, Phase phase, RollbackCause rollbackCause) {
+    this.id = id;
+    this.beginMs = beginMs;
+    this.deadlineMs = deadlineMs;
+    this.phase = phase;
+    this.rollbackCause = rollbackCause;
+  }
+
+  /** Creates a transaction that was read from a snapshot. */
+  public Transaction(
+      long id,
+      long beginMs,
+      long deadlineMs,
+      Phase phase,
+      RollbackCause rollbackCause,
+      List<Member> members) {
+    this(id, beginMs, deadlineMs, phase, rollbackCause);
+    for (Member member : members) {
+      addMember(member.groupId(), member.resourceId(), member.branchId());
+      if (member.hasVoted()) {
+        recordVote(memberCount - 1, member.vote());
+      }
+    }
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public long getBeginMs() {
+    return beginMs;
+  }
+
+  public long getDeadlineMs() {
+    return deadlineMs;
+  }
+
+  public Phase getPhase() {
+    return phase;
+  }
+
+  public RollbackCause getRollbackCause() {
+    return rollbackCause;
   }
 
   public boolean isDecided() {
@@ -34,52 +93,81 @@ public record Transaction(
   }
 
   public int getMemberCount() {
-    return Members.count(members);
+    return memberCount;
   }
 
   public Member getMember(int index) {
-    return Members.get(members, index);
+    int offset = index * WORDS_PER_MEMBER;
+    long groupIdAndVote = memberWords[offset + GROUP_ID_AND_VOTE];
+    return new Member(
+        (int) (groupIdAndVote >>> Integer.SIZE),
+        memberWords[offset + RESOURCE_ID],
+        memberWords[offset + BRANCH_ID],
+        requireNonNull(Vote.forNumber((int) groupIdAndVote)));
   }
 
   public List<Member> listMembers() {
-    return IntStream.range(0, getMemberCount()).mapToObj(this::getMember).toList();
-  }
-
-  /** Returns the index of the member, or -1. */
-  int findMember(long branchId) {
-    return Members.findBranch(members, branchId);
+    return IntStream.range(0, memberCount).mapToObj(this::getMember).toList();
   }
 
   /** Returns the index of the first member in the resource, or -1. */
   public int findFirstMemberIn(long resourceId) {
-    return Members.findFirstInResource(members, resourceId);
+    return findFirstMember(RESOURCE_ID, resourceId);
+  }
+
+  /** Returns the index of the member, or -1. */
+  int findMember(long branchId) {
+    return findFirstMember(BRANCH_ID, branchId);
   }
 
   boolean hasAllVotes() {
-    for (int index = 0; index < getMemberCount(); index++) {
-      if (!getMember(index).hasVoted()) {
-        return false;
+    return voteCount == memberCount;
+  }
+
+  Transaction copy() {
+    Transaction copy = new Transaction(id, beginMs, deadlineMs, phase, rollbackCause);
+    copy.memberWords = memberWords.clone();
+    copy.memberCount = memberCount;
+    copy.voteCount = voteCount;
+    return copy;
+  }
+
+  void addMember(int groupId, long resourceId, long branchId) {
+    int offset = memberCount++ * WORDS_PER_MEMBER;
+    if (offset == memberWords.length) {
+      memberWords = Arrays.copyOf(memberWords, 2 * offset);
+    }
+    memberWords[offset + BRANCH_ID] = branchId;
+    memberWords[offset + RESOURCE_ID] = resourceId;
+    memberWords[offset + GROUP_ID_AND_VOTE] = (long) groupId << Integer.SIZE;
+  }
+
+  /** Records the vote of the member at {@code index}, which has not voted yet. */
+  void recordVote(int index, Vote vote) {
+    memberWords[index * WORDS_PER_MEMBER + GROUP_ID_AND_VOTE] |= vote.getNumber();
+    voteCount++;
+  }
+
+  void markClosing(long voteDeadlineMs) {
+    deadlineMs = Math.min(deadlineMs, voteDeadlineMs);
+    phase = Phase.CLOSING;
+  }
+
+  void markCommitted() {
+    phase = Phase.COMMITTED;
+  }
+
+  void markRolledBack(RollbackCause cause) {
+    phase = Phase.ROLLED_BACK;
+    rollbackCause = cause;
+  }
+
+  private int findFirstMember(int field, long value) {
+    for (int index = 0; index < memberCount; index++) {
+      if (memberWords[index * WORDS_PER_MEMBER + field] == value) {
+        return index;
       }
     }
-    return true;
-  }
-
-  /** Replaces the member at {@code index}, or appends one if it equals the member count. */
-  Transaction withMember(int index, Member member) {
-    return new Transaction(
-        id, beginMs, deadlineMs, phase, rollbackCause, Members.with(members, index, member));
-  }
-
-  Transaction toClosing(long voteDeadlineMs) {
-    return new Transaction(
-        id, beginMs, Math.min(deadlineMs, voteDeadlineMs), Phase.CLOSING, rollbackCause, members);
-  }
-
-  Transaction toCommitted() {
-    return new Transaction(id, beginMs, deadlineMs, Phase.COMMITTED, rollbackCause, members);
-  }
-
-  Transaction toRolledBack(RollbackCause cause) {
-    return new Transaction(id, beginMs, deadlineMs, Phase.ROLLED_BACK, cause, members);
+    return -1;
   }
 }

@@ -6,10 +6,8 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +30,14 @@ public final class TransactionTable {
   private static final long MIN_TIME_JUMP_MS = 1L << 31;
 
   private final int groupId;
-  private final Long2ObjectMap<Transaction> transactions = new Long2ObjectOpenHashMap<>(512);
+  private final TransactionIndex transactions = new TransactionIndex();
   private final OutcomeHistory outcomes = new OutcomeHistory();
   private HomeObserver observer = HomeObserver.NONE;
   private long term;
   private long timeMs;
   private long nextSequence;
   private int undecidedCount;
+  private int snapshotCount;
 
   public TransactionTable(int groupId, long term, long timeMs, long nextSequence) {
     this.groupId = groupId;
@@ -53,7 +52,7 @@ public final class TransactionTable {
 
   /** Adds a transaction that was read from a snapshot. */
   public void restore(Transaction transaction) {
-    transactions.put(transaction.id(), transaction);
+    addTransaction(transaction);
     undecidedCount += transaction.isDecided() ? 0 : 1;
   }
 
@@ -72,10 +71,15 @@ public final class TransactionTable {
   public void begin(int timeoutMs) {
     long sequence = nextSequence++;
     Transaction transaction =
-        Transaction.begin(TransactionIds.create(groupId, sequence), timeMs, timeMs + timeoutMs);
-    transactions.put(transaction.id(), transaction);
+        new Transaction(
+            TransactionIds.create(groupId, sequence),
+            timeMs,
+            timeMs + timeoutMs,
+            Phase.OPEN,
+            RollbackCause.CAUSE_UNKNOWN);
+    addTransaction(transaction);
     undecidedCount++;
-    outcomes.recordBegin(sequence, timeMs, transaction.deadlineMs());
+    outcomes.recordBegin(sequence, timeMs, transaction.getDeadlineMs());
     observer.onBegin(transaction);
   }
 
@@ -88,14 +92,12 @@ public final class TransactionTable {
     if (!transaction.isDecided() && transaction.findMember(branchId) >= 0) {
       return SyncResult.ACCEPTED;
     }
-    if (transaction.phase() == Phase.OPEN) {
-      int memberCount = transaction.getMemberCount();
-      if (memberCount < Limits.MAX_BRANCH_COUNT) {
-        Member member = new Member(resourceGroupId, resourceId, branchId, Vote.VOTE_UNSPECIFIED);
-        transactions.put(transactionId, transaction.withMember(memberCount, member));
+    if (transaction.getPhase() == Phase.OPEN) {
+      if (transaction.getMemberCount() < Limits.MAX_BRANCH_COUNT) {
+        transaction.addMember(resourceGroupId, resourceId, branchId);
         return SyncResult.ACCEPTED;
       }
-      recordDecision(transaction.toRolledBack(RollbackCause.BRANCH_FAILED));
+      rollBack(transaction, RollbackCause.BRANCH_FAILED);
     }
     if (transaction.findFirstMemberIn(resourceId) < 0) {
       return SyncResult.NOT_MEMBER;
@@ -122,17 +124,14 @@ public final class TransactionTable {
     if (index < 0) {
       // The branch failed before it became a member (R2).
       if (vote != Vote.READ_ONLY) {
-        recordDecision(transaction.toRolledBack(RollbackCause.BRANCH_FAILED));
+        rollBack(transaction, RollbackCause.BRANCH_FAILED);
       }
     } else if (!transaction.getMember(index).hasVoted()) {
-      Transaction voted =
-          transaction.withMember(index, transaction.getMember(index).withVote(vote));
+      transaction.recordVote(index, vote);
       if (vote == Vote.FAILED) {
-        recordDecision(voted.toRolledBack(RollbackCause.BRANCH_FAILED));
-      } else if (voted.phase() == Phase.CLOSING && voted.hasAllVotes()) {
-        recordDecision(voted.toCommitted());
-      } else {
-        transactions.put(transactionId, voted);
+        rollBack(transaction, RollbackCause.BRANCH_FAILED);
+      } else if (transaction.getPhase() == Phase.CLOSING && transaction.hasAllVotes()) {
+        commit(transaction);
       }
     }
     return false;
@@ -143,11 +142,11 @@ public final class TransactionTable {
     Transaction transaction = enforceDeadline(transactionId);
     if (transaction != null && !transaction.isDecided()) {
       if (rollbackCause != null) {
-        recordDecision(transaction.toRolledBack(rollbackCause));
+        rollBack(transaction, rollbackCause);
       } else if (transaction.hasAllVotes()) {
-        recordDecision(transaction.toCommitted());
+        commit(transaction);
       } else {
-        transactions.put(transactionId, transaction.toClosing(timeMs + VOTE_TIMEOUT_MS));
+        transaction.markClosing(timeMs + VOTE_TIMEOUT_MS);
       }
     }
     observer.onDecideCommand(transactionId);
@@ -158,14 +157,12 @@ public final class TransactionTable {
    * command starts here, so an entry that decides a commit is stamped before the deadline (R12).
    */
   public @Nullable Transaction enforceDeadline(long transactionId) {
-    Transaction transaction = transactions.get(transactionId);
-    if (transaction == null || transaction.isDecided() || timeMs < transaction.deadlineMs()) {
-      return transaction;
+    Transaction transaction = findForUpdate(transactionId);
+    if (transaction != null && !transaction.isDecided() && timeMs >= transaction.getDeadlineMs()) {
+      boolean isClosing = transaction.getPhase() == Phase.CLOSING;
+      rollBack(transaction, isClosing ? RollbackCause.VOTE_MISSING : RollbackCause.TIMED_OUT);
     }
-    boolean isClosing = transaction.phase() == Phase.CLOSING;
-    recordDecision(
-        transaction.toRolledBack(isClosing ? RollbackCause.VOTE_MISSING : RollbackCause.TIMED_OUT));
-    return transactions.get(transactionId);
+    return transaction;
   }
 
   /** Keeps only the outcome of a decided transaction. */
@@ -183,11 +180,11 @@ public final class TransactionTable {
 
   /** Returns COMMITTED, ROLLED_BACK, UNDECIDED or EXPIRED. */
   public Status getOutcome(long transactionId) {
-    Transaction transaction = transactions.get(transactionId);
+    Transaction transaction = transactions.find(transactionId);
     if (transaction == null) {
       return outcomes.getOutcome(TransactionIds.getSequence(transactionId));
     }
-    return switch (transaction.phase()) {
+    return switch (transaction.getPhase()) {
       case OPEN, CLOSING -> Status.UNDECIDED;
       case COMMITTED -> Status.COMMITTED;
       case ROLLED_BACK -> Status.ROLLED_BACK;
@@ -195,12 +192,22 @@ public final class TransactionTable {
   }
 
   public @Nullable Transaction find(long transactionId) {
-    return transactions.get(transactionId);
+    return transactions.find(transactionId);
   }
 
-  /** Returns a live view in no particular order. */
-  public Collection<Transaction> getTransactions() {
-    return Collections.unmodifiableCollection(transactions.values());
+  /** Returns the transactions in no particular order. Later commands change them. */
+  public Stream<Transaction> streamTransactions() {
+    return transactions.streamTransactions();
+  }
+
+  /** Returns the transactions for a snapshot. Later commands change copies of them instead. */
+  public List<Transaction> captureTransactions() {
+    snapshotCount++;
+    return streamTransactions().toList();
+  }
+
+  public int getTransactionCount() {
+    return transactions.getSize();
   }
 
   public OutcomeHistory getOutcomes() {
@@ -223,12 +230,33 @@ public final class TransactionTable {
     return nextSequence;
   }
 
-  private void recordDecision(Transaction decided) {
-    undecidedCount--;
-    if (decided.phase() == Phase.ROLLED_BACK) {
-      outcomes.recordRollback(TransactionIds.getSequence(decided.id()), timeMs);
+  private void addTransaction(Transaction transaction) {
+    transaction.snapshotCount = snapshotCount;
+    transactions.add(transaction);
+  }
+
+  /** Returns the transaction, or a copy in its place if a snapshot may be reading it. */
+  private @Nullable Transaction findForUpdate(long transactionId) {
+    Transaction transaction = transactions.find(transactionId);
+    if (transaction == null || transaction.snapshotCount == snapshotCount) {
+      return transaction;
     }
-    transactions.put(decided.id(), decided);
-    observer.onDecision(decided);
+    Transaction copy = transaction.copy();
+    transactions.remove(transactionId);
+    addTransaction(copy);
+    return copy;
+  }
+
+  private void commit(Transaction transaction) {
+    transaction.markCommitted();
+    undecidedCount--;
+    observer.onDecision(transaction);
+  }
+
+  private void rollBack(Transaction transaction, RollbackCause cause) {
+    transaction.markRolledBack(cause);
+    undecidedCount--;
+    outcomes.recordRollback(TransactionIds.getSequence(transaction.getId()), timeMs);
+    observer.onDecision(transaction);
   }
 }

@@ -83,7 +83,7 @@ final class DeadlockDetector {
             .addProbes(
                 probe.toBuilder()
                     .setTargetResourceId(member.resourceId())
-                    .setTargetAgeMs(context.nowMs - target.beginMs()));
+                    .setTargetAgeMs(context.nowMs - target.getBeginMs()));
       }
     }
   }

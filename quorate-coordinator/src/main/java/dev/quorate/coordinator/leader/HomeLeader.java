@@ -41,11 +41,11 @@ final class HomeLeader implements HomeObserver {
     this.context = context;
     this.table = context.state.getTransactions();
     this.outcomeSender = new OutcomeSender(context);
-    for (Transaction transaction : table.getTransactions()) {
+    for (Transaction transaction : table.streamTransactions().toList()) {
       if (transaction.isDecided()) {
         outcomeSender.sendToAllMembers(transaction);
       } else {
-        deadlines.add(transaction.id(), transaction.deadlineMs());
+        deadlines.add(transaction.getId(), transaction.getDeadlineMs());
       }
     }
   }
@@ -105,10 +105,10 @@ final class HomeLeader implements HomeObserver {
   @Override
   public void onBegin(Transaction transaction) {
     context.counters.increment(Counter.TRANSACTIONS_BEGUN);
-    unappliedBegins.remove().reply(Reply.newBuilder().setTransactionId(transaction.id()));
+    unappliedBegins.remove().reply(Reply.newBuilder().setTransactionId(transaction.getId()));
     deadlines.add(
-        transaction.id(),
-        Math.min(transaction.deadlineMs(), transaction.beginMs() + FIRST_CHECK_DELAY_MS));
+        transaction.getId(),
+        Math.min(transaction.getDeadlineMs(), transaction.getBeginMs() + FIRST_CHECK_DELAY_MS));
   }
 
   @Override
@@ -116,7 +116,7 @@ final class HomeLeader implements HomeObserver {
     Request request = unappliedDecides.remove();
     if (table.find(transactionId) instanceof Transaction closing && !closing.isDecided()) {
       commitsAwaitingVotes.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(request);
-      deadlines.add(transactionId, closing.deadlineMs());
+      deadlines.add(transactionId, closing.getDeadlineMs());
     } else {
       replyWithOutcome(request, transactionId);
     }
@@ -125,8 +125,8 @@ final class HomeLeader implements HomeObserver {
   @Override
   public void onDecision(Transaction transaction) {
     countDecision(transaction);
-    if (commitsAwaitingVotes.remove(transaction.id()) instanceof List<Request> requests) {
-      requests.forEach(request -> replyWithOutcome(request, transaction.id()));
+    if (commitsAwaitingVotes.remove(transaction.getId()) instanceof List<Request> requests) {
+      requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
     }
     outcomeSender.sendToAllMembers(transaction);
   }
@@ -141,7 +141,7 @@ final class HomeLeader implements HomeObserver {
     context.updateTime();
     if (table.find(transactionId) instanceof Transaction open
         && !open.isDecided()
-        && open.deadlineMs() <= context.nowMs) {
+        && open.getDeadlineMs() <= context.nowMs) {
       context
           .proposals
           .add()
@@ -159,8 +159,8 @@ final class HomeLeader implements HomeObserver {
     while (deadlines.hasDue(context.nowMs)) {
       long transactionId = deadlines.removeNext();
       if (table.find(transactionId) instanceof Transaction open && !open.isDecided()) {
-        if (open.deadlineMs() > context.nowMs) {
-          deadlines.add(transactionId, open.deadlineMs());
+        if (open.getDeadlineMs() > context.nowMs) {
+          deadlines.add(transactionId, open.getDeadlineMs());
         } else {
           context.proposals.add().addExpiredTransactionIds(transactionId);
           if (!expiryBudget.tryConsume(context.nowMs)) {
@@ -187,18 +187,18 @@ final class HomeLeader implements HomeObserver {
     Reply.Builder reply = Reply.newBuilder().setStatus(table.getOutcome(transactionId));
     if (reply.getStatus() == Status.ROLLED_BACK
         && table.find(transactionId) instanceof Transaction transaction) {
-      reply.setRollbackCause(transaction.rollbackCause());
+      reply.setRollbackCause(transaction.getRollbackCause());
     }
     request.reply(reply);
   }
 
   private void countDecision(Transaction transaction) {
-    if (transaction.phase() == Transaction.Phase.COMMITTED) {
+    if (transaction.getPhase() == Transaction.Phase.COMMITTED) {
       context.counters.increment(Counter.TRANSACTIONS_COMMITTED);
-      context.counters.recordCommitDuration(table.getTimeMs() - transaction.beginMs());
+      context.counters.recordCommitDuration(table.getTimeMs() - transaction.getBeginMs());
     } else {
       context.counters.increment(Counter.TRANSACTIONS_ROLLED_BACK);
-      if (table.getTimeMs() >= transaction.deadlineMs()) {
+      if (table.getTimeMs() >= transaction.getDeadlineMs()) {
         context.counters.increment(Counter.TRANSACTIONS_TIMED_OUT);
       }
     }

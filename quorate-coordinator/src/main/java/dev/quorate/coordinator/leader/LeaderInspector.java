@@ -41,9 +41,9 @@ final class LeaderInspector implements GroupInspector {
   public List<TransactionView> listTransactions(long afterTransactionId, int maxCount) {
     LongHeapPriorityQueue lowestIds =
         new LongHeapPriorityQueue(LongComparators.OPPOSITE_COMPARATOR);
-    for (Transaction transaction : context.state.getTransactions().getTransactions()) {
-      if (transaction.id() > afterTransactionId) {
-        lowestIds.enqueue(transaction.id());
+    for (Transaction transaction : context.state.getTransactions().streamTransactions().toList()) {
+      if (transaction.getId() > afterTransactionId) {
+        lowestIds.enqueue(transaction.getId());
         if (lowestIds.size() > maxCount) {
           lowestIds.dequeueLong();
         }
@@ -64,10 +64,10 @@ final class LeaderInspector implements GroupInspector {
     }
     return new TransactionView(
         transactionId,
-        transaction.phase(),
-        transaction.rollbackCause(),
-        context.nowMs - transaction.beginMs(),
-        transaction.deadlineMs() - transaction.beginMs(),
+        transaction.getPhase(),
+        transaction.getRollbackCause(),
+        context.nowMs - transaction.getBeginMs(),
+        transaction.getDeadlineMs() - transaction.getBeginMs(),
         transaction.listMembers().stream()
             .map(
                 each ->

@@ -38,7 +38,7 @@ final class OutcomeSender {
   }
 
   void sendToAllMembers(Transaction decided) {
-    Countdown countdown = new Countdown(decided.id());
+    Countdown countdown = new Countdown(decided.getId());
     for (int index = 0; index < decided.getMemberCount(); index++) {
       if (decided.findFirstMemberIn(decided.getMember(index).resourceId()) == index) {
         countdown.remainingCount++;
@@ -82,11 +82,11 @@ final class OutcomeSender {
         }
       }
     }
-    boolean isCommitted = decided.phase() == Transaction.Phase.COMMITTED;
+    boolean isCommitted = decided.getPhase() == Transaction.Phase.COMMITTED;
     Resolve outcome =
         new Resolve(
             first.resourceId(),
-            decided.id(),
+            decided.getId(),
             isCommitted,
             hasDeferredWork,
             preparedIds,

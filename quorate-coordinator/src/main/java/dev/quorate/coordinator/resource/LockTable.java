@@ -32,7 +32,7 @@ public final class LockTable {
   }
 
   public boolean isLocked(long key) {
-    return writerByKey.containsKey(key) || reserversByKey.containsKey(key);
+    return writerByKey.containsKey(key) || !getReservers(key).isEmpty();
   }
 
   public boolean isHeldBy(long key, long transactionId) {
@@ -130,7 +130,7 @@ public final class LockTable {
       return !isWrite || reservers.size() == 1;
     }
     return (!isWrite || reservers.isEmpty())
-        && queues.findConflictAhead(key, isWrite, position) == null;
+        && (queues.isEmpty() || queues.findConflictAhead(key, isWrite, position) == null);
   }
 
   private void addBlockers(
@@ -153,6 +153,9 @@ public final class LockTable {
   }
 
   private LongSet getReservers(long key) {
-    return reserversByKey.getOrDefault(key, LongSets.EMPTY_SET);
+    // Most resources have no reservable column, and probing an empty table costs a cache miss.
+    return reserversByKey.isEmpty()
+        ? LongSets.EMPTY_SET
+        : reserversByKey.getOrDefault(key, LongSets.EMPTY_SET);
   }
 }

@@ -15,7 +15,6 @@ import dev.quorate.coordinator.format.StoredPendingState;
 import dev.quorate.coordinator.format.StoredTransaction;
 import dev.quorate.coordinator.format.StoredWaiter;
 import dev.quorate.coordinator.home.Member;
-import dev.quorate.coordinator.home.Members;
 import dev.quorate.coordinator.home.OutcomeHistory.Segment;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.Participation;
@@ -48,11 +47,11 @@ final class SnapshotRecords {
   static StoredTransaction encode(Transaction transaction) {
     StoredTransaction.Builder stored =
         StoredTransaction.newBuilder()
-            .setTransactionId(transaction.id())
-            .setBeginMs(transaction.beginMs())
-            .setDeadlineMs(transaction.deadlineMs())
-            .setPhase(StoredTransaction.Phase.valueOf(transaction.phase().name()))
-            .setRollbackCause(transaction.rollbackCause().getNumber());
+            .setTransactionId(transaction.getId())
+            .setBeginMs(transaction.getBeginMs())
+            .setDeadlineMs(transaction.getDeadlineMs())
+            .setPhase(StoredTransaction.Phase.valueOf(transaction.getPhase().name()))
+            .setRollbackCause(transaction.getRollbackCause().getNumber());
     for (Member member : transaction.listMembers()) {
       stored.addMembers(
           StoredMember.newBuilder()
@@ -118,7 +117,7 @@ final class SnapshotRecords {
         stored.getDeadlineMs(),
         Transaction.Phase.valueOf(stored.getPhase().name()),
         requireNonNull(RollbackCause.forNumber(stored.getRollbackCause())),
-        Members.encode(stored.getMembersList().stream().map(SnapshotRecords::decode).toList()));
+        stored.getMembersList().stream().map(SnapshotRecords::decode).toList());
   }
 
   static Participation decode(StoredParticipation stored) {

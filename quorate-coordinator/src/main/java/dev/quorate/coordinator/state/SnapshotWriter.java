@@ -18,14 +18,15 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * A point-in-time view of a {@link GroupState} that any thread can write out. Capturing it copies
- * only references to immutable objects, so it neither stalls the event loop nor doubles the heap.
+ * only references to objects that no longer change, so it neither stalls the event loop nor doubles
+ * the heap.
  */
 public final class SnapshotWriter {
   private static final int RECORDS_PER_PAGE = 512;
 
   private final SnapshotHeader header;
   private final List<Segment> outcomeSegments;
-  private final Object[] transactions;
+  private final List<Transaction> transactions;
   private final List<ResourceView> resources;
 
   private record ResourceView(
@@ -47,7 +48,7 @@ public final class SnapshotWriter {
             .addAllConflictResolutions(state.copyConflictResolutions())
             .build();
     outcomeSegments = table.getOutcomes().copySegments();
-    transactions = table.getTransactions().toArray();
+    transactions = table.captureTransactions();
     resources = state.getResources().stream().map(SnapshotWriter::captureResource).toList();
   }
 
@@ -60,9 +61,8 @@ public final class SnapshotWriter {
             page.addOutcomeSegments(SnapshotRecords.encode(outcomeSegments.get(index))));
     writePages(
         output,
-        transactions.length,
-        (page, index) ->
-            page.addTransactions(SnapshotRecords.encode((Transaction) transactions[index])));
+        transactions.size(),
+        (page, index) -> page.addTransactions(SnapshotRecords.encode(transactions.get(index))));
     for (ResourceView resource : resources) {
       writeResource(output, resource);
     }
