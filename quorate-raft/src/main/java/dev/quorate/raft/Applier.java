@@ -11,8 +11,10 @@ final class Applier {
   private final RaftSettings settings;
   private final GroupStorage storage;
   private final RaftLog log;
+  private final TimeoutClock clock;
   private final StateMachine stateMachine;
   private long appliedIndex;
+  private long nextBatchMs = TimeoutClock.NEVER;
   private long bytesSinceSnapshot;
   private int pendingLoadCount;
 
@@ -20,6 +22,7 @@ final class Applier {
     this.settings = context.getSettings();
     this.storage = context.storage();
     this.log = context.log();
+    this.clock = context.clock();
     this.stateMachine = stateMachine;
     storage.setSnapshotRequestHandler(this::saveSnapshot);
     if (storage.getSnapshot().index() > 0) {
@@ -35,8 +38,12 @@ final class Applier {
     return pendingLoadCount > 0;
   }
 
-  boolean hasApplicableEntries() {
-    return appliedIndex < log.getCommitIndex() && !isLoadingSnapshot();
+  /**
+   * Returns whether {@link #applyEntries} should run. Nobody waits for a follower's state, so it
+   * applies in batches, during which the state stays in the processor's cache.
+   */
+  boolean hasDueEntries(boolean isLeader) {
+    return hasApplicableEntries() && (isLeader || clock.getNowMs() >= nextBatchMs);
   }
 
   /** Applies one slice, so that a large backlog does not delay heartbeats. */
@@ -47,6 +54,9 @@ final class Applier {
       byte[] payload = entry.type() == RaftLog.COMMAND_TYPE ? entry.payload() : EMPTY_PAYLOAD;
       stateMachine.apply(entry.index(), entry.term(), entry.timeMs(), payload);
       appliedBytes += EntryBuffer.getSizeBytes(entry);
+    }
+    if (!hasApplicableEntries()) {
+      nextBatchMs = clock.getNowMs() + settings.getFollowerBatchIntervalMs();
     }
     bytesSinceSnapshot += appliedBytes;
     // A large state is saved less often, so snapshots never write more than the log does.
@@ -101,5 +111,9 @@ final class Applier {
             bytesSinceSnapshot = 0;
           }
         });
+  }
+
+  private boolean hasApplicableEntries() {
+    return appliedIndex < log.getCommitIndex() && !isLoadingSnapshot();
   }
 }

@@ -71,12 +71,14 @@ final class RaftReplica implements Replica {
     if (leader != null) {
       leader.advanceCommitIndex();
     }
-    applier.applyEntries();
+    if (applier.hasDueEntries(leader != null)) {
+      applier.applyEntries();
+    }
     if (leader != null) {
       leader.startServingIfReady();
       leader.runPassedReadBarriers();
     }
-    return applier.hasApplicableEntries();
+    return applier.hasDueEntries(leader != null);
   }
 
   @Override
@@ -96,7 +98,8 @@ final class RaftReplica implements Replica {
     log.flushWrites(context.clock().getNowMs());
     reportStatusChange();
     return !roles.isObsolete()
-        && (applier.hasApplicableEntries() || (leader != null && leader.hasPassedReadBarrier()));
+        && (applier.hasDueEntries(leader != null)
+            || (leader != null && leader.hasPassedReadBarrier()));
   }
 
   @Override

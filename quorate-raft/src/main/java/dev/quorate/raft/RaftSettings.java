@@ -57,6 +57,11 @@ public record RaftSettings(
         snapshotThresholdBytes);
   }
 
+  /** Returns how long a follower lets committed entries accumulate before it applies them. */
+  long getFollowerBatchIntervalMs() {
+    return heartbeatIntervalMs / 5;
+  }
+
   /** Returns how long a leader continues without hearing from a quorum. */
   long getQuorumTimeoutMs() {
     return electionTimeoutMs * 5L / 2;
