@@ -3,24 +3,21 @@ package dev.quorate.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.quorate.protocol.BatchInterval;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * A thread that runs turns: it handles all ready sockets and tasks, lets its owner finish the turn,
- * and then writes once to each socket that has output.
+ * and then writes to the sockets that have output.
  *
  * <p>Netty logs an exception from a task and continues. Here it would mean a violated invariant, so
  * the loop instead stops before it sends anything more, and reports the failure.
@@ -32,23 +29,22 @@ final class EventLoop implements Executor {
   private static final long DO_NOT_WAIT = -1;
   private static final int SCRATCH_BYTES = 256 << 10;
 
-  /** A shorter sleep costs as much as the wake-up that it saves. */
-  private static final long MIN_SLEEP_NANOS = 40_000;
+  /** Waking a thread costs about this much, so a busy loop polls for as long before it sleeps. */
+  private static final long POLL_NANOS = 100_000;
 
-  /** Up to 0.5 ms between turns, by the bytes received per second. See journal/pacing.md. */
-  private final BatchInterval turnInterval = new BatchInterval(500_000, 2e6, 10e6);
+  /** A loop that last waited longer than this is idle, and sleeps at once. */
+  private static final long MAX_BUSY_WAIT_NANOS = 1_000_000;
 
-  private long receivedBytes;
-  private long nextTurnNanos = System.nanoTime();
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final Set<FramedChannel> channels = new LinkedHashSet<>();
-  private final List<FramedChannel> unflushedChannels = new ArrayList<>();
+  private final FlushQueue flushQueue = new FlushQueue();
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   private BooleanSupplier turnFinisher = () -> false;
+  private boolean isBusy;
   private volatile boolean isStopping;
 
   EventLoop(String threadName, Consumer<Throwable> failureHandler) {
@@ -123,10 +119,6 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  void countReceivedBytes(int byteCount) {
-    receivedBytes += byteCount;
-  }
-
   void addChannel(FramedChannel channel) {
     channels.add(channel);
   }
@@ -136,7 +128,7 @@ final class EventLoop implements Executor {
   }
 
   void flushAtEndOfTurn(FramedChannel channel) {
-    unflushedChannels.add(channel);
+    flushQueue.addChannel(channel);
   }
 
   private void runTurns() {
@@ -145,14 +137,14 @@ final class EventLoop implements Executor {
           () -> {
             boolean hasWork = false;
             while (!isStopping) {
-              if (!hasWork) {
-                waitForNextTurn();
+              if (hasWork) {
+                nettyLoop.run(DO_NOT_WAIT);
+              } else {
+                awaitInput();
               }
-              nettyLoop.run(hasWork ? DO_NOT_WAIT : WAIT_FOR_INPUT);
-              scheduleNextTurn();
               if (!isStopping) {
                 hasWork = turnFinisher.getAsBoolean();
-                flushChannels();
+                hasWork |= flushQueue.flushChannels();
               }
             }
           });
@@ -165,25 +157,17 @@ final class EventLoop implements Executor {
     }
   }
 
-  /** Sleeps without watching the sockets, so that their senders need not wake this thread. */
-  private void waitForNextTurn() {
-    long sleepNanos = nextTurnNanos - System.nanoTime();
-    if (sleepNanos >= MIN_SLEEP_NANOS) {
-      LockSupport.parkNanos(sleepNanos);
+  /** Waits until sockets or tasks are ready, and handles them. */
+  private void awaitInput() {
+    long startNanos = System.nanoTime();
+    boolean hasInput = false;
+    while (isBusy && !hasInput && System.nanoTime() - startNanos < POLL_NANOS) {
+      hasInput = nettyLoop.run(DO_NOT_WAIT) > 0;
     }
-  }
-
-  private void scheduleNextTurn() {
-    long nowNanos = System.nanoTime();
-    nextTurnNanos = nowNanos + turnInterval.recordBatch(receivedBytes, nowNanos);
-    receivedBytes = 0;
-  }
-
-  private void flushChannels() {
-    for (int index = 0; index < unflushedChannels.size(); index++) {
-      unflushedChannels.get(index).flushOutput();
+    if (!hasInput && !isStopping) {
+      nettyLoop.run(WAIT_FOR_INPUT);
+      isBusy = System.nanoTime() - startNanos < MAX_BUSY_WAIT_NANOS;
     }
-    unflushedChannels.clear();
   }
 
   private void checkTimeouts() {

@@ -171,6 +171,11 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
     var _ = channel.close();
   }
 
+  /** Returns whether the other side is not a peer, as only those are exempt from the budget. */
+  boolean isClient() {
+    return budget != null;
+  }
+
   void flushOutput() {
     if (output != null) {
       var _ = channel.writeAndFlush(output, channel.voidPromise());
@@ -200,7 +205,7 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     readCount++;
-    loop.countReceivedBytes(((ByteBuf) message).readableBytes());
+
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     loop.runGuarded(this::deliverFrames);
