@@ -1,5 +1,6 @@
 package dev.quorate.testkit.bench.host;
 
+import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.bench.worker.RunSpec;
 import dev.quorate.testkit.bench.worker.WorkerSpec;
 import dev.quorate.testkit.cluster.ClusterFiles;
@@ -64,10 +65,22 @@ public record HostContext(
         new ManagedProcess<>(name, mainClass, controlType, options, workspace.getLogDirectory()));
   }
 
+  /** Tells each coordinator its share of the machine, as a container's processor limit would. */
+  List<String> listCoordinatorJvmOptions() {
+    boolean runsDatabases =
+        spec.participants() != ParticipantKind.MEMORY && !plan.databaseIndexes().isEmpty();
+    List<String> options = new ArrayList<>();
+    options.add(
+        "-XX:ActiveProcessorCount="
+            + HostTuning.computeCoordinatorProcessorCount(plan.nodeIds().size(), runsDatabases));
+    options.addAll(listExtraJvmOptions(FaultTarget.CoordinatorTarget.class));
+    return options;
+  }
+
   /**
    * Returns the user's options, and the clock agent's if a fault steps the clock of such a target.
    */
-  List<String> listExtraJvmOptions(Class<? extends FaultTarget> targetType) {
+  private List<String> listExtraJvmOptions(Class<? extends FaultTarget> targetType) {
     List<String> options = new ArrayList<>(tuning.jvmOptions());
     if (catalog.getWorkload().faults().stream()
         .anyMatch(

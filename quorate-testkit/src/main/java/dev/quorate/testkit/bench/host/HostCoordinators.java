@@ -9,7 +9,6 @@ import dev.quorate.testkit.fault.FaultStage;
 import dev.quorate.testkit.fault.FaultyNode;
 import dev.quorate.testkit.report.Sample;
 import dev.quorate.testkit.workload.Fault;
-import dev.quorate.testkit.workload.FaultTarget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -44,7 +43,7 @@ final class HostCoordinators {
         new ClusterFiles(
             Directories.createTree(context.getOutput().getDataDirectory().resolve("coordinators")));
     replaceTree(source.getCertificateDirectory(), copy.getCertificateDirectory());
-    List<String> jvmOptions = context.listExtraJvmOptions(FaultTarget.CoordinatorTarget.class);
+    List<String> jvmOptions = context.listCoordinatorJvmOptions();
     Tasks.runInParallel(
         context.plan().nodeIds(),
         nodeId -> {

@@ -46,6 +46,11 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
         : Math.max(1, runsParticipants ? countProcessors() * 3 / 8 : countProcessors() / 16);
   }
 
+  /** The coordinators of a machine share its processors, or half of them beside SQL databases. */
+  static int computeCoordinatorProcessorCount(int nodeCount, boolean runsDatabases) {
+    return Math.max(2, countProcessors() / (runsDatabases ? 2 : 1) / Math.max(1, nodeCount));
+  }
+
   private static int countProcessors() {
     return Runtime.getRuntime().availableProcessors();
   }
