@@ -10,12 +10,14 @@ import dev.quorate.server.core.LoopDispatcher;
 import dev.quorate.server.transport.NodeRuntime;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +72,9 @@ public final class QuorateServer implements AutoCloseable {
     QuorateServer server = new QuorateServer(config, environment);
     try {
       server.dataDirectory.getStorage().startWriterThread();
-      server.runtime.start(server.dataDirectory);
+      server.runtime.openGroups(server.dataDirectory);
+      server.awaitReplay();
+      server.runtime.startListening(server.dataDirectory);
     } catch (IOException | RuntimeException e) {
       server.releaseResources();
       throw e;
@@ -117,6 +121,22 @@ public final class QuorateServer implements AutoCloseable {
   public void abort() {
     stopRequest.complete(true);
     termination.join();
+  }
+
+  /**
+   * Waits until every replica has applied what it knows to be committed, or the node has failed. A
+   * node that listened earlier could win an election and then not serve, for a time that grows with
+   * its state, and the clients' handshakes would slow the replay. See journal/restart-time.md.
+   */
+  private void awaitReplay() {
+    while (!stopRequest.isDone()) {
+      CompletableFuture<List<Boolean>> replaying = runtime.callOnEveryLoop(LoopCore::isReplaying);
+      CompletableFuture.anyOf(replaying, stopRequest).join();
+      if (!replaying.getNow(List.of()).contains(true)) {
+        return;
+      }
+      LockSupport.parkNanos(MILLISECONDS.toNanos(LoopCore.TICK_INTERVAL_MS));
+    }
   }
 
   private void handOverLeadership() {

@@ -153,6 +153,13 @@ public final class LoopCore {
     return hasWork;
   }
 
+  /** Returns whether a replica has yet to load its snapshot or apply committed entries. */
+  public boolean isReplaying() {
+    return groups.stream()
+        .map(group -> group.getReplica().getStatus())
+        .anyMatch(status -> status.appliedIndex() < status.commitIndex());
+  }
+
   /**
    * Starts to give away the groups that this loop leads, ahead of a shutdown. Each is given away
    * once, because nodes that stop together would otherwise pass it back and forth.

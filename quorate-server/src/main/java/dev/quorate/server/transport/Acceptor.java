@@ -27,8 +27,8 @@ import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
- * Accepts connections on the node's one port, and admits each according to its Hello. It has a loop
- * of its own, so that neither a burst of connections nor an operator's request delays a group.
+ * Accepts connections on the node's one port, and admits each according to its Hello. It has loops
+ * of its own, so that neither a burst of TLS handshakes nor an operator's request delays a group.
  */
 final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int MAX_HELLO_BYTES = 4 << 10;
@@ -39,7 +39,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int MAX_OPERATOR_CONNECTION_COUNT = 256;
 
   private final NodeContext context;
-  private final EventLoop loop;
+  private final List<EventLoop> loops;
   private final List<GroupLoop> groupLoops;
   private final AdminService adminService;
   private final HttpGateway http;
@@ -50,15 +50,18 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   /** Each purpose has its own limit, so that clients cannot lock out peers and operators. */
   private final Map<Hello.Purpose, Semaphore> permits = new EnumMap<>(Hello.Purpose.class);
 
+  private int nextLoopIndex;
+
+  /** The first of {@code loops} accepts, and all take turns in running the handshakes. */
   Acceptor(
       NodeContext context,
-      EventLoop loop,
+      List<EventLoop> loops,
       List<GroupLoop> groupLoops,
       AdminService adminService,
       HttpGateway http) {
     this.http = http;
     this.context = context;
-    this.loop = loop;
+    this.loops = loops;
     this.groupLoops = groupLoops;
     this.adminService = adminService;
     RuntimeConfig limits = context.config().runtime();
@@ -74,7 +77,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     ServerChannel server = SocketProvider.createServerChannel();
     server.config().setOption(ChannelOption.SO_REUSEADDR, true);
     server.pipeline().addLast(this);
-    loop.getNettyLoop().register(server).syncUninterruptibly();
+    loops.getFirst().getNettyLoop().register(server).syncUninterruptibly();
     ChannelFuture binding = server.bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(
@@ -92,6 +95,12 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       socket.unsafe().closeForcibly();
       return;
     }
+    EventLoop loop = loops.get(nextLoopIndex);
+    nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+    loop.execute(() -> startHandshake(socket, loop));
+  }
+
+  private void startHandshake(Channel socket, EventLoop loop) {
     try {
       context.sockets().prepareChannel(socket, /* isOutgoing= */ false);
     } catch (ChannelException alreadyClosed) {
@@ -101,7 +110,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     }
     socket.pipeline().addLast(http.createDetector());
     FramedChannel channel = new FramedChannel(socket, loop, FrameListener.IGNORE_ALL);
-    channel.setListener(new Handshake(channel));
+    channel.setListener(new Handshake(channel, loop));
     channel.register();
   }
 
@@ -110,11 +119,13 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   public void exceptionCaught(ChannelHandlerContext serverContext, Throwable cause) {
     rejections.reportRejection(serverContext.channel(), cause.toString());
     serverContext.channel().config().setAutoRead(false);
-    loop.scheduleOnce(
-        () -> serverContext.channel().config().setAutoRead(true), ACCEPT_RETRY_DELAY_MS);
+    loops
+        .getFirst()
+        .scheduleOnce(
+            () -> serverContext.channel().config().setAutoRead(true), ACCEPT_RETRY_DELAY_MS);
   }
 
-  private void handleHello(FramedChannel channel, Hello hello) throws IOException {
+  private void handleHello(FramedChannel channel, EventLoop loop, Hello hello) throws IOException {
     Optional<Identity> identity;
     try {
       identity = channel.readIdentity();
@@ -134,7 +145,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       channel.getChannel().closeFuture().addListener(_ -> purposePermits.release());
       channel.getChannel().attr(ChannelCustomizer.CLIENT_NAME).set(hello.getClientName());
       channel.getChannel().attr(ChannelCustomizer.PURPOSE).set(hello.getPurpose());
-      admitConnection(channel, hello, identity);
+      admitConnection(channel, loop, hello, identity);
     } else {
       refuseConnection(
           channel,
@@ -160,7 +171,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                 .formatted(identity.toUris(), hello.getPurpose()));
   }
 
-  private void admitConnection(FramedChannel channel, Hello hello, Optional<Identity> identity) {
+  private void admitConnection(
+      FramedChannel channel, EventLoop loop, Hello hello, Optional<Identity> identity) {
     switch (hello.getPurpose()) {
       case CLIENT -> {
         Identity.Service service =
@@ -185,7 +197,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         source.execute(
             () -> {
               Welcome welcome = source.getCore().createWelcome();
-              loop.execute(() -> admitOnThisLoop(channel, hello, welcome));
+              loop.execute(() -> admitOnLoop(channel, loop, hello, welcome));
             });
       }
     }
@@ -201,7 +213,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void admitOnThisLoop(FramedChannel channel, Hello hello, Welcome welcome) {
+  private void admitOnLoop(FramedChannel channel, EventLoop loop, Hello hello, Welcome welcome) {
     channel.sendFrame(welcome);
     if (hello.getPurpose() == Hello.Purpose.ADMIN) {
       channel.setBudget(budget);
@@ -221,9 +233,11 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   /** The stage of a connection before its Hello. */
   private final class Handshake implements FrameListener {
     private final FramedChannel channel;
+    private final EventLoop loop;
     private final long deadlineMs = EventLoop.getMonotonicTimeMs() + HELLO_TIMEOUT_MS;
 
-    Handshake(FramedChannel channel) {
+    Handshake(FramedChannel channel, EventLoop loop) {
+      this.loop = loop;
       this.channel = channel;
     }
 
@@ -236,7 +250,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     public void handleFrame(ByteBuffer frame) throws IOException {
       channel.setListener(IGNORE_ALL);
       handshakePermits.release();
-      handleHello(channel, Hello.parseFrom(frame));
+      handleHello(channel, loop, Hello.parseFrom(frame));
     }
 
     @Override

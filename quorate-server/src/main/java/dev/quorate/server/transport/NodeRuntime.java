@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** The threads and sockets of one node. */
 public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   private static final long TLS_RELOAD_INTERVAL_MS = 2_000;
+  private static final int MAX_ACCEPTOR_COUNT = 8;
 
   private final NodeContext context;
   private final InetSocketAddress listenAddress;
   private final @Nullable ReloadingCredentials credentials;
-  private final ExecutorService handshakeExecutor;
-  private final EventLoop acceptorLoop;
+  private final List<EventLoop> acceptorLoops = new ArrayList<>();
   private final List<GroupLoop> groupLoops = new ArrayList<>();
 
   /**
@@ -52,26 +50,29 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     int groupCount = config.cluster().groupCount();
     int loopCount = config.runtime().computeEventLoopCount(groupCount, processorCount);
     String threadPrefix = "quorate-" + config.nodeId() + "-";
-    handshakeExecutor =
-        Executors.newFixedThreadPool(
-            Math.ceilDiv(processorCount, 2),
-            Thread.ofPlatform().name(threadPrefix + "tls-", 0).daemon().factory());
-    SocketProvider sockets =
-        new SocketProvider(loopCount + 1, customizer, credentials, handshakeExecutor);
+    int acceptorCount = tls == null ? 1 : Math.clamp(processorCount / 2, 1, MAX_ACCEPTOR_COUNT);
+    SocketProvider sockets = new SocketProvider(loopCount + acceptorCount, customizer, credentials);
     context = new NodeContext(config, new LoopLayout(groupCount, loopCount), sockets, background);
 
-    acceptorLoop = new EventLoop(threadPrefix + "acceptor", failureHandler);
-    acceptorLoop.start();
+    for (int index = 0; index < acceptorCount; index++) {
+      acceptorLoops.add(new EventLoop(threadPrefix + "acceptor-" + index, failureHandler));
+    }
+    acceptorLoops.forEach(EventLoop::start);
     for (int index = 0; index < loopCount; index++) {
       EventLoop loop = new EventLoop(threadPrefix + "loop-" + index, failureHandler);
       groupLoops.add(new GroupLoop(context, index, loop, groupLoops::get));
     }
   }
 
-  /** Opens the groups of {@code dataDirectory} and starts to accept connections. */
-  public void start(DataDirectory dataDirectory) throws IOException {
+  /** Opens the groups of {@code dataDirectory}, which start to load their state. */
+  public void openGroups(DataDirectory dataDirectory) {
     // Every loop has its first task queued before any loop can send it another.
     groupLoops.forEach(loop -> loop.execute(() -> loop.openCore(dataDirectory)));
+    groupLoops.forEach(loop -> loop.getEventLoop().start());
+  }
+
+  /** Starts to accept connections. Call it after {@link #openGroups}. */
+  public void startListening(DataDirectory dataDirectory) throws IOException {
     AdminService adminService = new AdminService(context.config(), this);
     RunningNode node =
         new RunningNode(
@@ -80,12 +81,12 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             dataDirectory.getStorage()::getStatistics,
             () -> Optional.ofNullable(credentials).map(ReloadingCredentials::getCurrent));
     HttpGateway http = new HttpGateway(new HttpRoutes(node), context.backgroundExecutor());
-    new Acceptor(context, acceptorLoop, groupLoops, adminService, http).bind(listenAddress);
-    groupLoops.forEach(loop -> loop.getEventLoop().start());
+    new Acceptor(context, acceptorLoops, groupLoops, adminService, http).bind(listenAddress);
     ReloadingCredentials reloading = credentials;
     if (reloading != null) {
       Runnable reload = () -> context.backgroundExecutor().execute(reloading::reloadFiles);
-      acceptorLoop.execute(() -> acceptorLoop.scheduleRepeatedly(reload, TLS_RELOAD_INTERVAL_MS));
+      EventLoop loop = acceptorLoops.getFirst();
+      loop.execute(() -> loop.scheduleRepeatedly(reload, TLS_RELOAD_INTERVAL_MS));
     }
   }
 
@@ -105,9 +106,8 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   /** Closes every connection and waits for the loops. It must not be called on one of them. */
   @Override
   public void close() {
-    acceptorLoop.stop();
+    acceptorLoops.forEach(EventLoop::stop);
     groupLoops.forEach(loop -> loop.getEventLoop().stop());
-    handshakeExecutor.shutdownNow();
   }
 
   private static InetSocketAddress resolveListenAddress(NodeConfig config) throws IOException {

@@ -14,7 +14,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and configures a node's sockets, with epoll where it is available. */
@@ -29,17 +28,9 @@ final class SocketProvider {
   private final ByteBufAllocator allocator;
   private final ChannelCustomizer customizer;
   private final @Nullable ReloadingCredentials credentials;
-  private final Executor handshakeExecutor;
 
-  /**
-   * @param handshakeExecutor runs the cryptography of TLS handshakes, which would otherwise stall
-   *     an event loop when hundreds of clients move to a new leader
-   */
   SocketProvider(
-      int loopCount,
-      ChannelCustomizer customizer,
-      @Nullable ReloadingCredentials credentials,
-      Executor handshakeExecutor) {
+      int loopCount, ChannelCustomizer customizer, @Nullable ReloadingCredentials credentials) {
     this.allocator =
         new PooledByteBufAllocator(
             /* preferDirect= */ true,
@@ -52,7 +43,6 @@ final class SocketProvider {
             /* useCacheForAllThreads= */ false);
     this.customizer = customizer;
     this.credentials = credentials;
-    this.handshakeExecutor = handshakeExecutor;
   }
 
   static IoHandlerFactory createIoHandlerFactory() {
@@ -73,8 +63,7 @@ final class SocketProvider {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     customizer.customizeChannel(channel);
     if (credentials != null) {
-      SslHandler tls =
-          credentials.getChannelContext(isOutgoing).newHandler(allocator, handshakeExecutor);
+      SslHandler tls = credentials.getChannelContext(isOutgoing).newHandler(allocator);
       tls.setCloseNotifyFlushTimeoutMillis(1);
       channel.pipeline().addLast(tls);
     }
