@@ -90,6 +90,8 @@ public final class SessionSource {
    * Fails while the database is unreachable, so that branches take no global locks that they cannot
    * use. One caller at a time probes the database. The others wait briefly for the first probe,
    * because most connection failures concern one connection only, and not at all for later ones.
+   *
+   * <p>The caller must hold no connection of the pool, because the probe may wait for that one.
    */
   public void checkAvailable() throws SQLException {
     if (connectionFailure != null && tryStartProbe()) {
@@ -133,14 +135,22 @@ public final class SessionSource {
     outageAssumedUntilNanos = System.nanoTime() + OUTAGE_ASSUMPTION_NANOS;
   }
 
+  private void endOutage() {
+    connectionFailure = null;
+    outageAssumedUntilNanos = System.nanoTime();
+  }
+
   private void probeDatabase() {
     try (Connection connection = pool.getConnection()) {
       if (connection.isValid(PROBE_TIMEOUT_SECONDS)) {
-        connectionFailure = null;
-        outageAssumedUntilNanos = System.nanoTime();
+        endOutage();
         return;
       }
     } catch (SQLException failure) {
+      if (isPoolExhausted(failure)) {
+        endOutage();
+        return;
+      }
       connectionFailure = failure;
     }
     assumeOutage();

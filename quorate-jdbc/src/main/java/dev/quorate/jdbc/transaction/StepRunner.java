@@ -70,8 +70,10 @@ final class StepRunner {
   }
 
   private void acquirePredictedLocks(BranchLocks branchLocks) throws SQLException {
-    participant.sessions().checkAvailable();
     Session session = holder.findSession();
+    if (session == null) {
+      participant.sessions().checkAvailable();
+    }
     step.predictLocks(capture, session == null || !session.isWriting());
     LockSet missing = branchLocks.findMissingLocks(capture.getLocks());
     if (missing.isEmpty()) {

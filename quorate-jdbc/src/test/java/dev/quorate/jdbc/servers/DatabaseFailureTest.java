@@ -26,6 +26,7 @@ final class DatabaseFailureTest {
   private static final String UPDATE = "UPDATE stock SET quantity = 0 WHERE id = 1";
 
   private final AtomicBoolean refusesConnections = new AtomicBoolean();
+  private final AtomicBoolean isPoolExhaustedOnce = new AtomicBoolean();
   private final AtomicBoolean losesCommitReply = new AtomicBoolean();
   private final AtomicInteger connectionRequestCount = new AtomicInteger();
   private final HikariDataSource pool = new HikariDataSource();
@@ -74,6 +75,32 @@ final class DatabaseFailureTest {
   }
 
   @Test
+  void branchThatHoldsAConnectionDoesNotProbeForAnother() throws Exception {
+    recordPastOutage();
+
+    try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT);
+        Connection connection = dataSource.getConnection()) {
+      connection.setAutoCommit(false);
+      executeSql(connection, "SELECT 1");
+      int initialCount = connectionRequestCount.get();
+      executeSql(connection, UPDATE);
+      assertThat(connectionRequestCount).hasValue(initialCount);
+      connection.commit();
+      transaction.commit();
+    }
+  }
+
+  @Test
+  void probeThatFindsThePoolExhaustedEndsTheOutage() throws Exception {
+    recordPastOutage();
+    isPoolExhaustedOnce.set(true);
+
+    commitUpdate();
+
+    assertThat(isPoolExhaustedOnce).isFalse();
+  }
+
+  @Test
   void localCommitWithUnknownResultIsUndone() throws Exception {
     try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT);
         Connection connection = dataSource.getConnection()) {
@@ -113,6 +140,15 @@ final class DatabaseFailureTest {
     createWait().until(() -> Thread.activeCount() < initialThreadCount + 10);
   }
 
+  private void recordPastOutage() throws SQLException {
+    commitUpdate();
+    refusesConnections.set(true);
+    try (Connection connection = dataSource.getConnection()) {
+      assertThatThrownBy(() -> executeSql(connection, "SELECT 1")).hasMessage("Connection refused");
+    }
+    refusesConnections.set(false);
+  }
+
   private void commitUpdate() throws SQLException {
     try (GlobalTransaction transaction = client.begin(TestCluster.TIMEOUT);
         Connection connection = dataSource.getConnection()) {
@@ -130,6 +166,9 @@ final class DatabaseFailureTest {
             connectionRequestCount.incrementAndGet();
             if (refusesConnections.get()) {
               throw new SQLException("Connection refused", "08001");
+            }
+            if (isPoolExhaustedOnce.getAndSet(false)) {
+              throw new SQLTransientConnectionException("Connection is not available");
             }
           }
           Object result = invocation.call();
