@@ -9,12 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Accepts branch calls for the instances of one process. It has no authentication. */
@@ -26,9 +21,7 @@ public final class BranchServer implements AutoCloseable {
     void startBranch(int instanceIndex, BranchCall call, Consumer<BranchResult> callback);
   }
 
-  private final EventLoopGroup eventLoops =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("branch-server", true), NioIoHandler.newFactory());
+  private final EventLoopGroup eventLoops = Transport.startEventLoops("branch-server", 1);
   private final InetSocketAddress address;
 
   /** Listens on {@code bindAddress}, whose port may be 0 for a free one. */
@@ -36,7 +29,7 @@ public final class BranchServer implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(NioServerSocketChannel.class)
+            .channel(Transport.SERVER_CHANNEL_TYPE)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -50,7 +43,7 @@ public final class BranchServer implements AutoCloseable {
             .bind(bindAddress)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      stopEventLoops(eventLoops);
+      Transport.stopEventLoops(eventLoops);
       throw new IllegalStateException(
           "Cannot listen for branch calls on " + bindAddress, binding.cause());
     }
@@ -63,12 +56,7 @@ public final class BranchServer implements AutoCloseable {
 
   @Override
   public void close() {
-    stopEventLoops(eventLoops);
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored")
-  static void stopEventLoops(EventLoopGroup eventLoops) {
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    Transport.stopEventLoops(eventLoops);
   }
 
   private static void handleFrame(RecordInput frame, Handler handler, FrameBatcher responses) {

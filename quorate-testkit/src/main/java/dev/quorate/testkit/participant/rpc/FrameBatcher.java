@@ -1,5 +1,6 @@
 package dev.quorate.testkit.participant.rpc;
 
+import dev.quorate.protocol.BatchInterval;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.history.RecordOutput;
 import io.netty.buffer.ByteBuf;
@@ -15,16 +16,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Collects the messages of any threads, and writes them as one frame on the channel's loop.
  *
- * <p>An idle channel sends at once. A busy one sends on a timer, so that its senders do not wake
+ * <p>A quiet channel sends at once. A busy one sends on a timer, so that its senders do not wake
  * the loop; a wake-up costs more than the message. See journal/sqlite-stand-in.md.
  */
 final class FrameBatcher {
   private static final int MAX_FRAME_BYTES = 256 << 20;
-  private static final long FRAME_INTERVAL_US = 500;
+  private static final long MAX_FRAME_INTERVAL_NS = 500_000;
+  private static final double LOW_MESSAGES_PER_S = 20_000;
+  private static final double HIGH_MESSAGES_PER_S = 160_000;
 
   private final Channel channel;
   private final RecordOutput output = new RecordOutput();
-  private boolean hasMessages;
+  private final BatchInterval frameInterval =
+      new BatchInterval(MAX_FRAME_INTERVAL_NS, LOW_MESSAGES_PER_S, HIGH_MESSAGES_PER_S);
+  private int messageCount;
   private boolean isFlushScheduled;
 
   FrameBatcher(Channel channel) {
@@ -60,7 +65,7 @@ final class FrameBatcher {
   void sendMessage(Consumer<RecordOutput> message) {
     synchronized (this) {
       message.accept(output);
-      hasMessages = true;
+      messageCount++;
       if (isFlushScheduled) {
         return;
       }
@@ -77,16 +82,18 @@ final class FrameBatcher {
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
   private void flushFrame() {
     ByteBuf frame;
+    long intervalNs;
     synchronized (this) {
-      if (!hasMessages) {
+      if (messageCount == 0) {
         isFlushScheduled = false;
         return;
       }
-      hasMessages = false;
+      intervalNs = frameInterval.recordBatch(messageCount, System.nanoTime());
+      messageCount = 0;
       frame = channel.alloc().ioBuffer(Integer.BYTES + output.getSize()).writeInt(output.getSize());
       frame.writeBytes(output.takeContent());
     }
     channel.writeAndFlush(frame, channel.voidPromise());
-    channel.eventLoop().schedule(this::flushFrame, FRAME_INTERVAL_US, TimeUnit.MICROSECONDS);
+    channel.eventLoop().schedule(this::flushFrame, intervalNs, TimeUnit.NANOSECONDS);
   }
 }

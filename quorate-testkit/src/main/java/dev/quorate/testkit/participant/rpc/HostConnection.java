@@ -10,7 +10,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -95,7 +94,7 @@ final class HostConnection {
     ChannelFuture attempt =
         new Bootstrap()
             .group(eventLoop)
-            .channel(NioSocketChannel.class)
+            .channel(Transport.CHANNEL_TYPE)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .handler(

@@ -5,9 +5,6 @@ import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.participant.BranchCaller;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,11 +21,7 @@ public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
 
   /** One thread carries about 100,000 calls per second. */
   public SocketBranchCaller(Catalog catalog, int threadCount) {
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("branch-caller", true),
-            NioIoHandler.newFactory());
+    eventLoops = Transport.startEventLoops("branch-caller", threadCount);
     connectionsByInstance = new AtomicReferenceArray<>(catalog.listInstances().size());
   }
 
@@ -63,6 +56,6 @@ public final class SocketBranchCaller implements BranchCaller, AutoCloseable {
 
   @Override
   public void close() {
-    BranchServer.stopEventLoops(eventLoops);
+    Transport.stopEventLoops(eventLoops);
   }
 }

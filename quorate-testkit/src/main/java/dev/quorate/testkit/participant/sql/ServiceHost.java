@@ -44,14 +44,14 @@ public final class ServiceHost implements ParticipantHost {
 
   private static final long CONNECT_TIMEOUT_MS = 5_000;
   private static final long RECONNECT_INTERVAL_NS = 100_000_000;
-  private static final int CHECKPOINT_THREAD_COUNT = 4;
+  private static final int CHECKPOINT_THREAD_COUNT = 3;
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<HikariDataSource> pools = new ArrayList<>();
   private final ScheduledExecutorService checkpointThreads =
       Executors.newScheduledThreadPool(
           CHECKPOINT_THREAD_COUNT, Thread.ofPlatform().name("checkpoint").daemon().factory());
-  private final List<Connection> checkpointConnections = new ArrayList<>();
+  private final List<SqliteCheckpointer> checkpointers = new ArrayList<>();
   private final Map<Integer, SqlInstance> instances = new HashMap<>();
   private final RecordWriter<DeliveryRecord> deliveryWriter;
   private final BranchServer server;
@@ -125,13 +125,7 @@ public final class ServiceHost implements ParticipantHost {
     checkpointThreads.close();
     pools.forEach(HikariDataSource::close);
     deliveryWriter.close();
-    for (Connection connection : checkpointConnections) {
-      try {
-        connection.close();
-      } catch (SQLException failure) {
-        throw new IllegalStateException("Cannot close a checkpoint connection", failure);
-      }
-    }
+    checkpointers.forEach(SqliteCheckpointer::close);
   }
 
   /**
@@ -164,12 +158,9 @@ public final class ServiceHost implements ParticipantHost {
     HikariDataSource pool = new HikariDataSource(config);
     pools.add(pool);
     if (database.getProduct() instanceof SqliteProduct) {
-      checkpointConnections.add(database.openConnection());
+      checkpointers.add(new SqliteCheckpointer(database.openConnection(), pool));
       checkpointThreads.scheduleWithFixedDelay(
-          new SqliteCheckpointer(checkpointConnections.getLast(), pool),
-          0,
-          SqliteCheckpointer.INTERVAL_MS,
-          TimeUnit.MILLISECONDS);
+          checkpointers.getLast(), 0, SqliteCheckpointer.INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
     return pool;
   }

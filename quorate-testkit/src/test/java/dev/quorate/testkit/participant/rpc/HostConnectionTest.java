@@ -8,8 +8,6 @@ import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.workload.Statement;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,8 +31,7 @@ class HostConnectionTest {
   private static final int SILENT_INSTANCE = 1;
 
   private final BlockingQueue<BranchCall> receivedCalls = new LinkedBlockingQueue<>();
-  private final EventLoopGroup eventLoops =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final EventLoopGroup eventLoops = Transport.startEventLoops("test", 1);
   private final BranchServer server =
       new BranchServer(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this::startBranch);
@@ -48,7 +45,7 @@ class HostConnectionTest {
 
   @AfterEach
   void stopThreads() {
-    BranchServer.stopEventLoops(eventLoops);
+    Transport.stopEventLoops(eventLoops);
     server.close();
   }
 
