@@ -87,6 +87,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               resource,
               setup.sessions(),
               catalog,
+              worker,
               new Planner(dialect, catalog),
               undoTable,
               setup.poolDefaults(),

@@ -110,6 +110,9 @@ public final class Capture implements SessionSupplier {
    */
   void recordRow(Table table, @Nullable Tuple before, @Nullable Tuple after) throws SQLException {
     table.getLockKeyFormat().addLocks(before, after, locks);
+    if (before != null && table.mayAffectChildRows(before, after)) {
+      getSession().getWrittenTables().recordReferencedChange(table.getMetadata());
+    }
     ColumnList columns = table.getStoredColumns();
     if (before != null && after != null) {
       if (before.equals(after)) {

@@ -78,6 +78,9 @@ final class Deletion {
         && !Collections.disjoint(foreignKey.childColumns(), child.getPolicy().immutableColumns())) {
       reason = "the foreign key's action changes a key";
     }
+    if (child != null && reason == null && capture.getBranch() != null) {
+      reason = child.getMetadata().missingPrivilege();
+    }
     if (child == null || reason != null) {
       if (capture.getBranch() != null) {
         throw SqlErrors.createRefusal(
@@ -85,6 +88,7 @@ final class Deletion {
       }
       return;
     }
+    capture.getSession().getWrittenTables().recordWrite(child.getMetadata());
     ColumnList parentColumns = parent.table.createColumnList(foreignKey.parentColumns());
     List<Tuple> images =
         child.readRows(

@@ -50,6 +50,11 @@ final class InsertPlan implements Plan.Write {
   }
 
   @Override
+  public Table getTable() {
+    return table;
+  }
+
+  @Override
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     for (InsertRow row : statement.rows()) {

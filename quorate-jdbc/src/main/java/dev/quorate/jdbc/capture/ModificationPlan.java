@@ -35,6 +35,11 @@ final class ModificationPlan implements Plan.Write {
   }
 
   @Override
+  public Table getTable() {
+    return table;
+  }
+
+  @Override
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     List<Tuple> keys = selector.computeKeys(parameters);

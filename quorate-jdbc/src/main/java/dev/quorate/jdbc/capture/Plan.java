@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.capture;
 
+import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import java.sql.SQLException;
@@ -18,6 +19,8 @@ public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Writ
 
   /** A write whose rows are locked and captured. */
   non-sealed interface Write extends Plan {
+    Table getTable();
+
     /**
      * Adds the locks that the statement will probably need. They are only a forecast, which lets a
      * branch wait before it holds database locks; {@link #execute} determines the real ones.

@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses a statement once, and plans it once per generation of the schema. Thread-safe. */
 public final class Planner {
@@ -36,7 +37,21 @@ public final class Planner {
 
   /** A statement with its plan for one namespace and one generation of the schema. */
   public record PlannedStatement(
-      ParsedStatement statement, FunctionCalls calls, String namespace, Schema schema, Plan plan) {}
+      ParsedStatement statement, FunctionCalls calls, String namespace, Schema schema, Plan plan) {
+    /** Returns what the written table keeps a global transaction from undoing, or null. */
+    public @Nullable String findTableRefusal() {
+      if (!(plan instanceof Plan.Write write)) {
+        return plan instanceof Plan.Uncaptured uncaptured ? uncaptured.construct() : null;
+      }
+      Table table = write.getTable();
+      String missingPrivilege = table.getMetadata().missingPrivilege();
+      if (missingPrivilege != null) {
+        return "a write to " + table + ", because " + missingPrivilege;
+      }
+      boolean mayUseDefault = statement instanceof Insert || calls.mentionsDefault();
+      return mayUseDefault ? table.getPolicy().defaultRefusal() : null;
+    }
+  }
 
   private final Dialect dialect;
   private final Catalog catalog;

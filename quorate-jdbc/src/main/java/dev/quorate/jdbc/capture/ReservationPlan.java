@@ -83,6 +83,11 @@ final class ReservationPlan implements Plan.Write {
   }
 
   @Override
+  public Table getTable() {
+    return table;
+  }
+
+  @Override
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     List<BigDecimal> amounts = evaluateAmounts(capture, parameters);

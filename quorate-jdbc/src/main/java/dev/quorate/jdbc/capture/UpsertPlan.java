@@ -63,6 +63,11 @@ final class UpsertPlan implements Plan.Write {
   }
 
   @Override
+  public Table getTable() {
+    return table;
+  }
+
+  @Override
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     insertPlan.predictLocks(capture, parameters, mayRead);

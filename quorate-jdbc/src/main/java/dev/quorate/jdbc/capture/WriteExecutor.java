@@ -3,7 +3,6 @@ package dev.quorate.jdbc.capture;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.quorate.jdbc.catalog.ImageFormat;
-import dev.quorate.jdbc.catalog.StaleSchemaException;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Dialect;
@@ -11,6 +10,7 @@ import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
+import dev.quorate.jdbc.session.StaleSchemaException;
 import dev.quorate.jdbc.sql.SqlFragment;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -76,6 +76,9 @@ final class WriteExecutor {
                 }
                 return readOutcome(capture, rows, table, returnsImages, !returningList.isEmpty());
               });
+    }
+    if (condition != null && outcome.result().updateCount() > 0) {
+      session.getWrittenTables().recordValidity(table.getMetadata());
     }
     // Without a counted row only a trigger can have written.
     if (outcome.result().updateCount() > 0 || table.hasTriggers()) {

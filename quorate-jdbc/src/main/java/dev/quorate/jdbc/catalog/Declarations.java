@@ -21,4 +21,8 @@ public record Declarations(
   static boolean containsTable(List<String> declaredNames, TableName table) {
     return declaredNames.stream().anyMatch(name -> matchesTable(name, table));
   }
+
+  boolean isSafeFunction(String name) {
+    return safeFunctions.stream().anyMatch(name::equalsIgnoreCase);
+  }
 }

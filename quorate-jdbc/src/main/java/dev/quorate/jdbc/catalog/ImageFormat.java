@@ -6,6 +6,7 @@ import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.ValueCodec;
+import dev.quorate.jdbc.session.StaleSchemaException;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;

@@ -82,6 +82,10 @@ public final class LockKeyFormat {
             createValueShape(foreignKey.childColumns(), parent, foreignKey.parentColumns()));
       }
     }
+    // Where a new child leaves its parent's version unchanged, any key may be referenced already.
+    if (metadata.version() != null && metadata.version().referenceCheck() != null) {
+      valueKeys.add(keyColumns);
+    }
     for (List<String> columns : valueKeys) {
       shapes.computeIfAbsent(
           columns.stream().sorted().toList(), names -> createValueShape(names, metadata, names));

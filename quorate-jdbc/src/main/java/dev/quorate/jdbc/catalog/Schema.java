@@ -35,11 +35,12 @@ public final class Schema {
   /** Concurrent catalog queries slow each other down on MariaDB, so one thread loads at a time. */
   private final Lock loadLock = new ReentrantLock();
 
-  private volatile @Nullable WritingFunctions writingFunctions;
+  private final CallInspector callInspector;
 
   Schema(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
     this.declarations = declarations;
+    callInspector = new CallInspector(dialect, declarations);
   }
 
   /** Returns the table that {@code reference} means in the session's {@code namespace}. */
@@ -58,14 +59,8 @@ public final class Schema {
     return findTable(sessions, name);
   }
 
-  public WritingFunctions getWritingFunctions(SessionSupplier sessions) throws SQLException {
-    WritingFunctions functions = writingFunctions;
-    if (functions == null) {
-      functions =
-          new WritingFunctions(sessions.getSession().getConnection(), dialect, declarations);
-      writingFunctions = functions;
-    }
-    return functions;
+  public CallInspector getCallInspector() {
+    return callInspector;
   }
 
   public Optional<Table> findTable(SessionSupplier sessions, TableName name) throws SQLException {
@@ -90,9 +85,6 @@ public final class Schema {
     Schema reloaded = new Schema(dialect, declarations);
     for (TableName name : tables.keySet()) {
       reloaded.findTable(sessions, name);
-    }
-    if (writingFunctions != null) {
-      reloaded.getWritingFunctions(sessions);
     }
     return reloaded;
   }

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.catalog;
 
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.DefinitionVersion;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.Identifier;
@@ -38,6 +39,7 @@ public final class Table {
   private final ColumnList key;
   private final ColumnList storedColumns;
   private final List<ForeignKey> childKeys;
+  private final int[] indexedColumns;
   private final String keyPredicate;
   private final String singleRowQuery;
   private final Map<BitSet, ColumnList> changedColumnLists = new ConcurrentHashMap<>();
@@ -63,6 +65,13 @@ public final class Table {
         metadata.foreignKeys().stream()
             .filter(foreignKey -> foreignKey.parentTable().equals(metadata.name()))
             .toList();
+    DefinitionVersion version = metadata.version();
+    indexedColumns =
+        IntStream.range(0, getColumnCount())
+            .filter(
+                index ->
+                    version != null && version.indexedColumns().contains(getColumn(index).name()))
+            .toArray();
     keyPredicate = key.formatPredicate(dialect, "", key, 1);
     singleRowQuery = formatImageQuery(key, key, 1) + dialect.getLockingClause(null);
   }
@@ -123,14 +132,17 @@ public final class Table {
     return !metadata.triggerNames().isEmpty();
   }
 
-  /** Evaluates the {@linkplain TableMetadata#validityCondition validity condition}, if any. */
-  public void verifyDefinition(Session session) throws SQLException {
-    String condition = metadata.validityCondition();
-    if (condition != null
-        && !session.executeQuery(
-            new SqlBuilder("SELECT " + condition), rows -> rows.next() && rows.getBoolean(1))) {
-      throw new StaleSchemaException(getName());
+  /** Returns whether changing {@code before} to {@code after} can fire a foreign-key action. */
+  public boolean mayAffectChildRows(Tuple before, @Nullable Tuple after) {
+    if (after == null) {
+      return true;
     }
+    for (int columnIndex : indexedColumns) {
+      if (!before.hasSameValue(after, columnIndex)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the index of a column, or -1. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyColumns the primary key, or else a unique key without NULLs; empty if there is neither
  * @param refusalReason why they cannot write the table; local writes then need no lock check
+ * @param defaultRefusal describes a call that may write in a column default, if there is one
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
  */
@@ -29,6 +30,7 @@ public record TablePolicy(
     List<String> keyColumns,
     boolean isExcluded,
     @Nullable String refusalReason,
+    @Nullable String defaultRefusal,
     Set<String> immutableColumns,
     Map<Integer, BigDecimal> lowerBounds) {
 
@@ -52,8 +54,20 @@ public record TablePolicy(
         immutableColumns.addAll(foreignKey.parentColumns());
       }
     }
+    String defaultRefusal =
+        table.writingDefaultFunctions().stream()
+            .filter(name -> !declarations.isSafeFunction(name))
+            .map(
+                name -> CallInspector.describeCall(name, " in a column default of " + table.name()))
+            .findFirst()
+            .orElse(null);
     return new TablePolicy(
-        keyColumns, isExcluded, refusalReason, immutableColumns, findBounds(table, declarations));
+        keyColumns,
+        isExcluded,
+        refusalReason,
+        defaultRefusal,
+        immutableColumns,
+        findBounds(table, declarations));
   }
 
   private static List<String> findKeyColumns(TableMetadata table) {

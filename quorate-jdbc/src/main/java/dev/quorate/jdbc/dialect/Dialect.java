@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect;
 
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -42,14 +43,24 @@ public interface Dialect {
   /** Reads the current definition of {@code table}; empty if it does not exist. */
   Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException;
 
-  /** Returns the names of the stored functions, in any schema, that may change rows. */
-  default List<String> findWritingFunctions(Connection connection) throws SQLException {
-    return List.of();
+  /** Returns null if the database has no stored functions. */
+  default @Nullable StoredCode getStoredCode() {
+    return null;
   }
 
-  /** Returns the stored functions and views that views and column defaults use, in any schema. */
-  default List<Dependency> findDependencies(Connection connection) throws SQLException {
-    return List.of();
+  /** Returns null if a schema version or validity conditions reveal DDL instead. */
+  default @Nullable DefinitionProbes getDefinitionProbes() {
+    return null;
+  }
+
+  /**
+   * Returns whether the catalog queries of an open transaction may read its snapshot.
+   *
+   * @param isolationLevel the level that JDBC has set; null if SQL may have changed it
+   */
+  default boolean hidesNewDefinitions(Connection connection, @Nullable Integer isolationLevel)
+      throws SQLException {
+    return false;
   }
 
   /** Returns how an undo writes rows whose constraints no order of single writes satisfies. */
@@ -57,8 +68,7 @@ public interface Dialect {
 
   /**
    * Returns a query for a number that changes with any DDL, if it is cheap enough for every write
-   * transaction. Without it, the wrapper notices a schema change by the columns of {@code SELECT *}
-   * and by reloading definitions periodically.
+   * transaction. Without it, the wrapper verifies the tables of each transaction.
    */
   default Optional<String> getSchemaVersionSql() {
     return Optional.empty();
@@ -129,15 +139,15 @@ public interface Dialect {
    * Returns the insert of an undo record, with the parameters transaction id, branch id and
    * payload. It assigns a sequence number above that of every committed record of the same
    * transaction, fails on a duplicate key, and leaves the session's last generated key unchanged.
+   *
+   * @param checks run first; empty without {@link #getDefinitionProbes}
+   * @param commits whether it then commits by enabling autocommit; see {@link #canCommitWithUndo}
    */
-  String getInsertUndoSql();
+  String getInsertUndoSql(Checks checks, boolean commits);
 
-  /**
-   * Returns one statement that runs {@link #getInsertUndoSql} and then commits by enabling
-   * autocommit, for a database on which leaving autocommit mode costs a round trip.
-   */
-  default Optional<String> getCommittingInsertUndoSql() {
-    return Optional.empty();
+  /** Returns whether the undo insert can also commit, and that saves a round trip. */
+  default boolean canCommitWithUndo() {
+    return false;
   }
 
   /**

@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param checkConstraints the SQL expression of each CHECK constraint
  * @param triggerNames the application's triggers on the table
  * @param refusalReason why no write to the table can be undone, such as "it is a view"
- * @param validityCondition an SQL condition that is false once the table's triggers, unique indexes
- *     or foreign keys have changed; null unless one is cheap enough for every write to return
+ * @param missingPrivilege why the account may not see all effects of a write, and what to grant
+ * @param writingDefaultFunctions the functions that may write and that a column default calls
+ * @param validityCondition an SQL condition that is false once the definition has changed; null
+ *     unless one is cheap enough for every write to return
+ * @param version null unless the dialect has {@link DefinitionProbes}
  */
 public record TableMetadata(
     TableName name,
@@ -28,4 +31,7 @@ public record TableMetadata(
     List<String> checkConstraints,
     List<String> triggerNames,
     @Nullable String refusalReason,
-    @Nullable String validityCondition) {}
+    @Nullable String missingPrivilege,
+    List<String> writingDefaultFunctions,
+    @Nullable String validityCondition,
+    @Nullable DefinitionVersion version) {}

@@ -6,6 +6,7 @@ import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.ResourceTable;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Applies one database's batches. By default it retains a connection, so that application threads
  * waiting for an undo can never keep that undo from getting a connection.
  */
-public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
+public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoWorker.class);
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(250);
   private static final int THREAD_IDLE_SECONDS = 5;
@@ -44,6 +45,11 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
           PhaseTwoWorker::createThread);
 
   private record RetainedSession(Session session, SessionReset reset) {}
+
+  @FunctionalInterface
+  private interface SessionAction<T> {
+    T runAction(Session session) throws SQLException;
+  }
 
   private final SessionSource sessions;
   private final Catalog catalog;
@@ -81,6 +87,23 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
     return CompletableFuture.supplyAsync(() -> runBatch(batch), executor);
   }
 
+  /**
+   * Lends the connection between two batches to a thread whose own transaction cannot see new DDL.
+   * A batch that waits for that transaction's row locks ends with its lock timeout.
+   */
+  @Override
+  public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
+    lock.lock();
+    try {
+      if (isClosed) {
+        throw new SQLException("The data source is closed", "08003");
+      }
+      return useSession(session -> query.runQuery(session.getConnection()));
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Waits for the current batch and returns the connection. */
   @Override
   public void close() {
@@ -106,16 +129,25 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, AutoCloseable {
 
   private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
     try {
+      return useSession(
+          session ->
+              new BatchExecution(session, catalog, undoTable, resourceTable, batch).applyBatch());
+    } catch (SQLException failure) {
+      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private <T> T useSession(SessionAction<T> action) throws SQLException {
+    try {
       if (retained == null) {
         retained = retainSession(sessions);
       }
-      return new BatchExecution(retained.session, catalog, undoTable, resourceTable, batch)
-          .applyBatch();
+      return action.runAction(retained.session);
     } catch (SQLException failure) {
       if (sessions.recordFailure(failure) == FailureKind.CONNECTION || isSessionClosed()) {
         releaseSession();
       }
-      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+      throw failure;
     } finally {
       if (!retainsConnection) {
         releaseSession();

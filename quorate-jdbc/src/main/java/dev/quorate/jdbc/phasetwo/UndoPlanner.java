@@ -7,6 +7,7 @@ import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.undo.Change;
 import dev.quorate.jdbc.undo.Change.CounterChange;
 import dev.quorate.jdbc.undo.Change.Layout;
@@ -120,7 +121,15 @@ final class UndoPlanner {
   /** Deleting an inserted row must not cascade to a row that another writer has added. */
   private void checkNoForeignChildren(
       Table parent, List<Tuple> images, List<List<Change>> statements) throws SQLException {
-    parent.verifyDefinition(session);
+    WrittenTables writtenTables = session.getWrittenTables();
+    writtenTables.recordWrite(parent.getMetadata());
+    writtenTables.recordReferencedChange(parent.getMetadata());
+    writtenTables.verifyDefinitions(null, null);
+    String missingPrivilege = parent.getMetadata().missingPrivilege();
+    if (missingPrivilege != null) {
+      throw new UndoConflictException(
+          "Rows of " + parent + " cannot be deleted safely, because " + missingPrivilege);
+    }
     for (ForeignKey foreignKey : parent.getChildKeys()) {
       Table child =
           foreignKey.deleteAction() == ForeignKey.Action.RESTRICT

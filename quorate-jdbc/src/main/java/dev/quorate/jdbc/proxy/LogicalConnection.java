@@ -29,7 +29,6 @@ public final class LogicalConnection extends JdbcProxy {
   private @Nullable LocalTransaction transaction;
   private boolean isAutoCommit;
   private boolean isReadOnly;
-  private int isolationLevel;
   private int savepointCount;
   private volatile boolean isClosed;
 
@@ -38,7 +37,6 @@ public final class LogicalConnection extends JdbcProxy {
     holder = new SessionHolder(participant);
     isAutoCommit = participant.poolDefaults().isAutoCommit();
     isReadOnly = participant.poolDefaults().isReadOnly();
-    isolationLevel = participant.poolDefaults().isolationLevel();
   }
 
   public static QuorateConnection openConnection(Participant participant) {
@@ -63,7 +61,7 @@ public final class LogicalConnection extends JdbcProxy {
 
   /** Returns whether each statement sees its own snapshot, so earlier reads promise nothing. */
   boolean isReadCommitted() {
-    return isolationLevel <= Connection.TRANSACTION_READ_COMMITTED;
+    return holder.getIsolationLevel() <= Connection.TRANSACTION_READ_COMMITTED;
   }
 
   LocalTransaction getTransaction() {
@@ -133,7 +131,7 @@ public final class LogicalConnection extends JdbcProxy {
       case "prepareCall" -> throw recordRefusal(SqlErrors.createRefusal("a stored procedure call"));
       case "getAutoCommit" -> isAutoCommit;
       case "isReadOnly" -> isReadOnly;
-      case "getTransactionIsolation" -> isolationLevel;
+      case "getTransactionIsolation" -> holder.getIsolationLevel();
       case "setSavepoint" ->
           getManualTransaction("setSavepoint")
               .setSavepoint(
@@ -199,7 +197,7 @@ public final class LogicalConnection extends JdbcProxy {
     if (name.equals("setReadOnly")) {
       isReadOnly = arguments.getRequired(0, Boolean.class);
     } else if (name.equals("setTransactionIsolation")) {
-      isolationLevel = arguments.getInt(0);
+      holder.recordIsolationLevel(arguments.getInt(0));
     }
   }
 

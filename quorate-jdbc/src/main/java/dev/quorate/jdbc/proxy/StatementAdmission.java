@@ -3,21 +3,22 @@ package dev.quorate.jdbc.proxy;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
+import dev.quorate.jdbc.catalog.CallInspector;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
-import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import java.sql.SQLException;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may run in the calling thread's transaction context. */
 final class StatementAdmission {
+  /** With {@code usesStoredCode}, DDL could yet make the statement call a function that writes. */
+  record Admission(PlannedStatement planned, boolean usesStoredCode) {}
+
   private StatementAdmission() {}
 
   /** Plans {@code sql}, or refuses it and accounts for that in the connection's transaction. */
-  static PlannedStatement admitStatement(LogicalConnection connection, String sql)
-      throws SQLException {
+  static Admission admitStatement(LogicalConnection connection, String sql) throws SQLException {
     Participant participant = connection.getParticipant();
     SessionHolder holder = connection.getHolder();
     try {
@@ -25,16 +26,23 @@ final class StatementAdmission {
           participant.planner().planStatement(holder, holder.getNamespace(), sql);
       if (TransactionContext.getCurrent() == null) {
         checkLocalStatement(planned.plan(), participant.isStrict());
-      } else if (findRefusedConstruct(planned, participant, holder) != null) {
+        return new Admission(planned, false);
+      } else if (planned.statement() instanceof Direct direct
+          && direct.kind() != Direct.Kind.READ
+          && direct.kind() != Direct.Kind.SESSION) {
+        throw SqlErrors.createRefusal(direct.construct() + " in a global transaction");
+      } else if (planned.findTableRefusal() != null) {
         // The reason for the refusal, such as a trigger, may have been removed.
         participant.catalog().invalidateSchema();
         planned = participant.planner().planStatement(holder, holder.getNamespace(), sql);
-        String construct = findRefusedConstruct(planned, participant, holder);
+        String construct = planned.findTableRefusal();
         if (construct != null) {
           throw SqlErrors.createRefusal(construct);
         }
       }
-      return planned;
+      CallInspector inspector = participant.catalog().getSchema().getCallInspector();
+      return new Admission(
+          planned, inspector.checkCalls(holder, holder.getNamespace(), planned.calls()));
     } catch (SQLException refusal) {
       throw connection.recordRefusal(refusal);
     }
@@ -46,24 +54,5 @@ final class StatementAdmission {
             || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()))) {
       throw SqlErrors.createRefusal("a write outside a global transaction, in strict mode");
     }
-  }
-
-  /** Returns what a global transaction could not undo, or null. */
-  private static @Nullable String findRefusedConstruct(
-      PlannedStatement planned, Participant participant, SessionHolder holder) throws SQLException {
-    if (planned.plan() instanceof Plan.Uncaptured uncaptured) {
-      return uncaptured.construct();
-    } else if (planned.statement() instanceof Direct direct
-        && direct.kind() != Direct.Kind.READ
-        && direct.kind() != Direct.Kind.SESSION) {
-      return direct.construct() + " in a global transaction";
-    }
-    String insertedTable =
-        planned.statement() instanceof Insert insert ? insert.table().name().text() : null;
-    return participant
-        .catalog()
-        .getSchema()
-        .getWritingFunctions(holder)
-        .findCall(planned.calls(), insertedTable);
   }
 }

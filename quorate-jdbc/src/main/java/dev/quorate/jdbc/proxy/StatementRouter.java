@@ -5,9 +5,11 @@ import dev.quorate.jdbc.capture.LockingReadPlan;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
+import dev.quorate.jdbc.proxy.StatementAdmission.Admission;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Parameters.Argument;
+import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SessionUse;
@@ -47,9 +49,14 @@ record StatementRouter(
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
     List<PlannedStatement> statements = new ArrayList<>(1);
+    List<FunctionCalls> storedCalls = new ArrayList<>(0);
     boolean areAllCaptured = true;
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
-      PlannedStatement planned = StatementAdmission.admitStatement(connection, command.sql());
+      Admission admission = StatementAdmission.admitStatement(connection, command.sql());
+      PlannedStatement planned = admission.planned();
+      if (admission.usesStoredCode()) {
+        storedCalls.add(planned.calls());
+      }
       statements.add(planned);
       // Each statement of a batch that uses the session must see the effect of the one before it.
       areAllCaptured &=
@@ -76,7 +83,7 @@ record StatementRouter(
     }
     Execution execution =
         areAllCaptured
-            ? executeWrites(commands, isBatch)
+            ? executeWrites(commands, storedCalls, isBatch)
             : executeDirectly(first.plan(), commands, isBatch);
     for (PlannedStatement planned : statements) {
       holder.recordStatementUse(
@@ -119,12 +126,15 @@ record StatementRouter(
     return batchFailure;
   }
 
-  private Execution executeWrites(List<Command> commands, boolean isBatch) throws SQLException {
+  private Execution executeWrites(
+      List<Command> commands, List<FunctionCalls> storedCalls, boolean isBatch)
+      throws SQLException {
     WriteStep step =
         new WriteStep(
             connection.getParticipant().planner(),
-            connection.getHolder().getNamespace(),
+            connection.getHolder(),
             commands,
+            storedCalls,
             keyRequest,
             options.getQueryTimeoutSeconds());
     connection.runStep(step);

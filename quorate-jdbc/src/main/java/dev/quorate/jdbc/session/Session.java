@@ -41,6 +41,7 @@ public final class Session implements AutoCloseable {
   private final Dialect dialect;
   private final @Nullable SingleWriter singleWriter;
   private final @Nullable StatementCache statementCache;
+  private final WrittenTables writtenTables;
   private final boolean isPoolAutoCommit;
   private boolean isAutoCommit;
   private State state = State.IDLE;
@@ -53,12 +54,18 @@ public final class Session implements AutoCloseable {
     this.dialect = dialect;
     this.singleWriter = dialect.getSingleWriter().orElse(null);
     this.statementCache = statementCache;
+    writtenTables = new WrittenTables(this, dialect);
     isPoolAutoCommit = connection.getAutoCommit();
     isAutoCommit = isPoolAutoCommit;
   }
 
   public Dialect getDialect() {
     return dialect;
+  }
+
+  /** Returns the tables that the open transaction has written and not yet verified. */
+  public WrittenTables getWrittenTables() {
+    return writtenTables;
   }
 
   /** Returns the connection, in autocommit mode unless a transaction is open. */
@@ -283,6 +290,7 @@ public final class Session implements AutoCloseable {
       singleWriter.writerPermit().release();
     }
     state = State.IDLE;
+    writtenTables.clearEntries();
   }
 
   private void setAutoCommit(boolean isEnabled) throws SQLException {

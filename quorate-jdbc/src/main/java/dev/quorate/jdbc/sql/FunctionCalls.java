@@ -1,21 +1,44 @@
 package dev.quorate.jdbc.sql;
 
+import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions that a statement may call, and what they mean for its session.
  *
- * @param names every lower-case name before a parenthesis, so keywords too, but no insert's target
- * @param identifiers every lower-case word and quoted name, any of which may be a view
+ * @param calls every name before a parenthesis, except reserved words and an insert's target
+ * @param relations the tables and views that it reads, and possibly other names
+ * @param mentionsDefault whether it may assign a column's default
  */
-public record FunctionCalls(List<String> names, Set<String> identifiers, SessionUse sessionUse) {
+public record FunctionCalls(
+    List<Call> calls,
+    List<RelationName> relations,
+    boolean mentionsDefault,
+    SessionUse sessionUse) {
+  /** A call {@code isPlain} without quotes, a schema, or a space before its parenthesis. */
+  public record Call(Identifier name, boolean isPlain, boolean hasArguments) {}
+
+  /** The name of a table or a view, as written. */
+  public record RelationName(@Nullable Identifier schema, Identifier name) {
+    @Override
+    public String toString() {
+      return schema == null ? name.text() : schema.text() + "." + name.text();
+    }
+  }
+
+  /** No supported database calls a stored function by one of these words without quotes. */
+  private static final String[] RESERVED_WORDS =
+      "ALL AND AS BETWEEN CASE DISTINCT ELSE EXCEPT EXISTS FROM HAVING IN NOT ON OR SELECT THEN UNION USING VALUES WHEN WHERE"
+          .split(" ", -1);
+
   private static final Set<String> GENERATED_KEY_FUNCTIONS =
       Set.of("last_insert_id", "last_insert_rowid", "lastval", "currval");
   private static final Set<String> STATE_FUNCTIONS =
@@ -30,6 +53,7 @@ public record FunctionCalls(List<String> names, Set<String> identifiers, Session
   public static FunctionCalls findCalls(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
     List<String> names = new ArrayList<>();
+    Set<Call> calls = new LinkedHashSet<>();
     boolean assignsVariable = false;
     for (int index = 0; index < tokens.size(); index++) {
       assignsVariable |=
@@ -38,8 +62,10 @@ public record FunctionCalls(List<String> names, Set<String> identifiers, Session
       int nameStart = tokens.isSymbol(index - 1, ".") ? index - 2 : index;
       if (tokens.isIdentifier(index)
           && tokens.isSymbol(index + 1, "(")
-          && !tokens.isKeyword(nameStart - 1, "INTO")) {
+          && !tokens.isKeyword(nameStart - 1, "INTO")
+          && !isSyntaxWord(tokens, index)) {
         names.add(tokens.getToken(index).text().toLowerCase(Locale.ROOT));
+        calls.add(createCall(tokens, index));
       }
     }
     SessionUse sessionUse = SessionUse.NONE;
@@ -48,10 +74,26 @@ public record FunctionCalls(List<String> names, Set<String> identifiers, Session
     } else if (!Collections.disjoint(GENERATED_KEY_FUNCTIONS, names)) {
       sessionUse = SessionUse.READS_GENERATED_KEY;
     }
-    Set<String> identifiers =
-        ExpressionParser.findIdentifiers(tokens).stream()
-            .map(identifier -> identifier.text().toLowerCase(Locale.ROOT))
-            .collect(Collectors.toUnmodifiableSet());
-    return new FunctionCalls(names.stream().distinct().toList(), identifiers, sessionUse);
+    return new FunctionCalls(
+        List.copyOf(calls),
+        RelationScanner.findRelations(tokens),
+        tokens.containsMatch(index -> tokens.isKeyword(index, "DEFAULT")),
+        sessionUse);
+  }
+
+  /** Returns whether the word before a parenthesis belongs to the grammar. */
+  private static boolean isSyntaxWord(Tokens tokens, int index) {
+    int nextIndex = tokens.skipToken(index + 1);
+    return tokens.isKeyword(index, RESERVED_WORDS)
+        || (tokens.isKeyword(index, "CONFLICT") && tokens.isKeyword(nextIndex, "DO"));
+  }
+
+  private static Call createCall(Tokens tokens, int index) throws SQLException {
+    Identifier name = tokens.getIdentifier(index);
+    boolean isPlain =
+        !name.isQuoted()
+            && !tokens.isSymbol(index - 1, ".")
+            && tokens.getToken(index).endOffset() == tokens.getToken(index + 1).startOffset();
+    return new Call(name, isPlain, !tokens.isSymbol(index + 2, ")*"));
   }
 }

@@ -4,6 +4,7 @@ import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.undo.UndoRecord;
@@ -55,13 +56,17 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     }
   }
 
-  /** Inserts the undo record, if there are changes, and returns the vote for after the commit. */
-  BranchVote writeUndoRecord(Session session) throws SQLException {
+  /** Returns the vote for after the commit. */
+  BranchVote getCommitVote() {
     if (undoRecord.statements().isEmpty()) {
       return BranchVote.READ_ONLY;
     }
+    return undoRecord.hasDeferredChanges() ? BranchVote.PREPARED_DEFERRED : BranchVote.PREPARED;
+  }
+
+  void writeUndoRecord(Session session, Checks checks) throws SQLException {
     try {
-      undoTable.insertRecord(session, getTransactionId(), branch.getBranchId(), undoRecord);
+      undoTable.insertRecord(session, getTransactionId(), branch.getBranchId(), undoRecord, checks);
     } catch (SQLException failure) {
       if (session.getDialect().classifyFailure(failure) != FailureKind.DUPLICATE_KEY) {
         throw failure;
@@ -73,7 +78,6 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
           "40000",
           failure);
     }
-    return undoRecord.hasDeferredChanges() ? BranchVote.PREPARED_DEFERRED : BranchVote.PREPARED;
   }
 
   @Override

@@ -4,8 +4,11 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Capture;
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.StaleSchemaException;
+import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Step.Access;
 import java.sql.SQLException;
@@ -23,6 +26,7 @@ public final class LocalTransaction {
   private @Nullable GlobalLocks locks;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
+  private boolean mayHaveCommitted;
   private boolean isEnded;
 
   /** Why only a rollback is possible; to a savepoint too, unless the transaction has ended. */
@@ -118,18 +122,12 @@ public final class LocalTransaction {
 
   /** Commits with the undo record and votes. The transaction has ended, even after a failure. */
   public void commit() throws SQLException {
-    Session session = holder.findSession();
-    BranchVote vote = BranchVote.READ_ONLY;
-    boolean mayHaveCommitted = false;
     try {
       checkUsable();
-      if (session != null) {
-        if (locks instanceof BranchLocks branch) {
-          mayHaveCommitted = participant.undoTable().commitsWithRecord(session);
-          vote = branch.writeUndoRecord(session);
-        }
+      if (holder.findSession() != null) {
+        prepareCommit();
         mayHaveCommitted = true;
-        session.commit();
+        holder.getSession().commit();
       }
     } catch (SQLException | RuntimeException | Error failure) {
       boolean isRolledBack = failure instanceof SQLException rejection && isRejection(rejection);
@@ -140,7 +138,7 @@ public final class LocalTransaction {
       abort(failure instanceof Exception exception ? exception : new SQLException(failure));
       throw failure;
     }
-    endTransaction(vote);
+    endTransaction(getCommitVote());
     holder.recordTransactionEnd();
   }
 
@@ -154,6 +152,48 @@ public final class LocalTransaction {
       }
       holder.recordTransactionEnd();
     }
+  }
+
+  /**
+   * Verifies the written tables and inserts the undo record, after a replay if DDL requires one.
+   */
+  private void prepareCommit() throws SQLException {
+    for (int attemptCount = 1; locks != null; attemptCount++) {
+      WrittenTables tables = holder.getSession().getWrittenTables();
+      try {
+        tables.verifyDefinitions(
+            tables.isEmpty() ? null : holder.findOutsideReader(),
+            getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);
+        return;
+      } catch (StaleSchemaException stale) {
+        mayHaveCommitted = false;
+        if (attemptCount == StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
+          throw stale;
+        }
+        replayTransaction(locks, stale);
+      }
+    }
+  }
+
+  private void replayTransaction(GlobalLocks heldLocks, StaleSchemaException cause)
+      throws SQLException {
+    try {
+      StepRunner.replayTransaction(participant, holder, log, heldLocks, cause);
+    } catch (QuorateException refusal) {
+      throw CoordinatorErrors.translateRefusal(refusal);
+    }
+  }
+
+  private void writeUndoRecord(Checks checks) throws SQLException {
+    if (locks instanceof BranchLocks branch) {
+      Session session = holder.getSession();
+      mayHaveCommitted = participant.undoTable().commitsWithRecord(session);
+      branch.writeUndoRecord(session, checks);
+    }
+  }
+
+  private BranchVote getCommitVote() {
+    return locks instanceof BranchLocks branch ? branch.getCommitVote() : BranchVote.READ_ONLY;
   }
 
   private GlobalLocks joinContext(Access access) throws SQLException {

@@ -4,6 +4,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.UndoTable;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.Semaphore;
 /**
  * What all connections of one data source share.
  *
+ * @param outsideReader reads the catalog outside the caller's transaction
  * @param waiterPermits limits the connections that stay borrowed while they wait for a global lock
  */
 public record Participant(
@@ -19,6 +21,7 @@ public record Participant(
     Resource resource,
     SessionSource sessions,
     Catalog catalog,
+    CatalogReader outsideReader,
     Planner planner,
     UndoTable undoTable,
     PoolDefaults poolDefaults,

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.sql.SessionUse;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The physical connection behind one logical connection. It is borrowed at first use, and returned
  * before a wait for global locks unless the application depends on its state.
  */
-public final class SessionHolder implements SessionSupplier {
+public final class SessionHolder implements SessionSupplier, CatalogReader {
   /** A property that the application set, applied to every physical connection. */
   @FunctionalInterface
   public interface Setting {
@@ -36,6 +37,7 @@ public final class SessionHolder implements SessionSupplier {
   private final List<Cursor> cursors = new ArrayList<>(0);
   private volatile @Nullable Session session;
   private String namespace;
+  private int isolationLevel;
   private boolean isSessionModified;
   private boolean readsGeneratedKey;
   private boolean hasRunStatement;
@@ -50,6 +52,7 @@ public final class SessionHolder implements SessionSupplier {
   public SessionHolder(Participant participant) {
     this.participant = participant;
     namespace = participant.poolDefaults().namespace();
+    isolationLevel = participant.poolDefaults().isolationLevel();
   }
 
   @Override
@@ -72,6 +75,34 @@ public final class SessionHolder implements SessionSupplier {
 
   public String getNamespace() {
     return namespace;
+  }
+
+  public int getIsolationLevel() {
+    return isolationLevel;
+  }
+
+  public void recordIsolationLevel(int level) {
+    isolationLevel = level;
+  }
+
+  @Override
+  public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
+    CatalogReader outsideReader = findOutsideReader();
+    return outsideReader != null
+        ? outsideReader.readCatalog(query)
+        : query.runQuery(getSession().getConnection());
+  }
+
+  /** Returns another reader if the snapshot of the open transaction can hide DDL. */
+  @Nullable CatalogReader findOutsideReader() throws SQLException {
+    Session current = getSession();
+    boolean isHidden =
+        current.isInTransaction()
+            && current
+                .getDialect()
+                .hidesNewDefinitions(
+                    current.getConnection(), isSessionModified ? null : isolationLevel);
+    return isHidden ? participant.outsideReader() : null;
   }
 
   public void applySetting(String name, Setting setting) throws SQLException {

@@ -4,9 +4,9 @@ import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.catalog.Schema;
-import dev.quorate.jdbc.catalog.StaleSchemaException;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.StaleSchemaException;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,7 +18,24 @@ import org.jspecify.annotations.Nullable;
  * conflict it rolls back, waits without a connection, and replays the earlier steps.
  */
 final class StepRunner {
-  private static final int MAX_FAILED_ATTEMPT_COUNT = 3;
+  static final int MAX_FAILED_ATTEMPT_COUNT = 3;
+
+  /** Follows the earlier steps when they are replayed for their own sake. */
+  private static final Step EMPTY_STEP =
+      new Step() {
+        @Override
+        public Access getAccess() {
+          return Access.WRITE;
+        }
+
+        @Override
+        public void execute(Capture capture) {}
+
+        @Override
+        public boolean replay(Capture capture) {
+          return true;
+        }
+      };
 
   private final Participant participant;
   private final SessionHolder holder;
@@ -41,6 +58,20 @@ final class StepRunner {
     branch = locks instanceof BranchLocks branchLocks ? branchLocks : null;
     deadlineNanos = System.nanoTime() + participant.lockWaitTimeout().toNanos();
     capture = new Capture(holder, participant.catalog().getSchema(), branch);
+  }
+
+  /** Rolls back, and runs the steps of {@code log} again with fresh definitions. */
+  static void replayTransaction(
+      Participant participant,
+      SessionHolder holder,
+      ReplayLog log,
+      GlobalLocks locks,
+      StaleSchemaException cause)
+      throws SQLException {
+    participant.catalog().invalidateSchema();
+    StepRunner runner = new StepRunner(participant, holder, log, locks, EMPTY_STEP);
+    runner.rollBackForReplay(cause);
+    runner.runStep();
   }
 
   /** After a failure: whether the earlier steps were rolled back and are not restored. */

@@ -1,12 +1,17 @@
 package dev.quorate.jdbc.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner;
+import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
+import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,20 +24,26 @@ public final class WriteStep implements Step {
   public record Command(String sql, Parameters parameters) {}
 
   private final Planner planner;
+  private final CatalogReader catalogReader;
   private final String namespace;
   private final List<Command> commands;
+  private final List<FunctionCalls> storedCalls;
   private final KeyRequest keyRequest;
   private final int queryTimeoutSeconds;
   private List<WriteResult> results = List.of();
 
+  /** {@code storedCalls} are checked again after the writes, which may have waited for DDL. */
   public WriteStep(
       Planner planner,
-      String namespace,
+      SessionHolder holder,
       List<Command> commands,
+      List<FunctionCalls> storedCalls,
       KeyRequest keyRequest,
       int queryTimeoutSeconds) {
     this.planner = planner;
-    this.namespace = namespace;
+    catalogReader = holder;
+    namespace = holder.getNamespace();
+    this.storedCalls = storedCalls;
     this.commands = commands;
     this.keyRequest = keyRequest;
     this.queryTimeoutSeconds = queryTimeoutSeconds;
@@ -77,19 +88,27 @@ public final class WriteStep implements Step {
         if (isReplay) {
           plan = plan.createReplayPlan(results.get(newResults.size()));
         }
+        session.getWrittenTables().recordWrite(plan.getTable().getMetadata());
         newResults.add(plan.execute(capture, command.parameters, keyRequest));
       }
     } finally {
       session.setQueryTimeout(0);
     }
+    for (FunctionCalls calls : storedCalls) {
+      // A function may have written even if the statement matched no row.
+      capture.markWritten();
+      capture.getSchema().getCallInspector().checkCalls(catalogReader, namespace, calls);
+    }
     return newResults;
   }
 
   private Plan.Write getPlan(Capture capture, Command command) throws SQLException {
-    Plan plan = planner.planStatement(capture, capture.getSchema(), namespace, command.sql).plan();
-    if (plan instanceof Plan.Write write) {
+    PlannedStatement planned =
+        planner.planStatement(capture, capture.getSchema(), namespace, command.sql);
+    if (planned.plan() instanceof Plan.Write write
+        && (capture.getBranch() == null || planned.findTableRefusal() == null)) {
       return write;
     }
-    throw SqlErrors.createRefusal(((Plan.Uncaptured) plan).construct());
+    throw SqlErrors.createRefusal(requireNonNull(planned.findTableRefusal()));
   }
 }

@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.undo;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.WriteKind;
@@ -15,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The statements on {@code quorate_undo}. Each runs in the session's open transaction. */
 public final class UndoTable {
@@ -25,8 +23,7 @@ public final class UndoTable {
   private static final int MAX_LIST_EXPONENT = 9;
 
   private final Dialect dialect;
-  private final String insertRecordSql;
-  private final @Nullable String committingInsertSql;
+  private final String uncheckedInsertSql;
   private final String selectRecordsSql;
   private final String lockRecordsSql;
   private final String deleteBarrierSql;
@@ -36,8 +33,7 @@ public final class UndoTable {
   public UndoTable(Dialect dialect) {
     this.dialect = dialect;
     sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
-    insertRecordSql = dialect.getInsertUndoSql();
-    committingInsertSql = dialect.getCommittingInsertUndoSql().orElse(null);
+    uncheckedInsertSql = dialect.getInsertUndoSql(Checks.NONE, false);
     selectRecordsSql =
         "SELECT payload FROM "
             + sqlName
@@ -56,11 +52,15 @@ public final class UndoTable {
 
   /** Returns whether {@link #insertRecord} also commits, so that its failure may be a commit's. */
   public boolean commitsWithRecord(Session session) {
-    return committingInsertSql != null && session.commitsByAutoCommit();
+    return dialect.canCommitWithUndo() && session.commitsByAutoCommit();
   }
 
-  /** Fails with a duplicate key if an undo has written the branch's barrier. */
-  public void insertRecord(Session session, long transactionId, long branchId, UndoRecord record)
+  /**
+   * Fails with a duplicate key if an undo has written the branch's barrier. {@code checks} run
+   * first.
+   */
+  public void insertRecord(
+      Session session, long transactionId, long branchId, UndoRecord record, Checks checks)
       throws SQLException {
     byte[] payload = UndoEncoding.encodeRecord(record);
     if (payload.length > dialect.getMaxUndoPayloadBytes()) {
@@ -71,9 +71,12 @@ public final class UndoTable {
               + dialect.getMaxUndoPayloadBytes(),
           "22001");
     }
+    boolean commits = commitsWithRecord(session);
     session.executeUpdate(
         new SqlBuilder(
-                commitsWithRecord(session) ? requireNonNull(committingInsertSql) : insertRecordSql)
+                commits || !checks.isEmpty()
+                    ? dialect.getInsertUndoSql(checks, commits)
+                    : uncheckedInsertSql)
             .addLong(transactionId)
             .addLong(branchId)
             .addBinding((statement, index) -> statement.setBytes(index, payload)));

@@ -1,5 +1,11 @@
 package dev.quorate.jdbc.servers;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -11,10 +17,7 @@ final class IndirectCallTest extends EngineTest {
   void viewsAndDefaultsThatCallWritingFunctionAreRefused() throws SQLException {
     createStock();
     database.execute(
-        "CREATE FUNCTION take_number() RETURNS INT "
-            + chooseSql(
-                "LANGUAGE sql AS 'UPDATE stock SET quantity = quantity + 1; SELECT 1'",
-                "DETERMINISTIC MODIFIES SQL DATA BEGIN UPDATE stock SET quantity = quantity + 1; RETURN 1; END"),
+        formatWritingFunction("take_number"),
         "CREATE VIEW inner_number AS SELECT take_number() AS n",
         "CREATE VIEW outer_number AS SELECT n FROM inner_number",
         "CREATE VIEW depot_view AS SELECT depot FROM stock",
@@ -32,5 +35,51 @@ final class IndirectCallTest extends EngineTest {
     }
     wrapped.assertRefused("stock", "SELECT n FROM outer_number", "take_number in the view");
     wrapped.assertUndone("invoice", "UPDATE invoice SET n = (SELECT max(depot) FROM depot_view)");
+  }
+
+  @Test
+  void newAndRedefinedFunctionsAndViewsAreRefusedAtOnce() throws SQLException {
+    createStock();
+    database.execute(
+        "CREATE FUNCTION get_number() RETURNS INT "
+            + chooseSql("LANGUAGE sql STABLE AS 'SELECT 1'", "NO SQL RETURN 1"),
+        "CREATE VIEW depot_view AS SELECT 1 AS n");
+    String update = "UPDATE stock SET depot = 9 * get_number() WHERE id = 1";
+    wrapped.assertUndone("stock", update, "SELECT n FROM depot_view");
+    database.execute("DROP FUNCTION get_number", formatWritingFunction("get_number"));
+    wrapped.assertRefused("stock", update, "get_number");
+
+    wrapped.assertUndone("stock", "DELETE FROM stock WHERE id IN (SELECT n FROM depot_view)");
+    database.execute(
+        formatWritingFunction("take_number"),
+        "CREATE OR REPLACE VIEW depot_view AS SELECT take_number() AS n");
+    wrapped.assertRefused("stock", "SELECT n FROM depot_view", "take_number in the view");
+  }
+
+  @Test
+  void functionCreatedAfterSnapshotIsRefused() throws SQLException {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "SELECT * FROM stock");
+          database.execute(formatWritingFunction("take_number"));
+          assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT take_number()"))
+              .hasMessageContaining("take_number, which may write");
+        });
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows("SELECT sum(quantity) FROM stock")).containsExactly("60");
+  }
+
+  private String formatWritingFunction(String name) {
+    return "CREATE FUNCTION "
+        + name
+        + "() RETURNS INT "
+        + chooseSql(
+            "LANGUAGE sql AS 'UPDATE stock SET quantity = quantity + 1; SELECT 1'",
+            "DETERMINISTIC MODIFIES SQL DATA BEGIN UPDATE stock SET quantity = quantity + 1; RETURN 1; END");
   }
 }

@@ -8,7 +8,6 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,9 +17,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Definitions that change what a write does, added while the wrapper has the table cached. */
 @MethodSource("listEngines")
 final class PostgresqlDefinitionTest extends EngineTest {
-  private static final String CREATE_LINE =
-      "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT REFERENCES stock ON DELETE CASCADE)";
-
   static Stream<Engine> listEngines() {
     return Stream.of(Engine.POSTGRESQL);
   }
@@ -56,26 +52,28 @@ final class PostgresqlDefinitionTest extends EngineTest {
   }
 
   @Test
-  void newCascadeIsUndone() throws Exception {
-    database.execute(CREATE_LINE, "INSERT INTO line VALUES (1, 1)");
-    wrapped.assertUndone(
-        List.of("stock", "line"),
-        connection -> Queries.executeSql(connection, "DELETE FROM stock WHERE id = 1"));
+  void newRuleIsRefused() throws Exception {
+    database.execute(
+        "CREATE TABLE ledger (stock_id INT)",
+        "CREATE RULE audit AS ON UPDATE TO stock DO ALSO INSERT INTO ledger VALUES (NEW.id)");
+    wrapped.assertRefused("ledger", "UPDATE stock SET quantity = 1 WHERE id = 1", "rewrite rules");
   }
 
   @Test
-  void undoDoesNotFireNewCascade() throws Exception {
-    GlobalTransaction transaction = wrapped.beginTransaction();
-    wrapped.execute(transaction, "INSERT INTO stock VALUES (4, 0, 0)");
-    database.execute(CREATE_LINE, "INSERT INTO line VALUES (1, 4)");
-    transaction.rollback();
-    assertThat(wrapped.waitForConflict()).contains("line was written outside");
-  }
+  void newOrRedefinedDefaultIsRefused() throws Exception {
+    String insert = "INSERT INTO stock (id) VALUES (4)";
+    String function = "CREATE OR REPLACE FUNCTION %s() RETURNS INT LANGUAGE sql %s";
+    String writingBody = "AS 'UPDATE stock SET quantity = 0; SELECT 1'";
+    database.execute(
+        function.formatted("take_number", writingBody),
+        function.formatted("get_number", "STABLE AS 'SELECT 1'"),
+        "ALTER TABLE stock ALTER depot SET DEFAULT take_number()");
+    wrapped.assertRefused("stock", insert, "take_number in a column default");
 
-  @Test
-  void newUniqueIndexIsLocked() throws Exception {
-    database.execute("CREATE UNIQUE INDEX ON stock (quantity)");
-    wrapped.assertWaits("DELETE FROM stock WHERE id = 1", "INSERT INTO stock VALUES (4, 10, 0)");
+    database.execute("ALTER TABLE stock ALTER depot SET DEFAULT get_number()");
+    wrapped.assertUndone("stock", insert);
+    database.execute(function.formatted("get_number", writingBody));
+    wrapped.assertRefused("stock", insert, "get_number in a column default");
   }
 
   @Test

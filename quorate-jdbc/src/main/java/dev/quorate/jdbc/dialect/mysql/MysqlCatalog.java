@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.DefinitionVersion;
 import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
@@ -14,6 +15,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,28 +25,31 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads table definitions from {@code information_schema}. Its names may compare without case even
- * where table names do not, so every result is filtered again by {@link #isSameTable}.
+ * where table names do not, so every result is filtered again by {@link
+ * ServerSettings#isSameTable}.
  */
 final class MysqlCatalog {
-  private static final String TABLE_FILTER = " WHERE table_schema = ? AND table_name = ?";
+  static final String TABLE_FILTER = " WHERE table_schema = ? AND table_name = ?";
 
   private record Table(TableName name, String type, @Nullable String engine) {}
 
   private record ColumnRow(
       String name, MysqlType type, boolean isNullable, boolean hasDefault, String extra) {}
 
-  /** One part of a unique index: a column, a prefix of it, or an expression. */
+  /** One part of an index: a column, a prefix of it, or an expression. */
   private record IndexPart(
       String indexName,
+      boolean isUnique,
       @Nullable String columnName,
       int prefixLength,
       @Nullable String expression) {}
 
-  private record Constraint(
+  record Constraint(
       TableName childTable,
       String name,
       TableName parentTable,
@@ -68,20 +73,25 @@ final class MysqlCatalog {
     if (table.isEmpty()) {
       return Optional.empty();
     }
-    List<IndexPart> indexParts = readUniqueIndexParts(connection, name);
-    List<ForeignKey> foreignKeys = readForeignKeys(connection, name);
-    Set<String> keyColumnNames = new HashSet<>();
-    indexParts.stream()
-        .map(IndexPart::columnName)
-        .filter(Objects::nonNull)
-        .forEach(keyColumnNames::add);
+    List<ColumnRow> columnRows = readColumns(connection, name);
+    String refusalReason = findRefusalReason(table.get());
+    // Counted first, so that a foreign key that is added meanwhile fails the reference check.
+    CascadeCounter cascades =
+        settings.isMariadb() && refusalReason == null && !columnRows.isEmpty()
+            ? new CascadeCounter(connection, settings, name, columnRows.get(0).name())
+            : null;
+    List<IndexPart> allIndexParts = readIndexParts(connection, name);
+    List<IndexPart> indexParts = allIndexParts.stream().filter(IndexPart::isUnique).toList();
+    List<Constraint> constraints = readConstraints(connection, name);
+    String referenceCheck = cascades == null ? null : cascades.createCheck(connection, constraints);
+    List<ForeignKey> foreignKeys = readForeignKeys(connection, name, constraints);
+    Set<String> keyColumnNames = collectColumnNames(indexParts);
     foreignKeys.stream()
         .filter(key -> key.childTable().equals(name))
         .forEach(key -> keyColumnNames.addAll(key.childColumns()));
 
-    String refusalReason = findRefusalReason(table.get());
     Map<String, Column> columns = new LinkedHashMap<>();
-    for (ColumnRow row : readColumns(connection, name)) {
+    for (ColumnRow row : columnRows) {
       ValueCodec codec = codecs.createCodec(row.type(), keyColumnNames.contains(row.name()));
       if (codec == null) {
         refusalReason = "column " + row.name() + " has the unknown type " + row.type().name();
@@ -101,6 +111,21 @@ final class MysqlCatalog {
         uniqueKeys.add(key);
       }
     }
+    List<String> checkConstraints = readCheckConstraints(connection, name);
+    List<String> triggerNames = readTriggerNames(connection, name);
+    DefinitionVersion version =
+        new DefinitionVersion(
+            Arrays.asList(
+                    table.get(),
+                    columnRows,
+                    allIndexParts,
+                    foreignKeys,
+                    checkConstraints,
+                    triggerNames,
+                    referenceCheck)
+                .toString(),
+            referenceCheck,
+            collectColumnNames(allIndexParts));
     return Optional.of(
         new TableMetadata(
             name,
@@ -110,16 +135,51 @@ final class MysqlCatalog {
             primaryKey,
             uniqueKeys,
             foreignKeys,
-            readCheckConstraints(connection, name),
-            queryTableRows(
-                connection,
-                "SELECT event_object_schema, event_object_table, trigger_name"
-                    + " FROM information_schema.triggers"
-                    + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
-                row -> row.getString(3),
-                name),
+            checkConstraints,
+            triggerNames,
             refusalReason,
-            null));
+            findMissingPrivilege(
+                connection, name, cascades != null && cascades.isExplainedBy(constraints)),
+            List.of(),
+            null,
+            version));
+  }
+
+  /** With {@code seesAllCascades}, no table that is hidden from the account has an action. */
+  private @Nullable String findMissingPrivilege(
+      Connection connection, TableName table, boolean seesAllCascades) throws SQLException {
+    if (seesAllCascades && settings.showsTriggersToWriters()) {
+      return null;
+    }
+    Grants grants = Grants.readGrants(connection);
+    List<String> problems = new ArrayList<>();
+    if (!settings.showsTriggersToWriters() && !grants.hasTablePrivilege("TRIGGER", table)) {
+      problems.add(
+          "the account cannot see its triggers without GRANT TRIGGER ON "
+              + MysqlDialect.quoteTableName(table));
+    }
+    if (!seesAllCascades && !grants.hasGlobalPrivilege("REFERENCES")) {
+      problems.add("the account cannot see all foreign keys to it without GRANT REFERENCES ON *.*");
+    }
+    return problems.isEmpty() ? null : String.join(", and ", problems);
+  }
+
+  private List<String> readTriggerNames(Connection connection, TableName table)
+      throws SQLException {
+    return queryTableRows(
+        connection,
+        "SELECT event_object_schema, event_object_table, trigger_name"
+            + " FROM information_schema.triggers"
+            + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
+        row -> row.getString(3),
+        table);
+  }
+
+  private static Set<String> collectColumnNames(List<IndexPart> parts) {
+    return parts.stream()
+        .map(IndexPart::columnName)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private static @Nullable String findRefusalReason(Table table) {
@@ -207,44 +267,55 @@ final class MysqlCatalog {
         table);
   }
 
-  private List<IndexPart> readUniqueIndexParts(Connection connection, TableName table)
+  private List<IndexPart> readIndexParts(Connection connection, TableName table)
       throws SQLException {
     return queryTableRows(
         connection,
         "SELECT table_schema, table_name, index_name, column_name, sub_part, "
             + (settings.isMariadb() ? "NULL" : "expression")
-            + " FROM information_schema.statistics"
+            + ", non_unique FROM information_schema.statistics"
             + TABLE_FILTER
-            + " AND non_unique = 0 ORDER BY index_name, seq_in_index",
-        row -> new IndexPart(row.getString(3), row.getString(4), row.getInt(5), row.getString(6)),
+            + " ORDER BY index_name, seq_in_index",
+        row ->
+            new IndexPart(
+                row.getString(3),
+                row.getInt(7) == 0,
+                row.getString(4),
+                row.getInt(5),
+                row.getString(6)),
         table);
   }
 
-  private List<ForeignKey> readForeignKeys(Connection connection, TableName table)
+  /** MariaDB opens every table for this query anyway, so it returns all of their foreign keys. */
+  private List<Constraint> readConstraints(Connection connection, TableName table)
       throws SQLException {
-    List<Constraint> constraints =
-        Queries.queryRows(
-            connection,
-            """
-            SELECT constraint_schema, table_name, constraint_name, unique_constraint_schema,
-              referenced_table_name, delete_rule, update_rule
-            FROM information_schema.referential_constraints
-            WHERE ? IN (table_name, referenced_table_name)
-              AND constraint_schema NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')
-            ORDER BY 1, 2, 3
-            """,
-            row ->
-                new Constraint(
-                    readTableName(row, 1),
-                    row.getString(3),
-                    readTableName(row, 4),
-                    parseAction(row.getString(6)),
-                    parseAction(row.getString(7))),
-            table.name());
+    return Queries.queryRows(
+        connection,
+        """
+        SELECT constraint_schema, table_name, constraint_name, unique_constraint_schema,
+          referenced_table_name, delete_rule, update_rule
+        FROM information_schema.referential_constraints
+        WHERE (%s OR ? IN (table_name, referenced_table_name))
+          AND constraint_schema NOT IN ('information_schema', 'performance_schema', 'mysql', 'sys')
+        ORDER BY 1, 2, 3
+        """
+            .formatted(settings.isMariadb()),
+        row ->
+            new Constraint(
+                readTableName(row, 1),
+                row.getString(3),
+                readTableName(row, 4),
+                parseAction(row.getString(6)),
+                parseAction(row.getString(7))),
+        table.name());
+  }
+
+  private List<ForeignKey> readForeignKeys(
+      Connection connection, TableName table, List<Constraint> constraints) throws SQLException {
     List<ForeignKey> foreignKeys = new ArrayList<>();
     for (Constraint constraint : constraints) {
-      if (isSameTable(constraint.childTable(), table)
-          || isSameTable(constraint.parentTable(), table)) {
+      if (settings.isSameTable(constraint.childTable(), table)
+          || settings.isSameTable(constraint.parentTable(), table)) {
         foreignKeys.add(readForeignKey(connection, constraint));
       }
     }
@@ -298,17 +369,11 @@ final class MysqlCatalog {
     Queries.queryRows(
         connection,
         sql,
-        row -> isSameTable(readTableName(row, 1), table) && results.add(mapper.mapRow(row)),
+        row ->
+            settings.isSameTable(readTableName(row, 1), table) && results.add(mapper.mapRow(row)),
         table.schema(),
         table.name());
     return results;
-  }
-
-  private boolean isSameTable(TableName first, TableName second) {
-    return settings.hasCaseSensitiveTableNames()
-        ? first.equals(second)
-        : first.schema().equalsIgnoreCase(second.schema())
-            && first.name().equalsIgnoreCase(second.name());
   }
 
   /** MySQL escapes the quotes and backslashes of an expression once more than SQL needs. */

@@ -2,12 +2,14 @@ package dev.quorate.jdbc.dialect.mysql;
 
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.CycleStrategy;
-import dev.quorate.jdbc.dialect.Dependency;
+import dev.quorate.jdbc.dialect.DefinitionProbes;
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.WriteKind;
@@ -15,18 +17,13 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL fragments and session settings of MariaDB and MySQL. */
 final class MysqlDialect implements Dialect {
   private static final int MAX_PARAMETER_COUNT = Short.MAX_VALUE;
-
-  private static final Pattern QUOTED_NAME = Pattern.compile("`(?=([^`]+)`)");
 
   /** Space in a packet for the text of the undo insert. */
   private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
@@ -40,15 +37,29 @@ final class MysqlDialect implements Dialect {
   private final ServerSettings settings;
   private final SqlSyntax syntax;
   private final MysqlCatalog catalog;
+  private final StoredCode storedCode = new MysqlStoredCode();
+  private final DefinitionProbes probes;
+  private final String insertUndoPrefix;
 
   MysqlDialect(ServerSettings settings) {
     this.settings = settings;
     syntax = settings.getSyntax();
     catalog = new MysqlCatalog(settings);
+    probes = new MysqlProbes(settings);
+    insertUndoPrefix =
+        settings.isMariadb()
+            ? "INSERT INTO %s (transaction_id, branch_id, payload, sequence_number) VALUES (?, ?, ?, NEXTVAL(%s))"
+                .formatted(
+                    quoteHomeObject("quorate_undo"), quoteHomeObject("quorate_undo_sequence"))
+            : "CALL " + quoteHomeObject("quorate_insert_undo") + "(?, ?, ?, ";
   }
 
   static String quoteName(String catalogName) {
     return '`' + catalogName.replace("`", "``") + '`';
+  }
+
+  static String quoteTableName(TableName table) {
+    return quoteName(table.schema()) + "." + quoteName(table.name());
   }
 
   @Override
@@ -91,33 +102,21 @@ final class MysqlDialect implements Dialect {
     return catalog.loadTable(connection, table);
   }
 
-  /** The server does not enforce a function's declared data access, so this trusts it. */
   @Override
-  public List<String> findWritingFunctions(Connection connection) throws SQLException {
-    return Queries.queryStrings(
-        connection,
-        """
-        SELECT routine_name FROM information_schema.routines
-        WHERE routine_type = 'FUNCTION' AND routine_schema <> 'sys'
-          AND sql_data_access NOT IN ('NO SQL', 'READS SQL DATA')
-        """);
+  public StoredCode getStoredCode() {
+    return storedCode;
   }
 
-  /** A default cannot call a stored function. The server quotes the names in a stored view. */
   @Override
-  public List<Dependency> findDependencies(Connection connection) throws SQLException {
-    List<Dependency> dependencies = new ArrayList<>();
-    for (List<String> view :
-        Queries.queryRows(
-            connection,
-            "SELECT table_name, COALESCE(view_definition, '') FROM information_schema.views WHERE table_schema NOT IN ('sys', 'mysql')",
-            row -> List.of(row.getString(1), row.getString(2)))) {
-      QUOTED_NAME
-          .matcher(view.get(1))
-          .results()
-          .forEach(name -> dependencies.add(new Dependency(view.get(0), name.group(1), false)));
-    }
-    return dependencies;
+  public DefinitionProbes getDefinitionProbes() {
+    return probes;
+  }
+
+  /** MySQL keeps its catalog in InnoDB tables. */
+  @Override
+  public boolean hidesNewDefinitions(Connection connection, @Nullable Integer isolationLevel) {
+    return !settings.isMariadb()
+        && (isolationLevel == null || isolationLevel > Connection.TRANSACTION_READ_COMMITTED);
   }
 
   @Override
@@ -169,23 +168,20 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
-  public String getInsertUndoSql() {
+  public String getInsertUndoSql(Checks checks, boolean commits) {
     if (!settings.isMariadb()) {
-      return "CALL " + quoteHomeObject("quorate_insert_undo") + "(?, ?, ?)";
+      return insertUndoPrefix + MysqlProbes.computeMask(checks) + ")";
     }
-    return "INSERT INTO "
-        + quoteHomeObject("quorate_undo")
-        + " (transaction_id, branch_id, payload, sequence_number) VALUES (?, ?, ?, NEXTVAL("
-        + quoteHomeObject("quorate_undo_sequence")
-        + "))";
+    return MysqlProbes.beginCompoundStatement(checks)
+        .append(insertUndoPrefix)
+        .append(commits ? "; SET autocommit = 1; END" : "; END")
+        .toString();
   }
 
   /** Connector/J would gain nothing: it sends SET autocommit even if the mode is unchanged. */
   @Override
-  public Optional<String> getCommittingInsertUndoSql() {
-    return settings.isMariadb() && settings.usesMariadbDriver()
-        ? Optional.of("BEGIN NOT ATOMIC " + getInsertUndoSql() + "; SET autocommit = 1; END")
-        : Optional.empty();
+  public boolean canCommitWithUndo() {
+    return settings.isMariadb() && settings.usesMariadbDriver();
   }
 
   @Override
@@ -277,6 +273,6 @@ final class MysqlDialect implements Dialect {
   }
 
   private String quoteHomeObject(String name) {
-    return quoteTable(new TableName(settings.homeSchema(), name));
+    return quoteTableName(new TableName(settings.homeSchema(), name));
   }
 }

@@ -10,22 +10,25 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
 
   /**
    * MySQL has no sequences, and an auto-increment value replaces the {@code LAST_INSERT_ID()} that
-   * the application may read next. The procedure restores it within the same round trip.
+   * the application may read next. The procedure restores it within the same round trip, in which
+   * it also runs the probes of the written tables.
    */
   @Override
   public List<String> getSchemaStatements() {
     return List.of(
         """
         CREATE PROCEDURE IF NOT EXISTS quorate_insert_undo(
-          new_transaction_id BIGINT, new_branch_id BIGINT, new_payload LONGBLOB)
+          new_transaction_id BIGINT, new_branch_id BIGINT, new_payload LONGBLOB, probe_mask BIGINT)
         MODIFIES SQL DATA SQL SECURITY INVOKER
         BEGIN
           DECLARE previous_id BIGINT UNSIGNED DEFAULT LAST_INSERT_ID();
+          %s
           INSERT INTO quorate_undo (transaction_id, branch_id, payload)
             VALUES (new_transaction_id, new_branch_id, new_payload);
           DO LAST_INSERT_ID(previous_id);
         END\
-        """,
+        """
+            .formatted(MysqlProbes.formatMaskDispatch("probe_mask")),
         """
         CREATE TABLE IF NOT EXISTS quorate_undo (
           transaction_id BIGINT NOT NULL,

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.dialect.mysql;
 
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.Set;
 /** The settings that the dialect reads once and assumes for every connection of a data source. */
 record ServerSettings(
     ServerProduct product,
+    String version,
     String homeSchema,
     Set<String> sqlModes,
     boolean hasCaseSensitiveTableNames,
@@ -32,10 +34,11 @@ record ServerSettings(
         Queries.queryRows(
                 connection,
                 "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
-                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout",
+                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION()",
                 row ->
                     new ServerSettings(
                         product,
+                        row.getString(6),
                         row.getString(1),
                         Set.of(row.getString(2).split(",", -1)),
                         row.getInt(3) == 0,
@@ -57,6 +60,24 @@ record ServerSettings(
 
   boolean isMariadb() {
     return product == ServerProduct.MARIADB;
+  }
+
+  /** Observed in 10.11.19, and contrary to the manual, so it is not assumed of another series. */
+  boolean showsTriggersToWriters() {
+    String[] parts = version.split("\\D", -1);
+    return isMariadb() && version.startsWith("10.11.") && Integer.parseInt(parts[2]) >= 19;
+  }
+
+  boolean isSameTable(TableName first, TableName second) {
+    return hasCaseSensitiveTableNames
+        ? first.equals(second)
+        : first.schema().equalsIgnoreCase(second.schema())
+            && first.name().equalsIgnoreCase(second.name());
+  }
+
+  String quoteString(String text) {
+    String escaped = sqlModes.contains("NO_BACKSLASH_ESCAPES") ? text : text.replace("\\", "\\\\");
+    return "'" + escaped.replace("'", "''") + "'";
   }
 
   SqlSyntax getSyntax() {

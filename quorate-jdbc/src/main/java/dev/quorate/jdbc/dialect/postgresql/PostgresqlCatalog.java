@@ -171,7 +171,7 @@ final class PostgresqlCatalog {
     }
     String oid = relations.get(0).oid();
     // Read first, so that DDL during the other queries makes the condition false.
-    String validityCondition = readValidityCondition(connection, oid);
+    ValidityCondition validity = ValidityCondition.readCondition(connection, oid);
     Map<String, Column> columns = new LinkedHashMap<>();
     readAttributes(connection, oid).forEach(column -> columns.put(column.name(), column));
     List<String> primaryKey = List.of();
@@ -194,27 +194,10 @@ final class PostgresqlCatalog {
             Queries.queryStrings(connection, CHECKS_SQL, oid),
             Queries.queryStrings(connection, TRIGGERS_SQL, oid, oid),
             relations.get(0).refusalReason(),
-            validityCondition));
-  }
-
-  private static String readValidityCondition(Connection connection, String oid)
-      throws SQLException {
-    List<String> oids =
-        Queries.queryStrings(
-            connection,
-            "SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid)) UNION SELECT CAST(? AS oid)",
-            oid,
-            oid);
-    // A foreign key counts by the internal triggers on both of its tables.
-    String fingerprint =
-        """
-      (SELECT coalesce(sum(CAST(oid AS bigint)), 0) FROM pg_catalog.pg_trigger
-        WHERE tgrelid IN (%s) AND tgenabled <> 'D')
-      + (SELECT coalesce(sum(CAST(indexrelid AS bigint)), 0) FROM pg_catalog.pg_index
-        WHERE indrelid = %s AND indisunique)
-      """
-            .formatted(String.join(", ", oids), oid);
-    return fingerprint + " = " + Queries.queryString(connection, "SELECT " + fingerprint);
+            null,
+            validity.writingDefaultFunctions(),
+            validity.sql(),
+            null));
   }
 
   /** Returns the column names of one index, and adds its expressions to {@code columns}. */

@@ -1,12 +1,13 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
 import dev.quorate.jdbc.dialect.CycleStrategy;
-import dev.quorate.jdbc.dialect.Dependency;
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.WriteKind;
@@ -39,6 +40,7 @@ final class PostgresqlDialect implements Dialect {
   private final String undoTable;
   private final SqlSyntax syntax;
   private final PostgresqlCatalog catalog;
+  private final StoredCode storedCode = new PostgresqlStoredCode(this);
 
   PostgresqlDialect(String homeSchema, boolean hasBackslashEscapes) {
     this.homeSchema = homeSchema;
@@ -115,13 +117,15 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
-  public List<String> findWritingFunctions(Connection connection) throws SQLException {
-    return PostgresqlFunctions.findWritingFunctions(connection);
+  public StoredCode getStoredCode() {
+    return storedCode;
   }
 
   @Override
-  public List<Dependency> findDependencies(Connection connection) throws SQLException {
-    return PostgresqlFunctions.findDependencies(connection);
+  public boolean hidesNewDefinitions(Connection connection, @Nullable Integer isolationLevel)
+      throws SQLException {
+    int level = isolationLevel != null ? isolationLevel : connection.getTransactionIsolation();
+    return level > Connection.TRANSACTION_READ_COMMITTED;
   }
 
   @Override
@@ -184,7 +188,7 @@ final class PostgresqlDialect implements Dialect {
 
   /** The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. */
   @Override
-  public String getInsertUndoSql() {
+  public String getInsertUndoSql(Checks checks, boolean commits) {
     return "INSERT INTO "
         + undoTable
         + " (transaction_id, branch_id, payload, sequence_number)"

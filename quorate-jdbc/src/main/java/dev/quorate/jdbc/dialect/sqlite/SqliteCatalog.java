@@ -103,7 +103,8 @@ final class SqliteCatalog {
 
   private static TableMetadata refuseTable(TableName table, String reason) {
     return new TableMetadata(
-        table, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), reason, null);
+        table, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), reason, null,
+        List.of(), null, null);
   }
 
   private TableMetadata readDefinition() throws SQLException {
@@ -150,6 +151,9 @@ final class SqliteCatalog {
             "SELECT name FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
             table.name()),
         findRefusalReason(definition, indexParts),
+        null,
+        List.of(),
+        null,
         null);
   }
 

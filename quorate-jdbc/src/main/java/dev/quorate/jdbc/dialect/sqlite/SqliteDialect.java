@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.CycleStrategy;
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
@@ -185,7 +186,7 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public String getInsertUndoSql() {
+  public String getInsertUndoSql(Checks checks, boolean commits) {
     return "INSERT INTO main.quorate_undo (transaction_id, branch_id, sequence_number, payload)"
         + " VALUES (?1, ?2, (SELECT coalesce(max(sequence_number), 0) + 1 FROM main.quorate_undo"
         + " WHERE transaction_id = ?1), ?3)";

@@ -1,4 +1,4 @@
-package dev.quorate.jdbc.catalog;
+package dev.quorate.jdbc.session;
 
 import dev.quorate.jdbc.dialect.TableName;
 import java.sql.SQLTransientException;

@@ -1,0 +1,32 @@
+package dev.quorate.jdbc.dialect;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Detects DDL on a database whose writes cannot return a {@linkplain
+ * TableMetadata#validityCondition validity condition}. A probe is a statement that one connection
+ * has prepared for one table. It fails after any DDL on that table, and sometimes without.
+ */
+public interface DefinitionProbes {
+  /** The probes and {@linkplain DefinitionVersion#referenceCheck reference checks} to run. */
+  record Checks(List<Integer> probeNumbers, List<String> referenceChecks) {
+    public static final Checks NONE = new Checks(List.of(), List.of());
+
+    public boolean isEmpty() {
+      return probeNumbers.isEmpty() && referenceChecks.isEmpty();
+    }
+  }
+
+  /** Creates or replaces the connection's probe with the number {@code probeNumber}. */
+  void prepareProbe(Connection connection, int probeNumber, TableName table) throws SQLException;
+
+  void runChecks(Connection connection, Checks checks) throws SQLException;
+
+  /** Returns whether {@link Dialect#getInsertUndoSql} can include {@code checks}. */
+  boolean canPrecedeUndoInsert(Checks checks);
+
+  /** Returns whether a check has failed, in which case its statement had no effect. */
+  boolean isCheckFailure(SQLException failure);
+}

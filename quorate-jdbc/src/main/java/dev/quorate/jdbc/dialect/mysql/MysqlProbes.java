@@ -1,0 +1,104 @@
+package dev.quorate.jdbc.dialect.mysql;
+
+import dev.quorate.jdbc.dialect.DefinitionProbes;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Both servers parse a prepared statement again once the definition of one of its tables has left
+ * their cache, as after any DDL or a new trigger. A probe is prepared under the binary character
+ * set and is invalid under any other, so that second parse fails. Until then it costs a few
+ * microseconds, and unlike {@code information_schema} it ignores the transaction's snapshot.
+ */
+final class MysqlProbes implements DefinitionProbes {
+  /** ER_COLLATION_CHARSET_MISMATCH, which a reference check signals too. */
+  static final int CHECK_FAILED = 1253;
+
+  /** ER_UNKNOWN_STMT_HANDLER, after a pool has reset the connection. */
+  private static final int UNKNOWN_STATEMENT = 1243;
+
+  private static final String NAME_PREFIX = "quorate_probe_";
+
+  /** MySQL's procedure cannot compute a statement's name, so it lists this many. */
+  private static final int MASK_PROBE_COUNT = 32;
+
+  private final ServerSettings settings;
+
+  MysqlProbes(ServerSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Returns the statements of a procedure that run the probes in {@link #computeMask}. */
+  static String formatMaskDispatch(String maskName) {
+    return IntStream.range(0, MASK_PROBE_COUNT)
+        .mapToObj(
+            number ->
+                "IF %s & %d THEN EXECUTE %s%d; END IF;"
+                    .formatted(maskName, 1L << number, NAME_PREFIX, number))
+        .collect(Collectors.joining("\n  "));
+  }
+
+  static long computeMask(Checks checks) {
+    long mask = 0;
+    for (int number : checks.probeNumbers()) {
+      mask |= 1L << number;
+    }
+    return mask;
+  }
+
+  /** Returns the start of a compound statement of MariaDB that runs {@code checks}. */
+  static StringBuilder beginCompoundStatement(Checks checks) {
+    StringBuilder sql = new StringBuilder(256).append("BEGIN NOT ATOMIC ");
+    for (int number : checks.probeNumbers()) {
+      sql.append("EXECUTE ").append(NAME_PREFIX).append(number).append("; ");
+    }
+    for (String check : checks.referenceChecks()) {
+      sql.append(check).append("; ");
+    }
+    return sql;
+  }
+
+  @Override
+  public void prepareProbe(Connection connection, int probeNumber, TableName table)
+      throws SQLException {
+    String probe =
+        "DO '' COLLATE `binary`, (SELECT 1 FROM %s WHERE FALSE)"
+            .formatted(MysqlDialect.quoteTableName(table));
+    Queries.executeSql(
+        connection,
+        "SET @quorate_collation = @@collation_connection, collation_connection = 'binary'");
+    try {
+      Queries.executeSql(
+          connection,
+          "PREPARE " + NAME_PREFIX + probeNumber + " FROM " + settings.quoteString(probe));
+    } finally {
+      Queries.executeSql(connection, "SET collation_connection = @quorate_collation");
+    }
+  }
+
+  @Override
+  public void runChecks(Connection connection, Checks checks) throws SQLException {
+    if (settings.isMariadb()) {
+      Queries.executeSql(connection, beginCompoundStatement(checks).append("END").toString());
+      return;
+    }
+    for (int number : checks.probeNumbers()) {
+      Queries.executeSql(connection, "EXECUTE " + NAME_PREFIX + number);
+    }
+  }
+
+  @Override
+  public boolean canPrecedeUndoInsert(Checks checks) {
+    return settings.isMariadb()
+        || checks.probeNumbers().stream().allMatch(number -> number < MASK_PROBE_COUNT);
+  }
+
+  @Override
+  public boolean isCheckFailure(SQLException failure) {
+    return failure.getErrorCode() == CHECK_FAILED || failure.getErrorCode() == UNKNOWN_STATEMENT;
+  }
+}

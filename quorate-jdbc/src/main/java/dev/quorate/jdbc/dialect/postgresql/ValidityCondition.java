@@ -1,0 +1,87 @@
+package dev.quorate.jdbc.dialect.postgresql;
+
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An SQL condition that is false once DDL has changed what a write to a table does.
+ *
+ * @param writingDefaultFunctions the functions that may write and that a column default calls
+ */
+record ValidityCondition(String sql, List<String> writingDefaultFunctions) {
+  /** A foreign key counts by the internal triggers on both of its tables. */
+  private static final String FINGERPRINT_SQL =
+      """
+      (SELECT coalesce(sum(CAST(oid AS bigint)), 0) FROM pg_catalog.pg_trigger
+        WHERE tgrelid IN (%2$s) AND tgenabled <> 'D')
+      + (SELECT coalesce(sum(CAST(indexrelid AS bigint)), 0) FROM pg_catalog.pg_index
+        WHERE indrelid = %1$s AND (indisunique OR indisexclusion))
+      + (SELECT sum(CAST(CAST(xmin AS text) AS bigint)) FROM pg_catalog.pg_attribute
+        WHERE attrelid = %1$s AND attnum > 0)
+      + (SELECT 8 * CAST(oid AS bigint) + 4 * CAST(relhasrules AS int)
+          + 2 * CAST(relhassubclass AS int) + CAST(relrowsecurity AS int)
+        FROM pg_catalog.pg_class WHERE oid = CAST(%3$s AS regclass))
+      """;
+
+  private static final String PARTITION_FINGERPRINT_SQL =
+      """
+      + (SELECT coalesce(sum(CAST(inhrelid AS bigint)), 0) FROM pg_catalog.pg_inherits
+        WHERE inhparent IN (%2$s))
+      """;
+
+  /** The domains of a table's columns, and the functions in their defaults and its own. */
+  private static final String DEPENDENCIES_SQL =
+      """
+      WITH column_domain AS (
+        SELECT t.oid, t.xmin AS version FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        WHERE attrelid = CAST(? AS oid) AND typtype = 'd')
+      SELECT 'pg_type', oid, CAST(version AS text), NULL FROM column_domain
+      UNION
+      SELECT 'pg_proc', routine.oid, CAST(routine.xmin AS text), CASE WHEN %s THEN proname END
+      FROM (SELECT 'pg_type'::regclass, oid FROM column_domain UNION ALL
+          SELECT 'pg_attrdef'::regclass, oid FROM pg_attrdef WHERE adrelid = CAST(? AS oid)
+        ) AS expression (class_id, object_id)
+      JOIN pg_depend ON classid = class_id AND objid = object_id
+      JOIN pg_proc routine ON refclassid = 'pg_proc'::regclass AND routine.oid = refobjid
+      """
+          .formatted(PostgresqlStoredCode.MAY_WRITE_SQL);
+
+  private record Dependency(String condition, @Nullable String writingFunction) {}
+
+  static ValidityCondition readCondition(Connection connection, String oid) throws SQLException {
+    List<String> partitionOids =
+        Queries.queryStrings(
+            connection, "SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid))", oid);
+    String nameLiteral =
+        Queries.queryString(
+            connection,
+            "SELECT quote_literal(format('%s.%I', CAST(relnamespace AS regnamespace), relname))"
+                + " FROM pg_class WHERE oid = CAST(? AS oid)",
+            oid);
+    String fingerprint =
+        (FINGERPRINT_SQL + (partitionOids.isEmpty() ? "" : PARTITION_FINGERPRINT_SQL))
+            .formatted(
+                oid, partitionOids.isEmpty() ? oid : String.join(", ", partitionOids), nameLiteral);
+    String condition =
+        fingerprint + " = " + Queries.queryString(connection, "SELECT " + fingerprint);
+    List<Dependency> dependencies =
+        Queries.queryRows(
+            connection,
+            DEPENDENCIES_SQL,
+            row ->
+                new Dependency(
+                    " AND (SELECT xmin = '%s' FROM pg_catalog.%s WHERE oid = %s)"
+                        .formatted(row.getString(3), row.getString(1), row.getString(2)),
+                    row.getString(4)),
+            oid,
+            oid);
+    return new ValidityCondition(
+        condition + dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
+        dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.quorate.jdbc.session;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.dialect.TableName;
+import java.sql.Connection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link dev.quorate.jdbc.dialect.DefinitionProbes probes} of one driver connection. */
+final class PreparedProbes {
+  /** Data sources that share a pool must agree on which probe has which number. */
+  private static final Cache<Connection, PreparedProbes> BY_CONNECTION =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
+  /** The probe of one table. */
+  static final class Probe {
+    final int number;
+
+    /** Of the definition that the table has while the probe succeeds; null if unknown. */
+    @Nullable String signature;
+
+    private Probe(int number) {
+      this.number = number;
+    }
+  }
+
+  private final Map<TableName, Probe> probes = new HashMap<>();
+
+  private PreparedProbes() {}
+
+  static PreparedProbes forConnection(Connection driverConnection) {
+    return BY_CONNECTION.get(driverConnection, connection -> new PreparedProbes());
+  }
+
+  Probe getProbe(TableName table) {
+    return probes.computeIfAbsent(table, absent -> new Probe(probes.size()));
+  }
+}
