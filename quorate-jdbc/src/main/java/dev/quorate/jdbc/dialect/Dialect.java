@@ -141,9 +141,9 @@ public interface Dialect {
    * transaction, fails on a duplicate key, and leaves the session's last generated key unchanged.
    *
    * @param checks run first; empty without {@link #getDefinitionProbes}
-   * @param commits whether it then commits by enabling autocommit; see {@link #canCommitWithUndo}
+   * @param commit is {@code NONE} unless {@link #canCommitWithUndo}
    */
-  String getInsertUndoSql(Checks checks, boolean commits);
+  String getInsertUndoSql(Checks checks, UndoCommit commit);
 
   /** Returns whether the undo insert can also commit, and that saves a round trip. */
   default boolean canCommitWithUndo() {

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoWorker.class);
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(250);
+  private static final long CATALOG_WAIT_MS = 500;
   private static final int THREAD_IDLE_SECONDS = 5;
 
   /** A resource has one batch at a time, so there are at most as many threads as busy resources. */
@@ -57,7 +58,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, Aut
   private final ResourceTable resourceTable;
   private final boolean retainsConnection;
   private final Executor executor;
-  private final Lock lock = new ReentrantLock();
+  private final Lock lock = new ReentrantLock(/* fair= */ true);
   private @Nullable RetainedSession retained;
   private boolean isClosed;
 
@@ -89,18 +90,21 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, Aut
 
   /**
    * Lends the connection between two batches to a thread whose own transaction cannot see new DDL.
-   * A batch that waits for that transaction's row locks ends with its lock timeout.
+   * The pool is only the fallback during a slow batch, because the callers may have exhausted it.
    */
   @Override
   public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
-    lock.lock();
-    try {
-      if (isClosed) {
-        throw new SQLException("The data source is closed", "08003");
+    if (tryLockForCatalog()) {
+      try {
+        if (retained != null) {
+          return useSession(session -> query.runQuery(session.getConnection()));
+        }
+      } finally {
+        lock.unlock();
       }
-      return useSession(session -> query.runQuery(session.getConnection()));
-    } finally {
-      lock.unlock();
+    }
+    try (Session session = sessions.openSession()) {
+      return query.runQuery(session.getConnection());
     }
   }
 
@@ -152,6 +156,15 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, Aut
       if (!retainsConnection) {
         releaseSession();
       }
+    }
+  }
+
+  private boolean tryLockForCatalog() {
+    try {
+      return lock.tryLock(CATALOG_WAIT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.session;
 
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.SingleWriter;
@@ -132,9 +133,12 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** Returns whether the next commit restores autocommit mode, which a statement can do too. */
-  public boolean commitsByAutoCommit() {
-    return isPoolAutoCommit && singleWriter == null;
+  /** Returns how the undo insert can commit, after which {@link #commit} sends nothing. */
+  public UndoCommit getUndoCommit() {
+    if (!dialect.canCommitWithUndo()) {
+      return UndoCommit.NONE;
+    }
+    return isPoolAutoCommit ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
   }
 
   /** Commits the open transaction, if any. After a failure the caller must roll back. */

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -187,7 +188,7 @@ public final class LocalTransaction {
   private void writeUndoRecord(Checks checks) throws SQLException {
     if (locks instanceof BranchLocks branch) {
       Session session = holder.getSession();
-      mayHaveCommitted = participant.undoTable().commitsWithRecord(session);
+      mayHaveCommitted = session.getUndoCommit() != UndoCommit.NONE;
       branch.writeUndoRecord(session, checks);
     }
   }

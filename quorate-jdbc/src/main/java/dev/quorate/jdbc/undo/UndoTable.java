@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.undo;
 
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableName;
@@ -33,7 +34,7 @@ public final class UndoTable {
   public UndoTable(Dialect dialect) {
     this.dialect = dialect;
     sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
-    uncheckedInsertSql = dialect.getInsertUndoSql(Checks.NONE, false);
+    uncheckedInsertSql = dialect.getInsertUndoSql(Checks.NONE, UndoCommit.NONE);
     selectRecordsSql =
         "SELECT payload FROM "
             + sqlName
@@ -48,11 +49,6 @@ public final class UndoTable {
             .mapToObj(exponent -> "?" + ", ?".repeat((1 << exponent) - 1))
             .map(list -> " WHERE transaction_id IN (" + list + ") AND payload IS NOT NULL")
             .toList();
-  }
-
-  /** Returns whether {@link #insertRecord} also commits, so that its failure may be a commit's. */
-  public boolean commitsWithRecord(Session session) {
-    return dialect.canCommitWithUndo() && session.commitsByAutoCommit();
   }
 
   /**
@@ -71,11 +67,11 @@ public final class UndoTable {
               + dialect.getMaxUndoPayloadBytes(),
           "22001");
     }
-    boolean commits = commitsWithRecord(session);
+    UndoCommit commit = session.getUndoCommit();
     session.executeUpdate(
         new SqlBuilder(
-                commits || !checks.isEmpty()
-                    ? dialect.getInsertUndoSql(checks, commits)
+                commit != UndoCommit.NONE || !checks.isEmpty()
+                    ? dialect.getInsertUndoSql(checks, commit)
                     : uncheckedInsertSql)
             .addLong(transactionId)
             .addLong(branchId)

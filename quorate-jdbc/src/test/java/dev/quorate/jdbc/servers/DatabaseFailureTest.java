@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Branches whose database connection fails. The failures are injected around a SQLite pool. */
 final class DatabaseFailureTest {
   private static final String UPDATE = "UPDATE stock SET quantity = 0 WHERE id = 1";
+  private static final String OUTAGE_MESSAGE = "The database is unreachable: Connection refused";
 
   private final AtomicBoolean refusesConnections = new AtomicBoolean();
   private final AtomicBoolean isPoolExhaustedOnce = new AtomicBoolean();
@@ -65,12 +66,15 @@ final class DatabaseFailureTest {
       createWait().until(() -> TestCluster.readStatus(database.getName()).lockCount() == 0);
       connection.setAutoCommit(false);
       assertThatThrownBy(() -> executeSql(connection, UPDATE))
-          .hasMessage("The database is unreachable: Connection refused");
+          .hasMessage(OUTAGE_MESSAGE);
       assertThat(TestCluster.readStatus(database.getName()).lockCount()).isZero();
     }
     refusesConnections.set(false);
     createWait()
-        .ignoreExceptionsInstanceOf(SQLTransientConnectionException.class)
+        .ignoreExceptionsMatching(
+            failure ->
+                failure instanceof SQLTransientConnectionException
+                    && OUTAGE_MESSAGE.equals(failure.getMessage()))
         .untilAsserted(this::commitUpdate);
   }
 

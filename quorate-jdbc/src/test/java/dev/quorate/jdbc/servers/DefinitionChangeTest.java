@@ -58,6 +58,25 @@ final class DefinitionChangeTest extends EngineTest {
         });
   }
 
+  /** MySQL's undo procedure runs only the first 32 probes of a connection. */
+  @Test
+  void newTriggerIsRefusedOnConnectionWithManyTables() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          for (int index = 0; index < 34; index++) {
+            database.execute("CREATE TABLE part_" + index + " (id INT PRIMARY KEY)");
+            executeSql(connection, "INSERT INTO part_" + index + " VALUES (1)");
+          }
+          createTrigger("part_33", "INSERT");
+          assertThatThrownBy(() -> executeSql(connection, "INSERT INTO part_33 VALUES (2)"))
+              .hasMessageContaining("audit_part_33");
+        });
+    wrapped.rollBack(transaction);
+    assertThat(database.dumpTable("ledger")).isEmpty();
+  }
+
   @Test
   void newTriggerOfCascadeTargetIsRefused() throws Exception {
     createLine("id", "ON DELETE CASCADE");

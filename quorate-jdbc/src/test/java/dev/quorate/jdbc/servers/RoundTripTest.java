@@ -23,7 +23,7 @@ class RoundTripTest {
 
   @ParameterizedTest(name = "{0}, autocommit in the pool: {1}")
   @MethodSource("listCases")
-  void singleRowUpdateTakesFour(Engine engine, boolean isPoolAutoCommit) throws Exception {
+  void singleRowUpdateStaysWithinItsBudget(Engine engine, boolean isPoolAutoCommit) throws Exception {
     ScratchDatabase database = new ScratchDatabase(engine);
     database.execute(
         "CREATE TABLE stock (id BIGINT PRIMARY KEY, quantity INT, note VARCHAR(20))",
@@ -60,10 +60,11 @@ class RoundTripTest {
 
       // Leaving autocommit mode costs a round trip, which only MariaDB's own driver can recover.
       boolean switchesMode = isPoolAutoCommit && engine.isMysqlFamily() && engine != Engine.MARIADB;
+      boolean mergesCommit = !isPoolAutoCommit && engine == Engine.MARIADB;
       // The minimum excludes catalog queries and the pool's validation of an idle connection.
       assertThat(Collections.min(counts))
           .as("round trips %s", counts)
-          .isEqualTo(switchesMode ? 5 : 4);
+          .isEqualTo(4 + (switchesMode ? 1 : 0) - (mergesCommit ? 1 : 0));
     }
   }
 }

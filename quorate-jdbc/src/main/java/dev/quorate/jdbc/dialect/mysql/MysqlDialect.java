@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.mysql;
 
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.DefinitionProbes;
@@ -168,17 +169,22 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
-  public String getInsertUndoSql(Checks checks, boolean commits) {
+  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     if (!settings.isMariadb()) {
       return insertUndoPrefix + MysqlProbes.computeMask(checks) + ")";
     }
     return MysqlProbes.beginCompoundStatement(checks)
         .append(insertUndoPrefix)
-        .append(commits ? "; SET autocommit = 1; END" : "; END")
+        .append(
+            switch (commit) {
+              case NONE -> "; END";
+              case COMMIT -> "; COMMIT; END";
+              case ENABLE_AUTOCOMMIT -> "; SET autocommit = 1; END";
+            })
         .toString();
   }
 
-  /** Connector/J would gain nothing: it sends SET autocommit even if the mode is unchanged. */
+  /** Connector/J would gain nothing: it ignores the server's status and commits again. */
   @Override
   public boolean canCommitWithUndo() {
     return settings.isMariadb() && settings.usesMariadbDriver();

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
@@ -188,7 +189,7 @@ final class PostgresqlDialect implements Dialect {
 
   /** The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. */
   @Override
-  public String getInsertUndoSql(Checks checks, boolean commits) {
+  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     return "INSERT INTO "
         + undoTable
         + " (transaction_id, branch_id, payload, sequence_number)"

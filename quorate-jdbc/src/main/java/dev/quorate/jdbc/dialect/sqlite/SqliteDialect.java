@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.sqlite;
 
+import dev.quorate.jdbc.dialect.UndoCommit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.dialect.Column;
@@ -186,7 +187,7 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public String getInsertUndoSql(Checks checks, boolean commits) {
+  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     return "INSERT INTO main.quorate_undo (transaction_id, branch_id, sequence_number, payload)"
         + " VALUES (?1, ?2, (SELECT coalesce(max(sequence_number), 0) + 1 FROM main.quorate_undo"
         + " WHERE transaction_id = ?1), ?3)";
