@@ -191,6 +191,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, Aut
 
   private static RetainedSession retainSession(SessionSource sessions) throws SQLException {
     Session session = sessions.openSession();
+    session.expectManyTransactions();
     try {
       return new RetainedSession(
           session,

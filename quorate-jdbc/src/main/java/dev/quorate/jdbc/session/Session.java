@@ -44,6 +44,7 @@ public final class Session implements AutoCloseable {
   private final @Nullable StatementCache statementCache;
   private final WrittenTables writtenTables;
   private final boolean isPoolAutoCommit;
+  private boolean commitsByAutoCommit;
   private boolean isAutoCommit;
   private State state = State.IDLE;
   private int queryTimeoutSeconds;
@@ -58,6 +59,7 @@ public final class Session implements AutoCloseable {
     writtenTables = new WrittenTables(this, dialect);
     isPoolAutoCommit = connection.getAutoCommit();
     isAutoCommit = isPoolAutoCommit;
+    commitsByAutoCommit = isPoolAutoCommit;
   }
 
   public Dialect getDialect() {
@@ -88,6 +90,11 @@ public final class Session implements AutoCloseable {
 
   public boolean isWriting() {
     return state == State.WRITING;
+  }
+
+  /** Stays out of autocommit mode between transactions, which saves MySQL a round trip in each. */
+  public void expectManyTransactions() {
+    commitsByAutoCommit = false;
   }
 
   /** Begins a transaction unless one is open. */
@@ -138,7 +145,7 @@ public final class Session implements AutoCloseable {
     if (!dialect.canCommitWithUndo()) {
       return UndoCommit.NONE;
     }
-    return isPoolAutoCommit ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
+    return commitsByAutoCommit ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
   }
 
   /** Commits the open transaction, if any. After a failure the caller must roll back. */
@@ -147,7 +154,7 @@ public final class Session implements AutoCloseable {
       return;
     } else if (singleWriter != null) {
       executeUpdate(new SqlBuilder("COMMIT"));
-    } else if (isPoolAutoCommit) {
+    } else if (commitsByAutoCommit) {
       // Restoring the pool's mode commits, which saves MySQL a round trip.
       setAutoCommit(true);
     } else {

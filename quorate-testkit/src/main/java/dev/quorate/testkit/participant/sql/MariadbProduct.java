@@ -1,5 +1,6 @@
 package dev.quorate.testkit.participant.sql;
 
+import java.sql.DriverManager;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.workload.Table;
 import java.sql.Connection;
@@ -12,6 +13,17 @@ final class MariadbProduct implements SqlProduct {
   @Override
   public String getDialectName() {
     return "mariadb";
+  }
+
+  @Override
+  public Connection openConnection(String jdbcUrl, DatabaseSync sync, boolean isExclusive)
+      throws SQLException {
+    return DriverManager.getConnection(jdbcUrl + "&useServerPrepStmts=true");
+  }
+
+  @Override
+  public boolean isPoolAutoCommit() {
+    return false;
   }
 
   @Override

@@ -154,6 +154,7 @@ public final class ServiceHost implements ParticipantHost {
     config.setDataSource(connections);
     config.setPoolName(identity.name().value());
     config.setMaximumPoolSize(database.getProduct().getPoolSize());
+    config.setAutoCommit(database.getProduct().isPoolAutoCommit());
     config.setConnectionTimeout(POOL_TIMEOUT_MS);
     HikariDataSource pool = new HikariDataSource(config);
     pools.add(pool);

@@ -116,6 +116,7 @@ final class SqlInstance implements AutoCloseable {
     try (var _ = TransactionContext.forTransaction(call.transactionId()).bind();
         Connection connection = dataSource.getConnection()) {
       if (call.write().rows().size() == 1 && commitDelayUs == 0 && !call.isProbe()) {
+        connection.setAutoCommit(true);
         return table.executeWrite(connection, call.write());
       }
       connection.setAutoCommit(false);

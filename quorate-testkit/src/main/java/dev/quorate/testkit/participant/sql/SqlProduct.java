@@ -36,6 +36,11 @@ sealed interface SqlProduct permits SqliteProduct, PostgresqlProduct, MariadbPro
     return 16;
   }
 
+  /** Returns the mode of the pool. Leaving autocommit mode costs some databases a round trip. */
+  default boolean isPoolAutoCommit() {
+    return true;
+  }
+
   /** Quotes a workload's table name, which contains no quote characters. */
   default String quoteTable(Table table) {
     return '"' + table.name() + '"';
