@@ -38,7 +38,9 @@ final class ConflictTest extends EngineTest {
             "after: {id=1, quantity=9}",
             "current: {id=1, quantity=50}");
     assertThat(readStock()).containsExactly("1,50,1", "3,30,2");
-    assertThat(wrapped.readStatus().lockCount()).isEqualTo(2);
+    // On MariaDB a delete also locks its key as a value that a new foreign key could reference.
+    assertThat(wrapped.readStatus().lockCount())
+        .isEqualTo(engine.getDialectName().equals("mariadb") ? 3 : 2);
   }
 
   @Test
