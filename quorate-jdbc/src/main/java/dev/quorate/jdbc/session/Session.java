@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.session;
 
-import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.SingleWriter;
+import dev.quorate.jdbc.dialect.UndoCommit;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

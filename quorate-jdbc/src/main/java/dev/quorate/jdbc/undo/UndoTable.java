@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.undo;
 
-import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;

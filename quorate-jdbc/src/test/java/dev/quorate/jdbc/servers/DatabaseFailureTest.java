@@ -65,8 +65,7 @@ final class DatabaseFailureTest {
         Connection connection = dataSource.getConnection()) {
       createWait().until(() -> TestCluster.readStatus(database.getName()).lockCount() == 0);
       connection.setAutoCommit(false);
-      assertThatThrownBy(() -> executeSql(connection, UPDATE))
-          .hasMessage(OUTAGE_MESSAGE);
+      assertThatThrownBy(() -> executeSql(connection, UPDATE)).hasMessage(OUTAGE_MESSAGE);
       assertThat(TestCluster.readStatus(database.getName()).lockCount()).isZero();
     }
     refusesConnections.set(false);

@@ -23,7 +23,8 @@ class RoundTripTest {
 
   @ParameterizedTest(name = "{0}, autocommit in the pool: {1}")
   @MethodSource("listCases")
-  void singleRowUpdateStaysWithinItsBudget(Engine engine, boolean isPoolAutoCommit) throws Exception {
+  void singleRowUpdateStaysWithinItsBudget(Engine engine, boolean isPoolAutoCommit)
+      throws Exception {
     ScratchDatabase database = new ScratchDatabase(engine);
     database.execute(
         "CREATE TABLE stock (id BIGINT PRIMARY KEY, quantity INT, note VARCHAR(20))",

@@ -20,7 +20,7 @@ final class FunctionCallsTest {
           SELECT * FROM (t JOIN u USING (id, code)) LEFT JOIN v ON f(a, b), w    | t u v w | f
           SELECT (SELECT max(a) FROM t), extract(YEAR FROM b) FROM s.f(c, d), u  | t u     | max extract f
           SELECT * FROM t USE INDEX FOR ORDER BY (i), u                          | t u     | BY
-          SELECT * FROM f() WITH ORDINALITY, ONLY t, LATERAL (TABLE u) x         | t u     | f
+          SELECT * FROM f() WITH ORDINALITY, ONLY t, LATERAL (TABLE u) x         | ONLY t u | f LATERAL
           SELECT * FROM t JOIN u ON a = b AT TIME ZONE c, v FOR UPDATE OF t      | t u v   | ''
           WITH c AS (SELECT * FROM t), d AS (SELECT 1) SELECT * FROM c           | t c     | ''
           UPDATE t, u SET a = 1, b = 2 WHERE a IS DISTINCT FROM b                | t u     | ''

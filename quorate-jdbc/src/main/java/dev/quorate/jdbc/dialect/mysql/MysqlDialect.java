@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.dialect.mysql;
 
-import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.DefinitionProbes;
@@ -13,6 +12,7 @@ import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.dialect.sqlite;
 
-import dev.quorate.jdbc.dialect.UndoCommit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.dialect.Column;
@@ -14,6 +13,7 @@ import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;

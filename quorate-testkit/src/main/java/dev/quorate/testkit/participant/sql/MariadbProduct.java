@@ -1,9 +1,9 @@
 package dev.quorate.testkit.participant.sql;
 
-import java.sql.DriverManager;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.workload.Table;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 
 /** MariaDB. The audit context lives in user variables. */
