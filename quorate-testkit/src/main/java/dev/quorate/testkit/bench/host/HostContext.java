@@ -33,8 +33,10 @@ public record HostContext(
           "-XX:+PerfDisableSharedMem",
           "-XX:InitialRAMPercentage=1",
           "-XX:MaxRAMPercentage=40",
-          "-XX:+IgnoreUnrecognizedVMOptions",
-          "-XX:+UseTransparentHugePages");
+          // First touches of memory stall threads, so the heap grows only for live data.
+          "-XX:GCTimeRatio=2",
+          "-XX:NewSize=256m",
+          "-Dio.netty.leakDetection.level=disabled");
 
   public OutputDirectory getOutput() {
     return new OutputDirectory(workspace.getDirectory());

@@ -28,10 +28,12 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
     return Math.max(1, serviceProcessCount);
   }
 
-  /** The event loops of a service process, which also run the branches on SQLite. */
-  int computeServiceThreadCount(int instanceCount) {
-    return Math.max(
-        1, Math.min(instanceCount / 16, countProcessors() / 2 / computeServiceProcessCount()));
+  /** Returns the number of event loops of a service process. */
+  int computeServiceThreadCount(int instanceCount, boolean runsBranchesOnLoops) {
+    return runsBranchesOnLoops
+        ? Math.max(
+            1, Math.min(instanceCount / 6, countProcessors() / 2 / computeServiceProcessCount()))
+        : Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
   }
 
   /** Few, busy carriers of virtual threads sleep less. See journal/sqlite-stand-in.md. */

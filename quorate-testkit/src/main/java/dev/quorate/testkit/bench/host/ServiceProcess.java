@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.server.config.Address;
+import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.bench.worker.ServiceControl;
 import dev.quorate.testkit.bench.worker.ServiceMain;
 import dev.quorate.testkit.cluster.ManagedProcess;
@@ -13,6 +14,7 @@ import dev.quorate.testkit.cluster.Ports;
 import dev.quorate.testkit.fault.InstanceState;
 import dev.quorate.testkit.fault.Liveness;
 import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.participant.sql.DatabaseSync;
 import dev.quorate.testkit.participant.sql.ServiceHostSpec;
 import dev.quorate.testkit.workload.Fault;
 import dev.quorate.testkit.workload.FaultKind;
@@ -75,12 +77,17 @@ final class ServiceProcess {
   /** Starts a new incarnation at a new address, and returns that address by instance index. */
   synchronized Map<Integer, Address> startInstances() {
     Address address = Ports.allocateAddress(context.plan().name());
+    boolean runsBranchesOnLoops =
+        context.spec().participants() == ParticipantKind.SQLITE
+            && context.spec().settings().sync() == DatabaseSync.NORMAL;
     incarnation++;
     process
         .startProcess()
         .startInstances(
             context.createWorkerSpec(
-                context.tuning().computeServiceThreadCount(instanceIndexes.size())),
+                context
+                    .tuning()
+                    .computeServiceThreadCount(instanceIndexes.size(), runsBranchesOnLoops)),
             new ServiceHostSpec(
                 process.getName() + "-" + incarnation,
                 instanceIndexes,

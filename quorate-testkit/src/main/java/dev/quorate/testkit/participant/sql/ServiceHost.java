@@ -19,7 +19,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -74,9 +73,10 @@ public final class ServiceHost implements ParticipantHost {
     Map<Catalog.Database, List<Catalog.Instance>> instancesByDatabase =
         spec.instanceIndexes().stream()
             .map(catalog::getInstance)
-            .collect(
-                Collectors.groupingBy(
-                    Catalog.Instance::database, LinkedHashMap::new, Collectors.toList()));
+            .collect(Collectors.groupingBy(Catalog.Instance::database));
+    Map<Catalog.Database, Integer> loopIndexes =
+        LoopAssignment.assignLoops(
+            catalog.getWorkload(), instancesByDatabase.keySet(), clientFactories.size());
     for (var entry : instancesByDatabase.entrySet()) {
       int databaseIndex = entry.getKey().index();
       String jdbcUrl =
@@ -85,7 +85,8 @@ public final class ServiceHost implements ParticipantHost {
       boolean isExclusive = entry.getValue().containsAll(catalog.listInstances(databaseIndex));
       SqlDatabase database =
           new SqlDatabase(catalog, databaseIndex, jdbcUrl, spec.settings(), isExclusive);
-      ClientFactory clientFactory = clientFactories.get(pools.size() % clientFactories.size());
+      ClientFactory clientFactory =
+          clientFactories.get(requireNonNull(loopIndexes.get(entry.getKey())));
       DataSource pool = openDatabase(database, entry.getKey());
       for (Catalog.Instance instance : entry.getValue()) {
         instances.put(
