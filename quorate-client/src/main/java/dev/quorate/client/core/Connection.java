@@ -9,6 +9,11 @@ public interface Connection {
   /** Sends one frame. Allowed only after the {@link Welcome}. */
   void send(RequestBatch requests);
 
+  /** Returns the network's round trip when the connection was opened, or 0 if it is unknown. */
+  default long getRoundTripNanos() {
+    return 0;
+  }
+
   /** Closes the connection. Its listener is not called again. */
   void close();
 

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
-import dev.quorate.protocol.BatchInterval;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -33,15 +32,12 @@ final class GroupSession implements LeaderTracker.Listener {
   private static final long POLL_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
-  private static final double QUIET_CALLS_PER_S = 500;
-  private static final double BUSY_CALLS_PER_S = 3_000;
-
   private final int groupId;
   private final ClientEnvironment environment;
   private final LeaderTracker tracker;
   private final Consumer<GroupSession> flushScheduler;
   private final int maxPendingCount;
-  private final BatchInterval frameInterval;
+  private final FrameInterval frameInterval;
   private final ArrayDeque<Call> unsentCalls = new ArrayDeque<>();
   private final Long2ObjectLinkedOpenHashMap<Call> sentCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final LongSet attachedResourceIds = new LongOpenHashSet();
@@ -65,8 +61,7 @@ final class GroupSession implements LeaderTracker.Listener {
     this.environment = environment;
     this.flushScheduler = flushScheduler;
     maxPendingCount = config.maxPendingRequests();
-    frameInterval =
-        new BatchInterval(config.maxBatchDelay().toNanos(), QUIET_CALLS_PER_S, BUSY_CALLS_PER_S);
+    frameInterval = new FrameInterval(config.maxBatchDelay().toNanos());
     lastUseNanos = environment.getTimeNanos();
     tracker = new LeaderTracker(groupId, config, environment, view, this);
   }
@@ -132,7 +127,10 @@ final class GroupSession implements LeaderTracker.Listener {
     } else if (nowNanos < holdUntilNanos) {
       scheduleHoldTimer(holdUntilNanos - nowNanos);
     } else {
-      holdUntilNanos = nowNanos + frameInterval.recordBatch(unsentCalls.size(), nowNanos);
+      holdUntilNanos =
+          nowNanos
+              + frameInterval.recordFrame(
+                  unsentCalls.size(), tracker.getRoundTripNanos(), nowNanos);
       while (!unsentCalls.isEmpty()) {
         tracker.send(createFrame(nowNanos));
       }

@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
@@ -23,6 +24,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final Listener listener;
 
   private @Nullable Channel channel;
+  private long roundTripNanos;
   private boolean isWelcomed;
   private boolean hasFailed;
   private boolean isClosed;
@@ -75,6 +78,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   @Override
+  public long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  @Override
   public void close() {
     isClosed = true;
     if (channel != null && channel.isRegistered()) {
@@ -85,6 +93,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+      roundTripNanos = TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt());
+    }
     if (credentials == null) {
       writeFrame(hello);
     } else {

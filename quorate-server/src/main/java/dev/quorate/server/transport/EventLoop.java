@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -35,6 +36,11 @@ final class EventLoop implements Executor {
   /** A loop that last waited longer than this is idle, and sleeps at once. */
   private static final long MAX_BUSY_WAIT_NANOS = 1_000_000;
 
+  /** The delay that batching may add to each turn, beside the round trip that a commit needs. */
+  private static final int TURNS_PER_ROUND_TRIP = 4;
+
+  private static final long MAX_TURN_INTERVAL_NANOS = 1_000_000;
+
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
   private final Consumer<Throwable> failureHandler;
@@ -45,6 +51,9 @@ final class EventLoop implements Executor {
 
   private BooleanSupplier turnFinisher = () -> false;
   private boolean isBusy;
+  private long minRoundTripNanos = Long.MAX_VALUE;
+  private long turnIntervalNanos;
+  private long turnStartNanos = System.nanoTime();
   private volatile boolean isStopping;
 
   EventLoop(String threadName, Consumer<Throwable> failureHandler) {
@@ -119,6 +128,17 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
+  /**
+   * Paces the turns by the shortest round trip to a peer. Between machines a packet costs more than
+   * a wait that is small beside that round trip. See journal/network-batching.md.
+   */
+  void recordRoundTrip(long roundTripNanos) {
+    minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+    long intervalNanos =
+        Math.min(minRoundTripNanos / TURNS_PER_ROUND_TRIP, MAX_TURN_INTERVAL_NANOS);
+    turnIntervalNanos = intervalNanos > POLL_NANOS ? intervalNanos : 0;
+  }
+
   void addChannel(FramedChannel channel) {
     channels.add(channel);
   }
@@ -139,12 +159,18 @@ final class EventLoop implements Executor {
             while (!isStopping) {
               if (hasWork) {
                 nettyLoop.run(DO_NOT_WAIT);
+              } else if (turnIntervalNanos > 0) {
+                awaitPacedInput();
               } else {
                 awaitInput();
               }
               if (!isStopping) {
                 hasWork = turnFinisher.getAsBoolean();
-                hasWork |= flushQueue.flushChannels();
+                if (turnIntervalNanos > 0) {
+                  flushQueue.flushAllChannels();
+                } else {
+                  hasWork |= flushQueue.flushChannels();
+                }
               }
             }
           });
@@ -167,6 +193,16 @@ final class EventLoop implements Executor {
     if (!hasInput && !isStopping) {
       nettyLoop.run(WAIT_FOR_INPUT);
       isBusy = System.nanoTime() - startNanos < MAX_BUSY_WAIT_NANOS;
+    }
+  }
+
+  /** Lets input accumulate until the turn interval has passed, and handles it. */
+  private void awaitPacedInput() {
+    LockSupport.parkNanos(turnStartNanos + turnIntervalNanos - System.nanoTime());
+    turnStartNanos = System.nanoTime();
+    if (nettyLoop.run(DO_NOT_WAIT) == 0 && !isStopping) {
+      nettyLoop.run(WAIT_FOR_INPUT);
+      turnStartNanos = System.nanoTime();
     }
   }
 

@@ -29,6 +29,11 @@ final class FlushQueue {
     return !peerChannels.isEmpty() || !clientChannels.isEmpty();
   }
 
+  void flushAllChannels() {
+    flushOldest(peerChannels, peerChannels.size());
+    flushOldest(clientChannels, clientChannels.size());
+  }
+
   private static void flushOldest(Queue<FramedChannel> channels, int maxCount) {
     for (int count = 0; count < maxCount && !channels.isEmpty(); count++) {
       channels.remove().flushOutput();

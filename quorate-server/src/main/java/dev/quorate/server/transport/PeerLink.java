@@ -129,6 +129,8 @@ final class PeerLink implements FrameListener {
       channel.setListener(FrameListener.IGNORE_ALL);
       channel.close("the link is idle");
       resetConnection();
+    } else if (state == State.CONNECTED) {
+      measureRoundTrip(channel.getChannel());
     }
   }
 
@@ -179,11 +181,18 @@ final class PeerLink implements FrameListener {
         .addListener(
             attempt -> {
               if (attempt.isSuccess()) {
+                measureRoundTrip(socket);
                 connecting.sendFrame(createHello());
               } else {
                 connecting.close(String.valueOf(attempt.cause().getMessage()));
               }
             });
+  }
+
+  private void measureRoundTrip(Channel socket) {
+    if (socket.isActive()) {
+      loop.recordRoundTrip(SocketProvider.readRoundTripNanos(socket));
+    }
   }
 
   private Hello createHello() {
