@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.home;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Objects;
@@ -16,7 +15,7 @@ final class TransactionIndex {
   static final int RING_LENGTH = 4_096;
 
   private final @Nullable Transaction[] ring = new Transaction[RING_LENGTH];
-  private final Long2ObjectMap<Transaction> displaced = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Transaction> displaced = new Long2ObjectOpenHashMap<>();
   private int ringCount;
 
   int getSize() {
@@ -28,6 +27,11 @@ final class TransactionIndex {
     return recent != null && recent.getId() == transactionId
         ? recent
         : displaced.get(transactionId);
+  }
+
+  /** Makes room, because adding in the order of {@link #streamTransactions} is else quadratic. */
+  void ensureCapacity(int transactionCount) {
+    displaced.ensureCapacity(transactionCount);
   }
 
   /** Adds {@code transaction}, whose id must be absent. */

@@ -50,10 +50,13 @@ public final class TransactionTable {
     this.observer = observer;
   }
 
-  /** Adds a transaction that was read from a snapshot. */
-  public void restore(Transaction transaction) {
-    addTransaction(transaction);
-    undecidedCount += transaction.isDecided() ? 0 : 1;
+  /** Adds all transactions that were read from a snapshot. */
+  public void restoreTransactions(List<Transaction> restored) {
+    transactions.ensureCapacity(restored.size());
+    for (Transaction transaction : restored) {
+      addTransaction(transaction);
+      undecidedCount += transaction.isDecided() ? 0 : 1;
+    }
   }
 
   /** Moves to the term and the time of the next log entry. */

@@ -14,7 +14,6 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -34,8 +33,8 @@ public final class Resource {
   private final long id;
   private final LockTable locks = new LockTable();
   private final WaitQueues queues = locks.getQueues();
-  private final Long2ObjectMap<Open> open = new Long2ObjectOpenHashMap<>(64);
-  private final Long2ObjectMap<Pending> pending = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Open> open = new Long2ObjectOpenHashMap<>(64);
+  private final Long2ObjectOpenHashMap<Pending> pending = new Long2ObjectOpenHashMap<>();
   private final LongSortedSet parkedIds = new LongRBTreeSet();
   private final LongQueue cleanupQueue;
   private final LongQueue barrierCleanupQueue;
@@ -59,8 +58,18 @@ public final class Resource {
     this.observer = observer;
   }
 
-  /** Adds a participation that was read from a snapshot, with its locks. */
-  public void restore(Participation participation) {
+  /**
+   * Adds all participations that were read from a snapshot, with their locks. They are in the order
+   * of a hash table, in which filling another one takes quadratic time unless it is sized first.
+   */
+  public void restoreParticipations(List<Participation> participations) {
+    int openCount = (int) participations.stream().filter(Open.class::isInstance).count();
+    open.ensureCapacity(openCount);
+    pending.ensureCapacity(participations.size() - openCount);
+    participations.forEach(this::restoreParticipation);
+  }
+
+  private void restoreParticipation(Participation participation) {
     long transactionId = participation.transactionId();
     locks.lock(transactionId, participation.writeKeys());
     locks.reserve(transactionId, participation.reservationKeys());

@@ -4,12 +4,18 @@ import dev.quorate.coordinator.format.SnapshotHeader;
 import dev.quorate.coordinator.format.SnapshotPage;
 import dev.quorate.coordinator.format.StoredOutcomeSegment;
 import dev.quorate.coordinator.format.StoredResource;
+import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.ResourceName;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Builds a new {@link GroupState} from what a {@link SnapshotWriter} wrote. */
 public final class SnapshotReader {
@@ -40,20 +46,29 @@ public final class SnapshotReader {
     GroupState state = new GroupState(table);
     header.getConflictResolutionsList().forEach(state::addConflictResolution);
 
+    List<Transaction> transactions = new ArrayList<>();
+    Map<Resource, List<Participation>> participationsByResource = new LinkedHashMap<>();
     Resource resource = null;
     for (SnapshotPage page = readPage(input); !page.getIsLast(); page = readPage(input)) {
       for (StoredOutcomeSegment segment : page.getOutcomeSegmentsList()) {
         table.getOutcomes().addSegment(SnapshotRecords.decode(segment));
       }
-      page.getTransactionsList().forEach(stored -> table.restore(SnapshotRecords.decode(stored)));
+      page.getTransactionsList()
+          .forEach(stored -> transactions.add(SnapshotRecords.decode(stored)));
       if (page.hasResource()) {
         resource = createResource(page.getResource());
         state.addResource(resource);
       }
       if (resource != null) {
-        restoreResourcePage(resource, page);
+        List<Participation> participations =
+            participationsByResource.computeIfAbsent(resource, _ -> new ArrayList<>());
+        page.getParticipationsList()
+            .forEach(each -> participations.add(SnapshotRecords.decode(each)));
+        restoreQueues(resource, page);
       }
     }
+    table.restoreTransactions(transactions);
+    participationsByResource.forEach(Resource::restoreParticipations);
     return state;
   }
 
@@ -65,8 +80,7 @@ public final class SnapshotReader {
         stored.getBarrierCleanupPosition());
   }
 
-  private static void restoreResourcePage(Resource resource, SnapshotPage page) {
-    page.getParticipationsList().forEach(each -> resource.restore(SnapshotRecords.decode(each)));
+  private static void restoreQueues(Resource resource, SnapshotPage page) {
     page.getWaitersList().forEach(each -> resource.restore(SnapshotRecords.decode(each)));
     page.getCleanupElementsList().forEach(resource.getCleanupQueue()::add);
     page.getBarrierCleanupElementsList().forEach(resource.getBarrierCleanupQueue()::add);

@@ -1,0 +1,53 @@
+package dev.quorate.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.UndoOrder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LargeSnapshotTest {
+  /** Just below the count at which a hash table doubles, which is the worst case for clustering. */
+  private static final int PENDING_COUNT = 780_000;
+
+  private static final long[] NONE = {};
+
+  /** Compares CPU times, so that neither the machine's speed nor its load decides. */
+  @Test
+  void readingABacklogCostsAboutAsMuchAsBuildingAndWritingIt() throws IOException {
+    long startNanos = getThreadCpuNanos();
+    GroupState state = new GroupState(0);
+    Resource resource = state.prepareResource(new ResourceName("ledger"));
+    state.addResource(resource);
+    SplittableRandom random = new SplittableRandom(1);
+    resource.restoreParticipations(
+        Stream.generate(() -> createUndo(random.nextLong(1, Long.MAX_VALUE)))
+            .limit(PENDING_COUNT)
+            .toList());
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    new SnapshotWriter(state).writeTo(output);
+    long writtenNanos = getThreadCpuNanos();
+
+    GroupState restored = SnapshotReader.read(0, new ByteArrayInputStream(output.toByteArray()));
+
+    assertThat(getThreadCpuNanos() - writtenNanos).isLessThan(5 * (writtenNanos - startNanos));
+    assertThat(restored.findResource(resource.getId()).copyPendingIds()).hasSize(PENDING_COUNT);
+  }
+
+  private static Participation createUndo(long transactionId) {
+    return new Participation.Pending(
+        transactionId, NONE, NONE, NONE, false, 1, NONE, UndoOrder.Mode.VERIFY, null);
+  }
+
+  private static long getThreadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+}
