@@ -47,12 +47,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
   }
 
   @Override
-  int estimateSizeBytes() {
-    return BASE_SIZE_BYTES + writeKeys.estimateSizeBytes() + reservationKeys.estimateSizeBytes();
-  }
-
-  @Override
-  void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
     branch.handleAcquireSent();
     AcquireRequest.Builder request =
         AcquireRequest.newBuilder()
@@ -68,7 +63,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
       long remainingMs = waitMs - NANOSECONDS.toMillis(nowNanos - getStartNanos());
       request.setWaitMs((int) Math.max(1, remainingMs));
     }
-    batch.addAcquires(request);
+    frame.addRequest(RequestBatch.ACQUIRES_FIELD_NUMBER, request.build());
   }
 
   @Override

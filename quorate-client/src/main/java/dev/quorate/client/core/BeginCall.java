@@ -46,12 +46,14 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
 
   /** The timeout counts from the caller's begin, so a delayed request does not extend it. */
   @Override
-  void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
     long remainingMs = timeoutMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos());
-    batch.addBegins(
+    frame.addRequest(
+        RequestBatch.BEGINS_FIELD_NUMBER,
         BeginRequest.newBuilder()
             .setRequestId(requestId)
-            .setTimeoutMs((int) Math.max(1, remainingMs)));
+            .setTimeoutMs((int) Math.max(1, remainingMs))
+            .build());
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.quorate.client.core;
 
 import dev.quorate.protocol.wire.Reply;
-import dev.quorate.protocol.wire.RequestBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +10,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Call implements Task {
   static final long NO_TIMEOUT = Long.MAX_VALUE;
 
-  /** An upper bound for a request without keys or text. */
-  static final int BASE_SIZE_BYTES = 64;
-
   private final int groupId;
   private final long timeoutNanos;
   private long startNanos;
+  private long requestId;
 
   Call(int groupId, long timeoutNanos) {
     this.groupId = groupId;
@@ -33,17 +30,13 @@ abstract class Call implements Task {
     dispatcher.getSession(groupId).submit(this, nowNanos);
   }
 
-  abstract void addTo(RequestBatch.Builder batch, long requestId, long nowNanos);
+  abstract void addTo(RequestFrame frame, long requestId, long nowNanos);
 
   abstract void handleReply(Reply reply);
 
   /** Returns the resource that the connection must attach before it sends this call. */
   @Nullable ResourceRoute getResource() {
     return null;
-  }
-
-  int estimateSizeBytes() {
-    return BASE_SIZE_BYTES;
   }
 
   /** Returns whether the leader may leave the call unanswered indefinitely. */
@@ -54,6 +47,15 @@ abstract class Call implements Task {
   /** Returns whether a closing client waits for the reply. */
   boolean isAwaitedOnClose() {
     return false;
+  }
+
+  /** Returns the id under which the call was last sent. */
+  final long getRequestId() {
+    return requestId;
+  }
+
+  final void setRequestId(long requestId) {
+    this.requestId = requestId;
   }
 
   final long getStartNanos() {

@@ -21,17 +21,14 @@ final class CheckLocksCall extends FutureCall<Boolean> {
   }
 
   @Override
-  int estimateSizeBytes() {
-    return BASE_SIZE_BYTES + keys.estimateSizeBytes();
-  }
-
-  @Override
-  void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
-    batch.addLockChecks(
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    frame.addRequest(
+        RequestBatch.LOCK_CHECKS_FIELD_NUMBER,
         CheckLocksRequest.newBuilder()
             .setRequestId(requestId)
             .setResourceId(resource.id())
-            .addAllKeys(keys.values()));
+            .addAllKeys(keys.values())
+            .build());
   }
 
   @Override

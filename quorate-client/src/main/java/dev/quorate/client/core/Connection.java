@@ -3,11 +3,15 @@ package dev.quorate.client.core;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Welcome;
+import java.nio.ByteBuffer;
 
 /** An ordered stream of frames to one node. All calls, in both directions, are on the loop. */
 public interface Connection {
-  /** Sends one frame. Allowed only after the {@link Welcome}. */
-  void send(RequestBatch requests);
+  /**
+   * Sends an encoded {@link RequestBatch} as one frame. The buffer is valid only during the call.
+   * Allowed only after the {@link Welcome}.
+   */
+  void send(ByteBuffer requests);
 
   /** Returns the network's round trip when the connection was opened, or 0 if it is unknown. */
   default long getRoundTripNanos() {

@@ -68,13 +68,13 @@ final class DecideCall extends FutureCall<Void> {
   }
 
   @Override
-  void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
     DecideRequest.Builder request =
         DecideRequest.newBuilder().setRequestId(requestId).setTransactionId(transactionId);
     if (rollbackCause != null) {
       request.setRollbackCause(rollbackCause);
     }
-    batch.addDecides(request);
+    frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());
   }
 
   @Override

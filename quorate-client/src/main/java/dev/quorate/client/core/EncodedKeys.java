@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 record EncodedKeys(List<ByteString> values, int maxKeyBytes) {
   static final EncodedKeys EMPTY = new EncodedKeys(List.of(), 0);
 
-  /** The tag and the length of a key in a request. */
-  private static final int KEY_HEADER_BYTES = 3;
-
   static EncodedKeys copyOf(Collection<LockKey> keys) {
     if (keys.isEmpty()) {
       return EMPTY;
@@ -45,9 +42,5 @@ record EncodedKeys(List<ByteString> values, int maxKeyBytes) {
           "A key has " + keyBytes + " bytes, and the limit is " + Limits.MAX_KEY_BYTES);
     }
     return null;
-  }
-
-  int estimateSizeBytes() {
-    return values.size() * (maxKeyBytes + KEY_HEADER_BYTES);
   }
 }

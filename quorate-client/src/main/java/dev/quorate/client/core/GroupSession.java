@@ -10,11 +10,9 @@ import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,11 +36,16 @@ final class GroupSession implements LeaderTracker.Listener {
   private final Consumer<GroupSession> flushScheduler;
   private final int maxPendingCount;
   private final FrameInterval frameInterval;
+
+  /** The calls that wait for an available leader. */
   private final ArrayDeque<Call> unsentCalls = new ArrayDeque<>();
-  private final Long2ObjectLinkedOpenHashMap<Call> sentCalls = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Includes the calls in {@link #frame}, which is empty unless a leader is connected. */
+  private final SentCalls sentCalls = new SentCalls();
+
+  private final RequestFrame frame = new RequestFrame();
   private final LongSet attachedResourceIds = new LongOpenHashSet();
 
-  private long lastRequestId;
   private long connectionEpoch;
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
   private long holdUntilNanos;
@@ -80,7 +83,7 @@ final class GroupSession implements LeaderTracker.Listener {
   }
 
   int getPendingCount() {
-    return unsentCalls.size() + sentCalls.size();
+    return unsentCalls.size() + sentCalls.getCallCount();
   }
 
   /**
@@ -96,62 +99,60 @@ final class GroupSession implements LeaderTracker.Listener {
               "Group " + groupId + " has maxPendingRequests = " + maxPendingCount + " unanswered"));
       return;
     }
-    unsentCalls.add(call);
+    if (unsentCalls.isEmpty() && tracker.isAvailable()) {
+      addToFrame(call, nowNanos);
+    } else {
+      unsentCalls.add(call);
+    }
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
     lastUseNanos = nowNanos;
     scheduleFlush();
   }
 
   boolean hasCall(Predicate<Call> predicate) {
-    return sentCalls.values().stream().anyMatch(predicate)
-        || unsentCalls.stream().anyMatch(predicate);
+    return sentCalls.hasCall(predicate) || unsentCalls.stream().anyMatch(predicate);
   }
 
   /** Removes and returns the matching calls, oldest first. Later replies to them are ignored. */
   List<Call> removeCalls(Predicate<Call> predicate) {
-    List<Call> removedCalls = new ArrayList<>();
-    Predicate<Call> collector = call -> predicate.test(call) && removedCalls.add(call);
-    sentCalls.values().removeIf(collector);
-    unsentCalls.removeIf(collector);
+    List<Call> removedCalls = sentCalls.removeCalls(predicate);
+    unsentCalls.removeIf(call -> predicate.test(call) && removedCalls.add(call));
     return removedCalls;
   }
 
   void flush(long nowNanos) {
     isFlushScheduled = false;
-    if (unsentCalls.isEmpty()) {
-      return;
-    }
-    if (!tracker.isAvailable()) {
+    if (tracker.isAvailable()) {
+      while (!unsentCalls.isEmpty()) {
+        addToFrame(unsentCalls.remove(), nowNanos);
+      }
+    } else if (!unsentCalls.isEmpty()) {
       // Writing to a suspected leader would grow the socket's queue without a bound.
       tracker.searchForLeader(nowNanos);
-    } else if (nowNanos < holdUntilNanos) {
+    }
+    if (frame.getRequestCount() == 0) {
+      return;
+    }
+    if (nowNanos < holdUntilNanos) {
       scheduleHoldTimer(holdUntilNanos - nowNanos);
     } else {
-      holdUntilNanos =
-          nowNanos
-              + frameInterval.recordFrame(
-                  unsentCalls.size(), tracker.getRoundTripNanos(), nowNanos);
-      while (!unsentCalls.isEmpty()) {
-        tracker.send(createFrame(nowNanos));
-      }
+      sendFrame(nowNanos);
     }
   }
 
   void tick(long nowNanos) {
     tracker.tick(nowNanos);
+    sentCalls.shrinkSlots();
     if (nowNanos >= earliestDeadlineNanos) {
       expireCalls(nowNanos);
     }
     if (getPendingCount() > 0) {
       lastUseNanos = nowNanos;
-      tracker.pingIfSilent(
-          nowNanos,
-          hasCall(call -> !call.isLongPoll()) ? PING_INTERVAL_NANOS : POLL_PING_INTERVAL_NANOS);
+      pingIfSilent(nowNanos);
       tracker.searchForLeader(nowNanos);
     } else if (nowNanos - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
       lastUseNanos = nowNanos;
       tracker.disconnect();
-      sentCalls.trim();
     }
   }
 
@@ -166,9 +167,8 @@ final class GroupSession implements LeaderTracker.Listener {
   public void handleDisconnected() {
     connectionEpoch++;
     attachedResourceIds.clear();
-    while (!sentCalls.isEmpty()) {
-      unsentCalls.addFirst(sentCalls.removeLast());
-    }
+    frame.clear();
+    unsentCalls.addAll(removeCalls(call -> true));
     scheduleFlush();
   }
 
@@ -184,30 +184,44 @@ final class GroupSession implements LeaderTracker.Listener {
     scheduleFlush();
   }
 
+  private void pingIfSilent(long nowNanos) {
+    long silenceNanos = tracker.measureSilenceNanos(nowNanos);
+    if (silenceNanos >= POLL_PING_INTERVAL_NANOS
+        || (silenceNanos >= PING_INTERVAL_NANOS && hasCall(call -> !call.isLongPoll()))) {
+      tracker.sendPing();
+    }
+  }
+
   private void completeCall(long requestId, Reply reply) {
-    Call call = sentCalls.remove(requestId);
+    Call call = sentCalls.removeCall(requestId);
     if (call != null) {
       call.handleReply(reply);
     }
   }
 
-  private RequestBatch createFrame(long nowNanos) {
-    RequestBatch.Builder frame = RequestBatch.newBuilder();
-    for (int sizeBytes = 0; sizeBytes < TARGET_FRAME_BYTES && !unsentCalls.isEmpty(); ) {
-      Call call = unsentCalls.remove();
-      ResourceRoute resource = call.getResource();
-      if (resource != null && attachedResourceIds.add(resource.id())) {
-        // Its reply is ignored: if it is refused, so is every call that names the resource.
-        frame.addAttaches(
-            AttachRequest.newBuilder()
-                .setRequestId(++lastRequestId)
-                .setResourceName(resource.name().value()));
-      }
-      sentCalls.put(++lastRequestId, call);
-      call.addTo(frame, lastRequestId, nowNanos);
-      sizeBytes += call.estimateSizeBytes();
+  private void addToFrame(Call call, long nowNanos) {
+    ResourceRoute resource = call.getResource();
+    if (resource != null && attachedResourceIds.add(resource.id())) {
+      // Its reply is ignored: if it is refused, so is every call that names the resource.
+      frame.addRequest(
+          RequestBatch.ATTACHES_FIELD_NUMBER,
+          AttachRequest.newBuilder()
+              .setRequestId(sentCalls.allocateRequestId())
+              .setResourceName(resource.name().value())
+              .build());
     }
-    return frame.build();
+    call.addTo(frame, sentCalls.addCall(call), nowNanos);
+    if (frame.getSizeBytes() >= TARGET_FRAME_BYTES) {
+      sendFrame(nowNanos);
+    }
+  }
+
+  private void sendFrame(long nowNanos) {
+    holdUntilNanos =
+        nowNanos
+            + frameInterval.recordFrame(
+                frame.getRequestCount(), tracker.getRoundTripNanos(), nowNanos);
+    tracker.send(frame.takeContent());
   }
 
   private void expireCalls(long nowNanos) {
@@ -225,7 +239,9 @@ final class GroupSession implements LeaderTracker.Listener {
   }
 
   private void scheduleFlush() {
-    if (!isFlushScheduled && !unsentCalls.isEmpty()) {
+    boolean isFlushNeeded =
+        !unsentCalls.isEmpty() || (frame.getRequestCount() > 0 && !isHoldTimerScheduled);
+    if (isFlushNeeded && !isFlushScheduled) {
       isFlushScheduled = true;
       flushScheduler.accept(this);
     }

@@ -9,8 +9,8 @@ import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Redirect;
 import dev.quorate.protocol.wire.ReplyBatch;
-import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Welcome;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -119,8 +119,8 @@ final class LeaderTracker {
     return leader == null ? "no leader (" + lastFailure + ")" : "leader " + leader.address;
   }
 
-  /** Sends a frame. The caller has checked {@link #isAvailable}. */
-  void send(RequestBatch requests) {
+  /** Sends a frame on the leader connection, which must exist. */
+  void send(ByteBuffer requests) {
     if (leader == null) {
       throw new IllegalStateException("Group " + groupId + " has no leader connection");
     }
@@ -134,11 +134,16 @@ final class LeaderTracker {
     }
   }
 
-  /** Pings a leader that has been silent for {@code intervalNanos}. */
-  void pingIfSilent(long nowNanos, long intervalNanos) {
-    if (leader != null && !isPingOutstanding && nowNanos - leader.activeNanos >= intervalNanos) {
+  /** Returns the time since the leader's last frame, or 0 if no leader is connected. */
+  long measureSilenceNanos(long nowNanos) {
+    return leader == null ? 0 : nowNanos - leader.activeNanos;
+  }
+
+  /** Pings the connected leader, unless an earlier ping is unanswered. */
+  void sendPing() {
+    if (!isPingOutstanding) {
       isPingOutstanding = true;
-      send(RequestBatch.getDefaultInstance());
+      send(createPing());
     }
   }
 
@@ -177,6 +182,11 @@ final class LeaderTracker {
   void disconnect() {
     endSearch();
     closeLeader();
+  }
+
+  /** A ping is a batch without requests, whose encoding is empty. */
+  private static ByteBuffer createPing() {
+    return ByteBuffer.allocate(0);
   }
 
   /** Returns whether {@code position} is the highest so far. */
@@ -269,7 +279,7 @@ final class LeaderTracker {
       activeNanos = nowNanos;
       probes.remove(this);
       probes.add(this);
-      connection.send(RequestBatch.getDefaultInstance());
+      connection.send(createPing());
     }
 
     @Override
@@ -277,7 +287,7 @@ final class LeaderTracker {
       if (welcome.getRefusal().isEmpty()) {
         nodeId = welcome.getNodeId();
         view.updateTopology(welcome.getTopology());
-        connection.send(RequestBatch.getDefaultInstance());
+        connection.send(createPing());
       } else {
         handleClosed("refused: " + welcome.getRefusal());
       }

@@ -16,9 +16,13 @@ final class OutcomeCall extends FutureCall<Outcome> {
   }
 
   @Override
-  void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
-    batch.addOutcomeQueries(
-        OutcomeRequest.newBuilder().setRequestId(requestId).setTransactionId(transactionId));
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    frame.addRequest(
+        RequestBatch.OUTCOME_QUERIES_FIELD_NUMBER,
+        OutcomeRequest.newBuilder()
+            .setRequestId(requestId)
+            .setTransactionId(transactionId)
+            .build());
   }
 
   @Override

@@ -107,17 +107,14 @@ final class PhaseTwoPoller {
     }
 
     @Override
-    int estimateSizeBytes() {
-      return BASE_SIZE_BYTES + (report == null ? 0 : report.getSerializedSize());
-    }
-
-    @Override
-    void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
+    void addTo(RequestFrame frame, long requestId, long nowNanos) {
       // On another connection, the batch id could name a batch that was not applied.
       if (report != null && reportEpoch == session.getConnectionEpoch()) {
-        batch.addOrderReports(report);
+        frame.addRequest(RequestBatch.ORDER_REPORTS_FIELD_NUMBER, report);
       }
-      batch.addPolls(PollRequest.newBuilder().setRequestId(requestId).setResourceId(resource.id()));
+      frame.addRequest(
+          RequestBatch.POLLS_FIELD_NUMBER,
+          PollRequest.newBuilder().setRequestId(requestId).setResourceId(resource.id()).build());
     }
 
     @Override

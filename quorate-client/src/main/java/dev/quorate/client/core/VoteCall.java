@@ -33,14 +33,16 @@ final class VoteCall extends Call {
   }
 
   @Override
-  void addTo(RequestBatch.Builder batch, long requestId, long nowNanos) {
-    batch.addVotes(
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    frame.addRequest(
+        RequestBatch.VOTES_FIELD_NUMBER,
         VoteRequest.newBuilder()
             .setRequestId(requestId)
             .setResourceId(getResource().id())
             .setTransactionId(branch.getTransactionId())
             .setBranchId(branch.getBranchId())
-            .setVote(vote));
+            .setVote(vote)
+            .build());
   }
 
   @Override

@@ -1,14 +1,12 @@
 package dev.quorate.client.netty;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.core.Connection;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.ReplyBatch;
-import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Welcome;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -22,6 +20,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +72,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   @Override
-  public void send(RequestBatch requests) {
+  public void send(ByteBuffer requests) {
     writeFrame(requests);
   }
 
@@ -97,7 +96,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       roundTripNanos = TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt());
     }
     if (credentials == null) {
-      writeFrame(hello);
+      writeHello();
     } else {
       context.pipeline().addFirst(credentials.createHandler(context.alloc(), address));
     }
@@ -109,7 +108,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       if (handshake.isSuccess()) {
         TlsCredentials.verifyNodeRole(
             context.pipeline().get(SslHandler.class).engine().getSession());
-        writeFrame(hello);
+        writeHello();
       } else {
         fail("the TLS handshake failed: " + handshake.cause());
       }
@@ -158,13 +157,16 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     fail(cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause);
   }
 
-  private void writeFrame(MessageLite message) {
+  private void writeHello() {
+    writeFrame(ByteBuffer.wrap(hello.toByteArray()));
+  }
+
+  private void writeFrame(ByteBuffer frame) {
     if (channel != null && !isClosed) {
-      byte[] frame = message.toByteArray();
-      ByteBuf buffer = channel.alloc().ioBuffer(Framing.LENGTH_PREFIX_BYTES + frame.length);
+      ByteBuf buffer = channel.alloc().ioBuffer(Framing.LENGTH_PREFIX_BYTES + frame.remaining());
       var unused =
           channel.writeAndFlush(
-              buffer.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+              buffer.writeInt(frame.remaining()).writeBytes(frame), channel.voidPromise());
     }
   }
 

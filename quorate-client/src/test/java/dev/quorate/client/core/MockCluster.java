@@ -2,6 +2,7 @@ package dev.quorate.client.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ScriptedReplies;
 import dev.quorate.client.ServerAddress;
@@ -15,6 +16,7 @@ import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Topology;
 import dev.quorate.protocol.wire.Welcome;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -206,7 +208,13 @@ final class MockCluster implements ClientEnvironment {
     }
 
     @Override
-    public void send(RequestBatch requests) {
+    public void send(ByteBuffer frame) {
+      RequestBatch requests;
+      try {
+        requests = RequestBatch.parseFrom(frame);
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalArgumentException("The client sent an invalid frame", e);
+      }
       runOnNode(
           () -> {
             ReplyBatch replies = createReplies(requests);

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation.cluster;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.core.Connection;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -11,6 +12,7 @@ import dev.quorate.server.core.HelloValidator;
 import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import dev.quorate.testkit.simulation.runtime.Stream;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,13 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public void send(RequestBatch requests) {
+  public void send(ByteBuffer frame) {
+    RequestBatch requests;
+    try {
+      requests = RequestBatch.parseFrom(frame);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("The client sent an invalid frame", e);
+    }
     upstream.send(
         () -> {
           if (nodeEnd != null && nodeEnd.loop.getProcess().isAlive()) {
