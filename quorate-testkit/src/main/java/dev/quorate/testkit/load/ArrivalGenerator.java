@@ -12,6 +12,14 @@ import java.util.function.ObjLongConsumer;
 
 /** One of {@code generatorCount} equal streams of open-loop Poisson arrivals, for one thread. */
 public final class ArrivalGenerator {
+  /**
+   * A sleep costs more than planning an arrival, so from this total rate on each one lasts at least
+   * {@link #BATCHING_SLEEP_US}. The delay counts as latency, because arrivals keep their schedule.
+   */
+  private static final double BATCHING_RATE_PER_S = 20_000;
+
+  private static final long BATCHING_SLEEP_US = 250;
+
   private final Workload workload;
   private final TransactionPlanner planner;
 
@@ -40,20 +48,21 @@ public final class ArrivalGenerator {
       Phase phase = phases.get(phaseIndex);
       TrafficMix mix = new TrafficMix(workload, phase, phaseIndex);
       double ratePerS = phase.getRatePerS();
+      long minSleepUs = ratePerS >= BATCHING_RATE_PER_S ? BATCHING_SLEEP_US : 0;
       double offsetUs = phase.startMs() * 1e3 + planner.drawGapUs(ratePerS);
       for (;
           offsetUs < phase.getEndMs() * 1e3 && !isStopped.getAsBoolean();
           offsetUs += planner.drawGapUs(ratePerS)) {
         long arrivalTimeUs = startTimeUs + (long) offsetUs;
-        sleepUntil(arrivalTimeUs);
+        sleepUntil(arrivalTimeUs, minSleepUs);
         handler.accept(planner.planTransaction(mix, (long) offsetUs / 1_000), arrivalTimeUs);
       }
     }
   }
 
-  private static void sleepUntil(long timeUs) {
+  private static void sleepUntil(long timeUs, long minSleepUs) {
     for (long nowUs = HistoryClock.getTimeUs(); nowUs < timeUs; nowUs = HistoryClock.getTimeUs()) {
-      LockSupport.parkNanos((timeUs - nowUs) * 1_000);
+      LockSupport.parkNanos(Math.max(minSleepUs, timeUs - nowUs) * 1_000);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.quorate.testkit.load;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.HistoryClock;
+import dev.quorate.testkit.participant.BatchingExecutor;
 import dev.quorate.testkit.participant.BranchCaller;
 import dev.quorate.testkit.participant.ClientFactory;
 import dev.quorate.testkit.workload.Phase;
@@ -27,6 +28,7 @@ public final class LoadWorker implements AutoCloseable {
   private static final long OUTCOME_TIMEOUT_US = 30_000_000;
 
   private final List<QuorateClient> clients;
+  private final List<TransactionRun.Initiator> initiators;
   private final List<ArrivalGenerator> generators;
   private final int totalGeneratorCount;
   private final TransactionRun.Environment environment;
@@ -49,6 +51,13 @@ public final class LoadWorker implements AutoCloseable {
                 index -> index < totalClientCount,
                 index -> index + spec.workerCount())
             .mapToObj(index -> clientFactory.connectClient("initiator." + index))
+            .toList();
+    initiators =
+        clients.stream()
+            .map(
+                client ->
+                    new TransactionRun.Initiator(
+                        client, BatchingExecutor.forEventLoop(client.getEventLoop())))
             .toList();
     SourcePool sourcePool = new SourcePool(catalog.getWorkload());
     int firstGeneratorIndex = spec.workerIndex() * spec.generatorCount();
@@ -134,14 +143,14 @@ public final class LoadWorker implements AutoCloseable {
         startTimeUs,
         () -> isStopped,
         (plan, arrivalTimeUs) ->
-            new TransactionRun(environment, plan, arrivalTimeUs).start(selectClient(plan)));
+            new TransactionRun(environment, plan, selectInitiator(plan), arrivalTimeUs).start());
   }
 
   /** Each generator cycles through all clients. */
-  private QuorateClient selectClient(TransactionPlan plan) {
+  private TransactionRun.Initiator selectInitiator(TransactionPlan plan) {
     long position =
         plan.serialNumber() / totalGeneratorCount
             + plan.serialNumber() % generators.size() * clients.size() / generators.size();
-    return clients.get((int) (position % clients.size()));
+    return initiators.get((int) (position % clients.size()));
   }
 }

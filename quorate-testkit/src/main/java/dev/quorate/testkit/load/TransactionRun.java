@@ -7,6 +7,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.testkit.history.BranchRecord;
 import dev.quorate.testkit.history.BranchResult;
+import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Ending;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.history.TransactionRecord;
@@ -16,13 +17,14 @@ import dev.quorate.testkit.participant.BranchFailures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes one plan as a chain of callbacks. Its steps run one after another, each on the thread
- * that completed the previous one.
+ * Executes one plan as a chain of callbacks. A branch is called on the thread that completed the
+ * previous step, and the decision is requested on the initiator's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every callback receives the failure.
 final class TransactionRun implements BranchRouter.ResultHandler {
@@ -35,25 +37,53 @@ final class TransactionRun implements BranchRouter.ResultHandler {
   record Environment(
       BranchRouter router, ScheduledExecutorService timer, TransactionRecorder recorder) {}
 
+  /** A client that begins transactions, and the executor of its event loop. */
+  record Initiator(QuorateClient client, Executor eventLoop) {}
+
   private final Environment environment;
   private final TransactionPlan plan;
+  private final Initiator initiator;
   private final long arrivalTimeUs;
-  private final List<BranchRecord> branches;
+
+  // Each step runs on another processor and pays a cache miss for every object that it reads, so
+  // these fields repeat what the steps need from the plan and the transaction.
+  private final TransactionPlan.PlannedBranch[] branches;
+  private final int calledBranchCount;
+  private final long scriptedDelayUs;
+  private long transactionId;
+  private long responseDeadlineUs;
+
+  /** By branch index: the instance that was called last. */
+  private final int[] instanceIndexes;
+
+  private int finishedBranchCount;
+
+  /** Of the last finished branch; all earlier ones have succeeded. */
+  private BranchResult lastResult = BranchResult.NOT_CALLED;
+
   private @Nullable GlobalTransaction transaction;
   private long beginTimeUs;
   private Ending requestedEnding = Ending.ABANDON;
   private long requestTimeUs = HistoryClock.NEVER;
 
-  TransactionRun(Environment environment, TransactionPlan plan, long arrivalTimeUs) {
+  TransactionRun(
+      Environment environment, TransactionPlan plan, Initiator initiator, long arrivalTimeUs) {
     this.environment = environment;
     this.plan = plan;
+    this.initiator = initiator;
     this.arrivalTimeUs = arrivalTimeUs;
-    branches = new ArrayList<>(plan.branches().size());
+    branches = plan.branches().toArray(TransactionPlan.PlannedBranch[]::new);
+    calledBranchCount = plan.calledBranchCount();
+    scriptedDelayUs = plan.sumDelaysUs();
+    instanceIndexes = new int[branches.length];
   }
 
-  void start(QuorateClient client) {
+  void start() {
     if (environment.recorder().admitArrival()) {
-      client.beginAsync(Duration.ofMillis(plan.timeoutMs())).whenComplete(this::handleBegin);
+      initiator
+          .client()
+          .beginAsync(Duration.ofMillis(plan.timeoutMs()))
+          .whenComplete(this::handleBegin);
     } else {
       beginTimeUs = HistoryClock.getTimeUs();
       finish(TransactionResult.BEGIN_FAILED, beginTimeUs);
@@ -62,13 +92,19 @@ final class TransactionRun implements BranchRouter.ResultHandler {
 
   private void handleBegin(@Nullable GlobalTransaction begun, @Nullable Throwable failure) {
     beginTimeUs = HistoryClock.getTimeUs();
-    transaction = begun;
-    if (failure != null) {
-      boolean isRefusal = BranchFailures.findErrorCode(failure) == ErrorCode.OVERLOADED;
+    if (begun == null) {
+      boolean isRefusal =
+          BranchFailures.findErrorCode(requireNonNull(failure)) == ErrorCode.OVERLOADED;
       finish(
           isRefusal ? TransactionResult.BEGIN_REFUSED : TransactionResult.BEGIN_FAILED,
           beginTimeUs);
-    } else if (plan.lacksSource()) {
+      return;
+    }
+    transaction = begun;
+    transactionId = begun.getId();
+    responseDeadlineUs =
+        beginTimeUs + plan.timeoutMs() * 1_000L + scriptedDelayUs + RESPONSE_TIMEOUT_US;
+    if (plan.lacksSource()) {
       handleResult(NO_INSTANCE, BranchResult.MISSING_ROW);
     } else {
       scheduleNextBranch();
@@ -88,22 +124,24 @@ final class TransactionRun implements BranchRouter.ResultHandler {
     TransactionPlan.PlannedBranch branch = getNextBranch();
     BranchCall call =
         new BranchCall(
-            requireNonNull(transaction).getId(),
-            branches.size(),
-            branch.write(),
-            branch.localCommitDelayUs());
-    long deadlineUs =
-        beginTimeUs + plan.timeoutMs() * 1_000L + plan.sumDelaysUs() + RESPONSE_TIMEOUT_US;
-    environment.router().routeCall(call, deadlineUs, this);
+            transactionId, finishedBranchCount, branch.write(), branch.localCommitDelayUs());
+    environment.router().routeCall(call, responseDeadlineUs, this);
   }
 
   @Override
   public void handleResult(int instanceIndex, BranchResult result) {
-    branches.add(new BranchRecord(getNextBranch().write(), instanceIndex, result));
-    if (result != BranchResult.SUCCEEDED) {
-      requestDecision(Ending.ROLLBACK);
-    } else if (branches.size() < plan.calledBranchCount()) {
+    instanceIndexes[finishedBranchCount++] = instanceIndex;
+    lastResult = result;
+    if (result == BranchResult.SUCCEEDED && finishedBranchCount < calledBranchCount) {
       scheduleNextBranch();
+    } else {
+      initiator.eventLoop().execute(this::endTransaction);
+    }
+  }
+
+  private void endTransaction() {
+    if (lastResult != BranchResult.SUCCEEDED) {
+      requestDecision(Ending.ROLLBACK);
     } else if (plan.ending() == Ending.ABANDON) {
       finish(TransactionResult.UNKNOWN, HistoryClock.NEVER);
     } else {
@@ -133,31 +171,43 @@ final class TransactionRun implements BranchRouter.ResultHandler {
   }
 
   private void finish(TransactionResult result, long replyTimeUs) {
-    while (branches.size() < plan.branches().size()) {
-      branches.add(new BranchRecord(getNextBranch().write(), NO_INSTANCE, BranchResult.NOT_CALLED));
-    }
     environment
         .recorder()
         .recordTransaction(
             plan,
             new TransactionRecord(
-                transaction == null ? 0 : transaction.getId(),
+                transactionId,
                 plan.typeIndex(),
                 plan.phaseIndex(),
                 plan.isHot(),
                 plan.timeoutMs(),
                 plan.ending(),
-                plan.sumDelaysUs(),
+                scriptedDelayUs,
                 arrivalTimeUs,
                 beginTimeUs,
                 requestedEnding,
                 requestTimeUs,
                 result,
                 replyTimeUs,
-                branches));
+                createBranchRecords()));
+  }
+
+  private List<BranchRecord> createBranchRecords() {
+    List<BranchRecord> records = new ArrayList<>(branches.length);
+    for (int index = 0; index < branches.length; index++) {
+      BranchWrite write = branches[index].write();
+      if (index < finishedBranchCount) {
+        BranchResult result =
+            index == finishedBranchCount - 1 ? lastResult : BranchResult.SUCCEEDED;
+        records.add(new BranchRecord(write, instanceIndexes[index], result));
+      } else {
+        records.add(new BranchRecord(write, NO_INSTANCE, BranchResult.NOT_CALLED));
+      }
+    }
+    return records;
   }
 
   private TransactionPlan.PlannedBranch getNextBranch() {
-    return plan.branches().get(branches.size());
+    return branches[finishedBranchCount];
   }
 }

@@ -84,7 +84,11 @@ class WorkloadRunTest {
     MemoryParticipants participants =
         workspace.addResource(
             new MemoryParticipants(
-                catalog, DatabasePartition.ALL, settings, clientFactory, historyDirectory));
+                catalog,
+                DatabasePartition.ALL,
+                settings,
+                List.of(clientFactory),
+                historyDirectory));
 
     runLoad(
         participants,

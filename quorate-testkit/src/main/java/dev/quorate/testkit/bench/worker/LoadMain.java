@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that initiates transactions and records them. */
 public final class LoadMain implements LoadProcessControl {
-  private static final int EVENT_LOOPS_PER_GENERATOR = 3;
+  private static final int EVENT_LOOPS_PER_GENERATOR = 6;
 
   private final Map<Integer, Liveness> livenessByInstance = new HashMap<>();
   private volatile @Nullable LoadWorker worker;
@@ -45,7 +45,7 @@ public final class LoadMain implements LoadProcessControl {
   @Override
   public void startWorker(WorkerSpec spec, int workerIndex, int workerCount) {
     Catalog catalog = spec.run().createCatalog();
-    ClientFactory clientFactory = spec.createClientFactory();
+    List<ClientFactory> clientFactories = spec.createClientFactoryPerLoop();
     BranchCaller caller;
     int generatorCount = 1;
     DatabasePartition partition = DatabasePartition.ALL;
@@ -56,7 +56,7 @@ public final class LoadMain implements LoadProcessControl {
               catalog,
               partition,
               spec.run().settings().participant(),
-              clientFactory,
+              clientFactories,
               spec.getHistoryPath());
       memoryParticipants = participants;
       hooks = new InstanceHooks(participants);
@@ -72,7 +72,7 @@ public final class LoadMain implements LoadProcessControl {
         new LoadWorker(
             catalog,
             new LoadWorkerSpec(workerIndex, workerCount, generatorCount, partition),
-            clientFactory,
+            ClientFactory.rotateOver(clientFactories),
             caller,
             spec.getHistoryPath());
   }

@@ -25,19 +25,14 @@ public record WorkerSpec(
     return Path.of(historyDirectory);
   }
 
-  /** Returns a factory whose clients rotate over all event loops. */
-  ClientFactory createClientFactory() {
-    return createClientFactory(eventLoopCount);
-  }
-
   List<ClientFactory> createClientFactoryPerLoop() {
-    return Stream.generate(() -> createClientFactory(1)).limit(eventLoopCount).toList();
+    return Stream.generate(this::createClientFactory).limit(eventLoopCount).toList();
   }
 
   /** The runtime lives as long as the process. */
-  private ClientFactory createClientFactory(int threadCount) {
+  private ClientFactory createClientFactory() {
     ClientConfig base = ClientConfig.load(Path.of(clientFile));
-    ClientRuntime runtime = ClientRuntime.create(threadCount);
+    ClientRuntime runtime = ClientRuntime.create(1);
     return clientName ->
         runtime.connect(
             ClientConfig.builder()

@@ -13,6 +13,7 @@ import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.DeliveryRecord;
 import dev.quorate.testkit.history.StripedRecordWriter;
+import dev.quorate.testkit.participant.BatchingExecutor;
 import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.participant.BranchFailures;
 import dev.quorate.testkit.participant.ClientFactory;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One incarnation of an instance, with its own client. A branch is a chain of callbacks: acquire,
  * the optional delay, the local commit, the vote.
+ *
+ * <p>Branches run on the client's event loop, which all instances of a database share, so the state
+ * of the clients and the database stays in one processor's cache.
  */
 final class MemoryInstance {
   private enum State {
@@ -43,7 +48,6 @@ final class MemoryInstance {
   record Environment(
       Catalog catalog,
       ParticipantSettings settings,
-      ClientFactory clientFactory,
       ScheduledExecutorService timer,
       StripedRecordWriter<DeliveryRecord> deliveryWriter) {}
 
@@ -51,6 +55,7 @@ final class MemoryInstance {
   private final MemoryDatabase database;
   private final InstanceFaults faults;
   private final QuorateClient client;
+  private final Executor eventLoop;
   private final Resource resource;
   private final List<Runnable> pausedSteps = new ArrayList<>();
   private volatile State state = State.RUNNING;
@@ -58,12 +63,14 @@ final class MemoryInstance {
   MemoryInstance(
       Environment environment,
       Catalog.Instance instance,
+      ClientFactory clientFactory,
       MemoryDatabase database,
       InstanceFaults faults) {
     this.environment = environment;
     this.database = database;
     this.faults = faults;
-    client = environment.clientFactory().connectClient(instance.formatName());
+    client = clientFactory.connectClient(instance.formatName());
+    eventLoop = BatchingExecutor.forEventLoop(client.getEventLoop());
     resource =
         client.openResource(
             instance.database().name(),
@@ -80,9 +87,13 @@ final class MemoryInstance {
   }
 
   void callBranch(BranchCall call, Consumer<BranchResult> callback) {
+    eventLoop.execute(() -> startBranch(call, callback));
+  }
+
+  private void startBranch(BranchCall call, Consumer<BranchResult> callback) {
     switch (state) {
       case RUNNING -> acquireLocks(call, callback);
-      case PAUSED -> runStep(() -> callBranch(call, callback));
+      case PAUSED -> runStep(() -> startBranch(call, callback));
       case KILLED -> callback.accept(BranchResult.UNREACHABLE);
     }
   }
@@ -134,8 +145,8 @@ final class MemoryInstance {
       callback.accept(BranchResult.FAILED);
       return;
     }
-    Branch branch = resource.openBranch(TransactionContext.forTransaction(call.transactionId()));
     List<LockKey> keys = createKeys(call.write());
+    Branch branch = resource.openBranch(TransactionContext.forTransaction(call.transactionId()));
     CompletableFuture<Void> grant =
         environment.settings().takesReservations(call.write())
             ? branch.acquireAsync(List.of(), keys)

@@ -14,8 +14,10 @@ import dev.quorate.testkit.participant.ParticipantHost;
 import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.workload.DatabasePartition;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -35,22 +37,26 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
   private final Catalog catalog;
   private final MemoryInstance.Environment environment;
   private final Map<Integer, MemoryDatabase> databases;
+  private final Map<Integer, ClientFactory> clientFactoriesByDatabase = new HashMap<>();
   private final List<InstanceFaults> faults;
   private final AtomicReferenceArray<MemoryInstance> instances;
 
-  /** Creates the databases and connects one client per instance. */
+  /**
+   * Creates the databases and connects one client per instance.
+   *
+   * @param clientFactories one per event loop; all instances of a database use the same one
+   */
   public MemoryParticipants(
       Catalog catalog,
       DatabasePartition partition,
       ParticipantSettings settings,
-      ClientFactory clientFactory,
+      List<ClientFactory> clientFactories,
       Path historyDirectory) {
     this.catalog = catalog;
     environment =
         new MemoryInstance.Environment(
             catalog,
             settings,
-            clientFactory,
             Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("memory-commit-delay").daemon().factory()),
             new StripedRecordWriter<>(
@@ -62,6 +68,11 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
                 Collectors.toMap(
                     Catalog.Database::index,
                     database -> new MemoryDatabase(catalog, database, settings, historyDirectory)));
+    for (int databaseIndex : new TreeSet<>(databases.keySet())) {
+      clientFactoriesByDatabase.put(
+          databaseIndex,
+          clientFactories.get(clientFactoriesByDatabase.size() % clientFactories.size()));
+    }
     faults = Stream.generate(InstanceFaults::new).limit(catalog.listInstances().size()).toList();
     instances = new AtomicReferenceArray<>(faults.size());
     streamInstanceIndexes().forEach(this::restartInstance);
@@ -91,10 +102,15 @@ public final class MemoryParticipants implements ParticipantHost, BranchCaller {
   /** Replaces a killed instance with one that has a new client. Blocks until it is connected. */
   public void restartInstance(int instanceIndex) {
     Catalog.Instance instance = catalog.getInstance(instanceIndex);
-    MemoryDatabase database = requireNonNull(databases.get(instance.database().index()));
+    int databaseIndex = instance.database().index();
     instances.set(
         instanceIndex,
-        new MemoryInstance(environment, instance, database, faults.get(instanceIndex)));
+        new MemoryInstance(
+            environment,
+            instance,
+            requireNonNull(clientFactoriesByDatabase.get(databaseIndex)),
+            requireNonNull(databases.get(databaseIndex)),
+            faults.get(instanceIndex)));
   }
 
   public void pauseInstance(int instanceIndex) {
