@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LargeSnapshotTest {
-  /** Just below the count at which a hash table doubles, which is the worst case for clustering. */
-  private static final int PENDING_COUNT = 780_000;
+  /** Fills a hash table to 60%, at which a copy in its order overfills a table of half the size. */
+  private static final int PENDING_COUNT = 1_250_000;
 
   private static final long[] NONE = {};
 
