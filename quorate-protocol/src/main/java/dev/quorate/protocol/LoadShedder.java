@@ -1,52 +1,95 @@
 package dev.quorate.protocol;
 
 /**
- * Refuses new transactions while a queue's delay stays high, so that those in progress finish. A
+ * Refuses a share of new transactions while requests queue, so that those in progress finish. A
  * transaction crosses each queue several times, so without shedding all of them would time out.
  *
- * <p>As in CoDel, a pause or a burst is not congestion, and a delay that never falls below the
- * target is. An instance belongs to one thread, and its times are from any one monotonic clock.
+ * <p>As in CoDel, a pause or a burst is not congestion, and a delay that never falls to the target
+ * is. The target is relative to the lowest delay seen, so a slow network or disk is not congestion
+ * either. An instance belongs to one thread, and its times are from any one monotonic clock. See
+ * journal/overload.md.
  */
 public final class LoadShedder {
-  private static final long TARGET_DELAY_MS = 40;
-  private static final long ONSET_DURATION_MS = 300;
+  private static final long TARGET_QUEUE_DELAY_MS = 20;
+  private static final long WINDOW_MS = 100;
+  private static final int ONSET_WINDOW_COUNT = 3;
 
-  /** Congestion that returns within this time is the same episode, and needs no onset. */
-  private static final long EPISODE_GAP_MS = 1_000;
+  /** The share follows the delay expected this many windows ahead. Otherwise it oscillates. */
+  private static final int PREDICTION_WINDOW_COUNT = 3;
 
-  private final long minAdmissionIntervalMs;
-  private boolean isDelayed;
-  private long delayedSinceMs;
-  private long episodeEndMs = Long.MIN_VALUE;
-  private long nextAdmissionMs = Long.MIN_VALUE;
+  /** The relative change of the share in one window, per target of expected excess delay. */
+  private static final double GAIN = 0.05;
 
-  /**
-   * Creates a shedder that admits one transaction per {@code minAdmissionIntervalMs} whatever the
-   * delay, since its cause may be a slow disk or network and not the load.
-   */
-  public LoadShedder(long minAdmissionIntervalMs) {
-    this.minAdmissionIntervalMs = minAdmissionIntervalMs;
+  private static final double MAX_STEP = 0.5;
+  private static final double MIN_SHARE = 0.02;
+
+  /** A delay that does not fall in this many windows at the minimum share is not due to load. */
+  private static final int BASE_RESET_WINDOW_COUNT = 10;
+
+  private static final long MAX_BASE_DELAY_MS = 250;
+
+  private final double minRatePerS;
+  private long baseDelayMs = MAX_BASE_DELAY_MS;
+  private long windowMinDelayMs;
+  private long previousMinDelayMs;
+  private long windowEndMs = Long.MIN_VALUE;
+  private int congestedWindowCount;
+  private int idleWindowCount;
+  private int stalledWindowCount;
+  private double admittedShare = 1;
+  private double credit;
+  private long lastAdmissionCheckMs;
+
+  /** Creates a shedder that admits {@code minRatePerS} transactions whatever the delay. */
+  public LoadShedder(double minRatePerS) {
+    this.minRatePerS = minRatePerS;
+    this.credit = minRatePerS;
   }
 
+  /** Records the time that one request took. */
   public void recordDelay(long delayMs, long nowMs) {
-    if (!isDelayed) {
-      delayedSinceMs = nowMs;
+    if (nowMs >= windowEndMs) {
+      adjustShare();
+      windowMinDelayMs = delayMs;
+      windowEndMs = nowMs + WINDOW_MS;
     }
-    isDelayed = delayMs > TARGET_DELAY_MS;
-    if (isDelayed && (nowMs < episodeEndMs || nowMs - delayedSinceMs >= ONSET_DURATION_MS)) {
-      episodeEndMs = nowMs + EPISODE_GAP_MS;
-    }
+    windowMinDelayMs = Math.min(windowMinDelayMs, delayMs);
+    baseDelayMs = Math.min(baseDelayMs, delayMs);
   }
 
   /** Returns whether a new transaction may start now. */
   public boolean tryAdmit(long nowMs) {
-    if (!isDelayed || nowMs >= episodeEndMs) {
-      return true;
-    }
-    if (nowMs < nextAdmissionMs) {
+    double minRateCredit = Math.max(0, nowMs - lastAdmissionCheckMs) * minRatePerS / 1_000;
+    lastAdmissionCheckMs = nowMs;
+    credit = Math.min(credit + admittedShare + minRateCredit, minRatePerS + 1);
+    if (credit < 1) {
       return false;
     }
-    nextAdmissionMs = nowMs + minAdmissionIntervalMs;
+    credit--;
     return true;
+  }
+
+  private void adjustShare() {
+    long queueDelayMs = windowMinDelayMs - baseDelayMs;
+    long growthMs = windowMinDelayMs - previousMinDelayMs;
+    previousMinDelayMs = windowMinDelayMs;
+    congestedWindowCount = queueDelayMs > TARGET_QUEUE_DELAY_MS ? congestedWindowCount + 1 : 0;
+    if (admittedShare == 1 && congestedWindowCount < ONSET_WINDOW_COUNT) {
+      return;
+    }
+
+    // The longer the queue stays empty, the faster the share returns.
+    idleWindowCount = queueDelayMs < TARGET_QUEUE_DELAY_MS / 2 ? idleWindowCount + 1 : 0;
+    double expectedDelayMs = queueDelayMs + (double) PREDICTION_WINDOW_COUNT * growthMs;
+    double step = GAIN * (1 + idleWindowCount - expectedDelayMs / TARGET_QUEUE_DELAY_MS);
+    admittedShare *= 1 + Math.max(-MAX_STEP, Math.min(MAX_STEP, step));
+    admittedShare = Math.max(MIN_SHARE, Math.min(1, admittedShare));
+
+    if (admittedShare > MIN_SHARE) {
+      stalledWindowCount = 0;
+    } else if (growthMs > -TARGET_QUEUE_DELAY_MS
+        && ++stalledWindowCount >= BASE_RESET_WINDOW_COUNT) {
+      baseDelayMs = Math.min(windowMinDelayMs, MAX_BASE_DELAY_MS);
+    }
   }
 }

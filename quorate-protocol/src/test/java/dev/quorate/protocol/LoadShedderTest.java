@@ -2,10 +2,15 @@ package dev.quorate.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
-  private final LoadShedder shedder = new LoadShedder(10);
+  private static final int MIN_RATE_PER_S = 50;
+
+  private final LoadShedder shedder = new LoadShedder(MIN_RATE_PER_S);
   private long nowMs;
 
   @Test
@@ -14,24 +19,56 @@ class LoadShedderTest {
     nowMs += 5_000;
 
     assertThat(countAdmissions(200, 5_000)).isEqualTo(200);
-    assertThat(countAdmissions(100, 1)).isEqualTo(100);
+    assertThat(countAdmissions(1_000, 1)).isEqualTo(1_000);
   }
 
   @Test
-  void standingDelayLeavesTheMinimumRateUntilItFalls() {
-    assertThat(countAdmissions(300, 100)).isEqualTo(300);
-    assertThat(countAdmissions(500, 100)).isEqualTo(50);
-    assertThat(countAdmissions(100, 1)).isEqualTo(100);
-  }
-
-  @Test
-  void delayThatReturnsSoonIsShedAtOnce() {
-    countAdmissions(400, 100);
+  void standingDelayIsShedUntilItFalls() {
     countAdmissions(100, 1);
-    assertThat(countAdmissions(100, 100)).isEqualTo(10);
+    assertThat(countAdmissions(300, 250)).isEqualTo(300);
+    countAdmissions(1_000, 250);
+    assertThat(countAdmissions(500, 250)).isBetween(MIN_RATE_PER_S / 2, MIN_RATE_PER_S);
 
-    countAdmissions(1_000, 1);
-    assertThat(countAdmissions(100, 100)).isEqualTo(100);
+    countAdmissions(2_000, 1);
+    assertThat(countAdmissions(1_000, 1)).isEqualTo(1_000);
+  }
+
+  @Test
+  void slowNetworkIsNotCongestion() {
+    assertThat(countAdmissions(10_000, 200)).isEqualTo(10_000);
+  }
+
+  @Test
+  void delayThatSheddingDoesNotLowerBecomesTheBase() {
+    countAdmissions(100, 1);
+    countAdmissions(5_000, 200);
+
+    assertThat(countAdmissions(1_000, 200)).isEqualTo(1_000);
+  }
+
+  @Property(seed = "1", tries = 30)
+  void overloadedQueueStaysShortAndItsServerBusy(
+      @ForAll @IntRange(min = 11, max = 100) int arrivalsPerMs) {
+    int servicesPerMs = 10;
+    LoadShedder queueShedder = new LoadShedder(MIN_RATE_PER_S);
+    long queueLength = 0;
+    long servedCount = 0;
+    long maxDelayMs = 0;
+    for (long timeMs = 0; timeMs < 30_000; timeMs++) {
+      queueShedder.recordDelay(queueLength / servicesPerMs, timeMs);
+      for (int count = 0; count < arrivalsPerMs; count++) {
+        queueLength += queueShedder.tryAdmit(timeMs) ? 1 : 0;
+      }
+      long finishedCount = Math.min(queueLength, servicesPerMs);
+      queueLength -= finishedCount;
+      if (timeMs >= 20_000) {
+        servedCount += finishedCount;
+        maxDelayMs = Math.max(maxDelayMs, queueLength / servicesPerMs);
+      }
+    }
+
+    assertThat(servedCount).isGreaterThan(10_000L * servicesPerMs * 9 / 10);
+    assertThat(maxDelayMs).isLessThan(100);
   }
 
   /** Offers one transaction per millisecond. */

@@ -30,12 +30,12 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
 
   @Override
   void routeToGroup(Dispatcher dispatcher, long nowNanos) {
-    if (dispatcher.tryAdmitTransaction(submitNanos, nowNanos)) {
+    if (dispatcher.tryAdmitTransaction(nowNanos)) {
       moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
     } else {
       handleFailure(
           new QuorateException(
-              ErrorCode.OVERLOADED, "The client's event loop lags behind its requests"));
+              ErrorCode.OVERLOADED, "Recent begins queued in this client or its home group"));
     }
   }
 
@@ -61,6 +61,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     if (reply.getStatus() != Status.OK) {
       throw WireConversions.convertRefusal("Begin in group " + currentGroupId, reply);
     }
+    dispatcher.recordBeginReply(submitNanos);
     return new TransactionHandle(dispatcher, reply.getTransactionId());
   }
 }

@@ -33,9 +33,9 @@ final class Dispatcher {
   /** Keeps a producer that outruns the loop from starving its sockets. */
   private static final int MAX_TASKS_PER_TURN = 4_096;
 
-  private static final long MIN_ADMISSION_INTERVAL_MS = 100;
+  private static final double MIN_BEGINS_PER_S = 50;
 
-  private final LoadShedder shedder = new LoadShedder(MIN_ADMISSION_INTERVAL_MS);
+  private final LoadShedder shedder = new LoadShedder(MIN_BEGINS_PER_S);
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
@@ -135,11 +135,16 @@ final class Dispatcher {
     environment.execute(this::finishClosing);
   }
 
-  /** Returns whether the loop keeps up well enough to begin what was submitted at that time. */
-  boolean tryAdmitTransaction(long submitNanos, long nowNanos) {
-    long nowMs = NANOSECONDS.toMillis(nowNanos);
-    shedder.recordDelay(NANOSECONDS.toMillis(nowNanos - submitNanos), nowMs);
-    return shedder.tryAdmit(nowMs);
+  /** Returns whether begins are answered quickly enough for the client to send another. */
+  boolean tryAdmitTransaction(long nowNanos) {
+    return shedder.tryAdmit(NANOSECONDS.toMillis(nowNanos));
+  }
+
+  /** Records the reply to a begin, whose delay covers this event loop and the home group's. */
+  void recordBeginReply(long submitNanos) {
+    long nowNanos = environment.getTimeNanos();
+    shedder.recordDelay(
+        NANOSECONDS.toMillis(nowNanos - submitNanos), NANOSECONDS.toMillis(nowNanos));
   }
 
   HomeGroupSelector getHomeGroupSelector() {

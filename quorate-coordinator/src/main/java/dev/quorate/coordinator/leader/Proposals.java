@@ -21,11 +21,11 @@ final class Proposals {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-  private static final long MIN_ADMISSION_INTERVAL_MS = 4;
+  private static final double MIN_BEGINS_PER_S = 250;
 
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
-  private final LoadShedder shedder = new LoadShedder(MIN_ADMISSION_INTERVAL_MS);
+  private final LoadShedder shedder = new LoadShedder(MIN_BEGINS_PER_S);
   private final WordWriter acquires = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private int estimatedBytes;
