@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.capture;
 
+import dev.quorate.jdbc.dialect.UndoCommit;
+import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.catalog.Schema;
@@ -42,6 +44,7 @@ public final class Capture implements SessionSupplier {
   private @Nullable PendingCredits pendingCredits;
   private @Nullable List<Change> statementChanges;
   private boolean hasWritten;
+  private boolean precedesCommit;
 
   /** Without a {@code branch}, only locks are collected. */
   public Capture(SessionSupplier sessions, Schema schema, @Nullable BranchState branch) {
@@ -75,6 +78,28 @@ public final class Capture implements SessionSupplier {
 
   public void markWritten() {
     hasWritten = true;
+  }
+
+  /** Notes that the commit directly follows the one statement that is about to run. */
+  public void markPrecedesCommit() {
+    precedesCommit = true;
+  }
+
+  /** Returns whether {@link #deferWrite} is possible for a write to {@code table}. */
+  boolean mayDeferWrite(Table table) throws SQLException {
+    return precedesCommit
+        && branch != null
+        && getSession().getUndoCommit() != UndoCommit.NONE
+        && getSession().getWrittenTables().hasProbe(table.getMetadata());
+  }
+
+  /**
+   * Sends {@code write} with the undo record and the commit, which saves a round trip. The caller
+   * must record its change. If it does not count one row, the statement is executed again.
+   */
+  WriteResult deferWrite(SqlBuilder write) throws SQLException {
+    getSession().deferWrite(write);
+    return new WriteResult(1, null);
   }
 
   /** Must follow a truncation of the undo record. */

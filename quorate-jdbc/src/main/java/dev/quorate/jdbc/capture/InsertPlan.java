@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.capture;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import dev.quorate.jdbc.capture.InsertRows.Source;
 import dev.quorate.jdbc.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.catalog.ColumnList;
@@ -83,6 +85,11 @@ final class InsertPlan implements Plan.Write {
     }
     if (dialect.supportsReturning(WriteKind.INSERT)) {
       SqlBuilder sql = rows.composeInsert(null, parameters);
+      Tuple image = capture.mayDeferWrite(table) ? computeOnlyImage(parameters) : null;
+      if (image != null) {
+        return recordInserts(
+            capture, new Outcome(capture.deferWrite(sql), List.of(image)), keyRequest);
+      }
       return recordInserts(
           capture, executeReturning(capture, sql, parameters, keyRequest), keyRequest);
     }
@@ -176,6 +183,18 @@ final class InsertPlan implements Plan.Write {
       }
     }
     return outcome.result();
+  }
+
+  /** Returns the one row that the statement inserts, or null if only the database knows it. */
+  private @Nullable Tuple computeOnlyImage(Parameters parameters) throws SQLException {
+    if (statement.rows().size() != 1
+        || statement.conflictAction() != ConflictAction.FAIL
+        || !statement.returningList().isEmpty()
+        || table.hasTriggers()) {
+      return null;
+    }
+    Tuple image = rows.computeImage(statement.rows().get(0), parameters);
+    return Arrays.asList(image.copyValues()).contains(Parameters.UNKNOWN_VALUE) ? null : image;
   }
 
   /** Returns the keys that the parameters determine. */

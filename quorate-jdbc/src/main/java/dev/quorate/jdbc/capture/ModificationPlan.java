@@ -144,6 +144,14 @@ final class ModificationPlan implements Plan.Write {
       assignments.checkImmutableColumns(before, parameters, null);
     }
     List<Tuple> computed = assignments.computeAfterImages(images, parameters);
+    if (computed != null
+        && images.size() == 1
+        && !computed.equals(images)
+        && returningList.isEmpty()
+        && capture.mayDeferWrite(table)) {
+      capture.recordRow(table, images.get(0), computed.get(0));
+      return capture.deferWrite(sql);
+    }
     // RETURNING omits the changes of AFTER triggers, and in a join its star covers other tables.
     boolean returnsImages =
         computed == null

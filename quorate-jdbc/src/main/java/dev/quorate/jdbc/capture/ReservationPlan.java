@@ -216,7 +216,10 @@ final class ReservationPlan implements Plan.Write {
         WriteExecutor.getReturningList(
             capture.getSession().getDialect(), statement.returningList(), keyRequest);
     WriteResult result =
-        WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters).result();
+        returningList.isEmpty() && capture.mayDeferWrite(table)
+            ? capture.deferWrite(sql)
+            : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
+                .result();
     if (result.updateCount() == 0) {
       if (!selector.lockRows(capture.getSession(), parameters).isEmpty()) {
         throw Capture.createBoundViolation(table, counters.get(0).columnIndex);

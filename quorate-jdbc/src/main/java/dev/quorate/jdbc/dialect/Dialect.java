@@ -145,6 +145,14 @@ public interface Dialect {
    */
   String getInsertUndoSql(Checks checks, UndoCommit commit);
 
+  /**
+   * Like {@link #getInsertUndoSql}, preceded by {@code writeSql}. Unless that counts exactly one
+   * row, the statement fails like a check. Called only if {@link #canCommitWithUndo}.
+   */
+  default String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
+    throw new UnsupportedOperationException("The undo insert cannot include " + writeSql);
+  }
+
   /** Returns whether the undo insert can also commit, and that saves a round trip. */
   default boolean canCommitWithUndo() {
     return false;

@@ -197,6 +197,7 @@ final class BatchExecution {
       }
     }
     Set<Long> foundIds = undoTable.deleteAndListRecords(session, cleanupIds);
+    session.getWrittenTables().verifyDefinitions(null, null);
     session.commit();
     if (batch.isFirstDelivery()) {
       missingIds.addAll(incompleteIds);

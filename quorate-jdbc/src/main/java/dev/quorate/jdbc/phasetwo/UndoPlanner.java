@@ -124,7 +124,6 @@ final class UndoPlanner {
     WrittenTables writtenTables = session.getWrittenTables();
     writtenTables.recordWrite(parent.getMetadata());
     writtenTables.recordReferencedChange(parent.getMetadata());
-    writtenTables.verifyDefinitions(null, null);
     String missingPrivilege = parent.getMetadata().missingPrivilege();
     if (missingPrivilege != null) {
       throw new UndoConflictException(

@@ -137,6 +137,9 @@ record StatementRouter(
             storedCalls,
             keyRequest,
             options.getQueryTimeoutSeconds());
+    if (connection.isAutoCommit()) {
+      step.markAutoCommit();
+    }
     connection.runStep(step);
     if (isBatch && !connection.isAutoCommit()) {
       connection.getTransaction().getLog().countEntries(commands.size());

@@ -48,6 +48,7 @@ public final class Session implements AutoCloseable {
   private boolean isAutoCommit;
   private State state = State.IDLE;
   private int queryTimeoutSeconds;
+  private @Nullable SqlBuilder deferredWrite;
   private volatile @Nullable Statement activeStatement;
 
   Session(Connection connection, Dialect dialect, @Nullable StatementCache statementCache)
@@ -148,9 +149,23 @@ public final class Session implements AutoCloseable {
     return commitsByAutoCommit ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
   }
 
+  /** Leaves {@code write} to the undo insert, which must be the transaction's next statement. */
+  public void deferWrite(SqlBuilder write) {
+    deferredWrite = write;
+  }
+
+  /** Returns and forgets the write that {@link #deferWrite} has left, if any. */
+  public @Nullable SqlBuilder takeDeferredWrite() {
+    SqlBuilder write = deferredWrite;
+    deferredWrite = null;
+    return write;
+  }
+
   /** Commits the open transaction, if any. After a failure the caller must roll back. */
   public void commit() throws SQLException {
-    if (state == State.IDLE) {
+    if (deferredWrite != null) {
+      throw new IllegalStateException("No undo insert has run " + deferredWrite.getText());
+    } else if (state == State.IDLE) {
       return;
     } else if (singleWriter != null) {
       executeUpdate(new SqlBuilder("COMMIT"));
@@ -302,6 +317,7 @@ public final class Session implements AutoCloseable {
     }
     state = State.IDLE;
     writtenTables.clearEntries();
+    deferredWrite = null;
   }
 
   private void setAutoCommit(boolean isEnabled) throws SQLException {

@@ -46,6 +46,12 @@ public final class SqlBuilder {
     return this;
   }
 
+  /** Binds the next placeholders, which are those of the text of {@code part}. */
+  public SqlBuilder addBindings(SqlBuilder part) {
+    bindings.addAll(part.bindings);
+    return this;
+  }
+
   public SqlBuilder addLong(long value) {
     return addBinding((statement, index) -> statement.setLong(index, value));
   }

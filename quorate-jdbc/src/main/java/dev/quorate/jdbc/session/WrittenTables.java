@@ -68,6 +68,12 @@ public final class WrittenTables {
     getEntry(table).hasReturnedValidity = true;
   }
 
+  /** Returns whether checks alone can verify {@code table}, without a query of the catalog. */
+  public boolean hasProbe(TableMetadata table) throws SQLException {
+    return table.version() != null
+        && table.version().signature().equals(getProbe(table.name()).signature);
+  }
+
   public boolean isEmpty() {
     return entries.isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.jdbc.session.DeferredWriteException;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -166,14 +167,26 @@ public final class LocalTransaction {
             tables.isEmpty() ? null : holder.findOutsideReader(),
             getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);
         return;
+      } catch (DeferredWriteException failure) {
+        mayHaveCommitted = false;
+        repeatOnlyStep();
       } catch (StaleSchemaException stale) {
         mayHaveCommitted = false;
-        if (attemptCount == StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
+        if (attemptCount >= StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
           throw stale;
         }
         replayTransaction(locks, stale);
       }
     }
+  }
+
+  /** The application has not seen the step's result yet, so it may differ. */
+  private void repeatOnlyStep() throws SQLException {
+    rollBackSession();
+    if (locks instanceof BranchLocks branch) {
+      branch.getUndoRecord().truncateStatements(0);
+    }
+    runStep(log.removeLastStep());
   }
 
   private void replayTransaction(GlobalLocks heldLocks, StaleSchemaException cause)

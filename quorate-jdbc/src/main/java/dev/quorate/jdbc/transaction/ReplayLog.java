@@ -44,6 +44,10 @@ public final class ReplayLog {
     }
   }
 
+  Step removeLastStep() {
+    return steps.remove(steps.size() - 1);
+  }
+
   void checkReplayable(@Nullable SQLException cause) throws SQLException {
     if (!isRecording()) {
       throw SqlErrors.createSerializationFailure(

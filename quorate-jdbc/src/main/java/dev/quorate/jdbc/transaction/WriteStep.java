@@ -31,6 +31,7 @@ public final class WriteStep implements Step {
   private final KeyRequest keyRequest;
   private final int queryTimeoutSeconds;
   private List<WriteResult> results = List.of();
+  private boolean mayDeferWrite;
 
   /** {@code storedCalls} are checked again after the writes, which may have waited for DDL. */
   public WriteStep(
@@ -47,6 +48,11 @@ public final class WriteStep implements Step {
     this.commands = commands;
     this.keyRequest = keyRequest;
     this.queryTimeoutSeconds = queryTimeoutSeconds;
+  }
+
+  /** Notes that the step is its whole transaction, whose results are read after the commit. */
+  public void markAutoCommit() {
+    mayDeferWrite = commands.size() == 1 && storedCalls.isEmpty() && queryTimeoutSeconds == 0;
   }
 
   /** Returns the result of each command. */
@@ -68,6 +74,10 @@ public final class WriteStep implements Step {
 
   @Override
   public void execute(Capture capture) throws SQLException {
+    if (mayDeferWrite) {
+      mayDeferWrite = false; // A further attempt must get the write's own result or error.
+      capture.markPrecedesCommit();
+    }
     results = runCommands(capture, false);
   }
 

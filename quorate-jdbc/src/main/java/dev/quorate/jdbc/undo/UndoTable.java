@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.undo;
 
+import org.jspecify.annotations.Nullable;
+import dev.quorate.jdbc.session.DeferredWriteException;
+import static java.util.Objects.requireNonNull;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableName;
@@ -67,15 +70,18 @@ public final class UndoTable {
               + dialect.getMaxUndoPayloadBytes(),
           "22001");
     }
-    UndoCommit commit = session.getUndoCommit();
-    session.executeUpdate(
-        new SqlBuilder(
-                commit != UndoCommit.NONE || !checks.isEmpty()
-                    ? dialect.getInsertUndoSql(checks, commit)
-                    : uncheckedInsertSql)
-            .addLong(transactionId)
-            .addLong(branchId)
-            .addBinding((statement, index) -> statement.setBytes(index, payload)));
+    SqlBuilder write = session.takeDeferredWrite();
+    try {
+      session.executeUpdate(
+          beginInsert(write, checks, session.getUndoCommit())
+              .addLong(transactionId)
+              .addLong(branchId)
+              .addBinding((statement, index) -> statement.setBytes(index, payload)));
+    } catch (SQLException failure) {
+      throw write != null && precedesCommit(failure)
+          ? new DeferredWriteException(failure)
+          : failure;
+    }
   }
 
   public void insertBarrier(Session session, long transactionId, long branchId)
@@ -125,6 +131,27 @@ public final class UndoTable {
       deleteRecords(session, transactionIds);
     }
     return foundIds;
+  }
+
+  private SqlBuilder beginInsert(@Nullable SqlBuilder write, Checks checks, UndoCommit commit) {
+    if (write != null) {
+      return new SqlBuilder(dialect.getWritingInsertUndoSql(write.getText(), checks, commit))
+          .addBindings(write);
+    }
+    return new SqlBuilder(
+        commit == UndoCommit.NONE && checks.isEmpty()
+            ? uncheckedInsertSql
+            : dialect.getInsertUndoSql(checks, commit));
+  }
+
+  /** Returns whether no commit can have raised {@code failure}, nor preceded it. */
+  private boolean precedesCommit(SQLException failure) {
+    return switch (dialect.classifyFailure(failure)) {
+      case CONSTRAINT, DUPLICATE_KEY, SCHEMA -> true;
+      default ->
+          dialect.isDeadlock(failure)
+              || requireNonNull(dialect.getDefinitionProbes()).isCheckFailure(failure);
+    };
   }
 
   private SqlBuilder createListStatement(String verb, List<Long> ids) {

@@ -70,15 +70,16 @@ final class CascadeCounter {
                 .map(Constraint::childTable)
                 .distinct()
                 .toList());
-    return ("BEGIN %s IF %s - previous_count <> %d OR %s <> '%s' THEN SIGNAL SQLSTATE '42000' SET"
-            + " MYSQL_ERRNO = %d, MESSAGE_TEXT = 'Foreign keys have changed'; END IF; END")
+    String condition =
+        "%s - previous_count <> %d OR %s <> '%s'"
+            .formatted(
+                OPEN_COUNT_SQL,
+                openCount,
+                digestSql,
+                Queries.queryString(connection, "SELECT " + digestSql));
+    return "BEGIN %s %s; END"
         .formatted(
-            formatPreparations(),
-            OPEN_COUNT_SQL,
-            openCount,
-            digestSql,
-            Queries.queryString(connection, "SELECT " + digestSql),
-            MysqlProbes.CHECK_FAILED);
+            formatPreparations(), MysqlProbes.formatCheck(condition, "Foreign keys have changed"));
   }
 
   /** Returns an expression over the foreign keys of {@code children}, with direct lookups only. */

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class MysqlDialect implements Dialect {
   private static final int MAX_PARAMETER_COUNT = Short.MAX_VALUE;
 
+  private static final String ROW_COUNT_CHECK =
+      MysqlProbes.formatCheck("ROW_COUNT() <> 1", "The write did not count one row");
+
   /** Space in a packet for the text of the undo insert. */
   private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
 
@@ -173,7 +176,16 @@ final class MysqlDialect implements Dialect {
     if (!settings.isMariadb()) {
       return insertUndoPrefix + MysqlProbes.computeMask(checks) + ")";
     }
-    return MysqlProbes.beginCompoundStatement(checks)
+    return formatCompoundUndoInsert("", checks, commit);
+  }
+
+  @Override
+  public String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
+    return formatCompoundUndoInsert(writeSql + "; " + ROW_COUNT_CHECK + "; ", checks, commit);
+  }
+
+  private String formatCompoundUndoInsert(String firstSql, Checks checks, UndoCommit commit) {
+    return MysqlProbes.beginCompoundStatement(firstSql, checks)
         .append(insertUndoPrefix)
         .append(
             switch (commit) {

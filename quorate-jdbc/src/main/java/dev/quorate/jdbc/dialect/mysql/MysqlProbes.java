@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  * microseconds, and unlike {@code information_schema} it ignores the transaction's snapshot.
  */
 final class MysqlProbes implements DefinitionProbes {
-  /** ER_COLLATION_CHARSET_MISMATCH, which a reference check signals too. */
-  static final int CHECK_FAILED = 1253;
+  /** ER_COLLATION_CHARSET_MISMATCH, which the other checks signal too. */
+  private static final int CHECK_FAILED = 1253;
 
   /** ER_UNKNOWN_STMT_HANDLER, after a pool has reset the connection. */
   private static final int UNKNOWN_STATEMENT = 1243;
@@ -42,6 +42,12 @@ final class MysqlProbes implements DefinitionProbes {
         .collect(Collectors.joining("\n  "));
   }
 
+  /** Returns a statement of MariaDB that fails as a check if {@code condition} holds. */
+  static String formatCheck(String condition, String message) {
+    return "IF %s THEN SIGNAL SQLSTATE '42000' SET MYSQL_ERRNO = %d, MESSAGE_TEXT = '%s'; END IF"
+        .formatted(condition, CHECK_FAILED, message);
+  }
+
   static long computeMask(Checks checks) {
     long mask = 0;
     for (int number : checks.probeNumbers()) {
@@ -50,9 +56,9 @@ final class MysqlProbes implements DefinitionProbes {
     return mask;
   }
 
-  /** Returns the start of a compound statement of MariaDB that runs {@code checks}. */
-  static StringBuilder beginCompoundStatement(Checks checks) {
-    StringBuilder sql = new StringBuilder(256).append("BEGIN NOT ATOMIC ");
+  /** Returns the start of a compound statement of MariaDB that runs {@code firstSql} and {@code checks}. */
+  static StringBuilder beginCompoundStatement(String firstSql, Checks checks) {
+    StringBuilder sql = new StringBuilder(512).append("BEGIN NOT ATOMIC ").append(firstSql);
     for (int number : checks.probeNumbers()) {
       sql.append("EXECUTE ").append(NAME_PREFIX).append(number).append("; ");
     }
@@ -83,7 +89,7 @@ final class MysqlProbes implements DefinitionProbes {
   @Override
   public void runChecks(Connection connection, Checks checks) throws SQLException {
     if (settings.isMariadb()) {
-      Queries.executeSql(connection, beginCompoundStatement(checks).append("END").toString());
+      Queries.executeSql(connection, beginCompoundStatement("", checks).append("END").toString());
       return;
     }
     for (int number : checks.probeNumbers()) {
