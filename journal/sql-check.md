@@ -35,6 +35,7 @@ read back anyway, so that nothing depends on how a server counts. `SET NAMES utf
 
 MariaDB and MySQL keep the 10 s window, and the manual says so. An `information_schema` query took 2 to 15 ms when the catalog
 reload was measured, and their `UPDATE` has no `RETURNING`. New functions, views and defaults keep it on all servers.
+[A later change](definition-changes.md) closed these windows.
 
 ## Rows that reference each other
 
@@ -61,4 +62,4 @@ so kept the transaction's other writes. It now leaves that row deleted and resto
 `RandomTransactionTest` failed in one of four runs on MariaDB: a branch's locking scan and the undo of an unrelated
 transaction deadlocked inside InnoDB, and the application got SQLSTATE 40001 although it ran on one thread. The test was
 left as it is. The wrapper now treats a deadlock in the database like a conflict: it replays the local transaction, twice at
-most. No test forces this deadlock yet.
+most. `DatabaseDeadlockTest` forces such a deadlock on each server.

@@ -89,12 +89,12 @@ public final class Capture implements SessionSupplier {
   boolean mayDeferWrite(Table table) throws SQLException {
     return precedesCommit
         && branch != null
-        && getSession().getUndoCommit() != UndoCommit.NONE
+        && getSession().getDialect().canWriteWithUndo()
         && getSession().getWrittenTables().hasProbe(table.getMetadata());
   }
 
   /**
-   * Sends {@code write} with the undo record and the commit, which saves a round trip. The caller
+   * Sends {@code write} with the undo record, which saves a round trip. The caller
    * must record its change. If it does not count one row, the statement is executed again.
    */
   WriteResult deferWrite(SqlBuilder write) throws SQLException {

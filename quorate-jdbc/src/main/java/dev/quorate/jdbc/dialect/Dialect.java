@@ -147,10 +147,14 @@ public interface Dialect {
 
   /**
    * Like {@link #getInsertUndoSql}, preceded by {@code writeSql}. Unless that counts exactly one
-   * row, the statement fails like a check. Called only if {@link #canCommitWithUndo}.
+   * row, the statement fails like a check. Called only if {@link #canWriteWithUndo}.
    */
   default String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
     throw new UnsupportedOperationException("The undo insert cannot include " + writeSql);
+  }
+
+  default boolean canWriteWithUndo() {
+    return false;
   }
 
   /** Returns whether the undo insert can also commit, and that saves a round trip. */

@@ -15,6 +15,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Counts a branch's network round trips, commit included, between the driver and the server. */
 class RoundTripTest {
   private static final int WARMUP_COUNT = 8;
+  private static final SqlWrite UPDATE =
+      new SqlWrite(
+          "UPDATE stock SET quantity = quantity - ?, note = 'b' WHERE id = ? AND quantity > 0",
+          List.of(List.of(1, 1)),
+          false);
 
   static Stream<Arguments> listCases() {
     return Engine.listServers()
@@ -23,7 +28,7 @@ class RoundTripTest {
 
   @ParameterizedTest(name = "{0}, autocommit in the pool: {1}")
   @MethodSource("listCases")
-  void singleRowUpdateStaysWithinItsBudget(Engine engine, boolean isPoolAutoCommit)
+  void singleRowUpdateTakesDocumentedCount(Engine engine, boolean isPoolAutoCommit)
       throws Exception {
     ScratchDatabase database = new ScratchDatabase(engine);
     database.execute(
@@ -39,33 +44,36 @@ class RoundTripTest {
                   pool.setAutoCommit(isPoolAutoCommit);
                 },
                 DataSourceOptions.builder().setPhaseTwoDataSource(database.createDataSource("")))) {
-      SqlWrite update =
-          new SqlWrite(
-              "UPDATE stock SET quantity = quantity - ?, note = 'b' WHERE id = ? AND quantity > 0",
-              List.of(List.of(1, 1)),
-              false);
-      GlobalTransaction transaction = wrapped.beginTransaction();
-      List<Integer> counts = new ArrayList<>();
-      for (int index = 0; index < WARMUP_COUNT; index++) {
-        wrapped.runInTransaction(
-            transaction,
-            connection -> {
-              update.execute(connection);
-              if (!isPoolAutoCommit) {
-                connection.commit();
-              }
-            });
-        counts.add(counter.takeCount());
-      }
-      wrapped.rollBack(transaction);
-
-      // Leaving autocommit mode costs a round trip, which only MariaDB's own driver can recover.
-      boolean switchesMode = isPoolAutoCommit && engine.isMysqlFamily() && engine != Engine.MARIADB;
-      boolean mergesCommit = !isPoolAutoCommit && engine == Engine.MARIADB;
-      // The minimum excludes catalog queries and the pool's validation of an idle connection.
-      assertThat(Collections.min(counts))
-          .as("round trips %s", counts)
-          .isEqualTo(4 + (switchesMode ? 1 : 0) - (mergesCommit ? 1 : 0));
+      // Leaving autocommit mode costs a round trip. Only MariaDB's driver notices a merged commit.
+      int expectedCount =
+          engine.isMysqlFamily()
+              ? 4 + (isPoolAutoCommit ? 1 : 0) - (engine.usesConnectorJ() ? 0 : 1)
+              : 4;
+      assertThat(countRoundTrips(wrapped, counter, false)).isEqualTo(expectedCount);
+      boolean defersWrite = engine.getDialectName().equals("mariadb");
+      assertThat(countRoundTrips(wrapped, counter, true))
+          .isEqualTo(expectedCount - (defersWrite ? 1 : 0));
     }
+  }
+
+  /** The minimum excludes catalog queries and the pool's validation of an idle connection. */
+  private static int countRoundTrips(
+      WrappedDatabase wrapped, RoundTripCounter counter, boolean isAutoCommit) throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    List<Integer> counts = new ArrayList<>();
+    for (int index = 0; index < WARMUP_COUNT; index++) {
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setAutoCommit(isAutoCommit);
+            UPDATE.execute(connection);
+            if (!isAutoCommit) {
+              connection.commit();
+            }
+          });
+      counts.add(counter.takeCount());
+    }
+    wrapped.rollBack(transaction);
+    return Collections.min(counts);
   }
 }

@@ -174,9 +174,14 @@ final class MysqlDialect implements Dialect {
   @Override
   public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     if (!settings.isMariadb()) {
-      return insertUndoPrefix + MysqlProbes.computeMask(checks) + ")";
+      return insertUndoPrefix + MysqlProbes.computeMask(checks) + ", '" + commit + "')";
     }
     return formatCompoundUndoInsert("", checks, commit);
+  }
+
+  @Override
+  public boolean canWriteWithUndo() {
+    return settings.isMariadb();
   }
 
   @Override
@@ -199,7 +204,7 @@ final class MysqlDialect implements Dialect {
   /** Connector/J would gain nothing: it ignores the server's status and commits again. */
   @Override
   public boolean canCommitWithUndo() {
-    return settings.isMariadb() && settings.usesMariadbDriver();
+    return settings.usesMariadbDriver();
   }
 
   @Override

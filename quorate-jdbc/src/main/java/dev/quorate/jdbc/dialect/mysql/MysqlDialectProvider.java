@@ -18,7 +18,8 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
     return List.of(
         """
         CREATE PROCEDURE IF NOT EXISTS quorate_insert_undo(
-          new_transaction_id BIGINT, new_branch_id BIGINT, new_payload LONGBLOB, probe_mask BIGINT)
+          new_transaction_id BIGINT, new_branch_id BIGINT, new_payload LONGBLOB,
+          probe_mask BIGINT, undo_commit VARCHAR(20))
         MODIFIES SQL DATA SQL SECURITY INVOKER
         BEGIN
           DECLARE previous_id BIGINT UNSIGNED DEFAULT LAST_INSERT_ID();
@@ -26,6 +27,8 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
           INSERT INTO quorate_undo (transaction_id, branch_id, payload)
             VALUES (new_transaction_id, new_branch_id, new_payload);
           DO LAST_INSERT_ID(previous_id);
+          IF undo_commit = 'COMMIT' THEN COMMIT; END IF;
+          IF undo_commit = 'ENABLE_AUTOCOMMIT' THEN SET autocommit = 1; END IF;
         END\
         """
             .formatted(MysqlProbes.formatMaskDispatch("probe_mask")),

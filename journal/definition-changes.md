@@ -1,0 +1,64 @@
+# Noticing DDL and hidden effects
+
+## Problem
+
+A write must be undone exactly or refused. With cached definitions, MariaDB and MySQL missed a new trigger, unique index or
+foreign key for 10 s, and one that the account could not see for ever. All servers missed new functions, views and defaults
+for 10 s. The tests for this (`DefinitionChangeTest`, `AccountPrivilegeTest`, `IndirectCallTest`) failed on all four
+combinations of those servers and drivers. They also found three gaps on PostgreSQL: a `BEFORE` trigger that skips the row, so
+that `RETURNING` evaluates nothing; a new trigger on the child of a cascade; and a new rule.
+
+## What a check costs
+
+Microseconds per execution inside one compound statement on MariaDB 10.11.19, and per round trip on MySQL 9.6, where a locking
+read by key took 181. The machine was shared, so these are rough.
+
+| Check | MariaDB | MySQL | Verdict |
+|---|---|---|---|
+| `information_schema.statistics`, `key_column_usage`, `tables` | 10 | 500 to 600 | No triggers in them |
+| `information_schema.triggers` | 160 to 260 | 419 | MariaDB creates a temporary table on disk each time |
+| Foreign keys to a table | 340 with 4 tables; opens every table | 307 | Grows with the server |
+| A session status variable | 126 | 322 | Too slow for every write |
+| **A prepared statement that fails once it is prepared again** | 5% of the server's CPU under checkouts | Not measured | Chosen |
+
+Wrong guess: that `information_schema` is always current. On MySQL it reads the transaction's snapshot, so under the default
+isolation level a trigger that was created after the first read fired and was not listed.
+
+Rejected without building them:
+
+- Global `Com_create_trigger` and similar counters rise when the DDL starts, so a reload can precede its effect for good.
+- A guard transaction that holds the metadata lock as a lease stalls every writer behind a waiting migration, and loses the
+  lease silently when someone kills it.
+
+## Probes
+
+Both servers parse a prepared statement again when a table's cached definition has been replaced, and they use the session's
+current character set for it. ``DO '' COLLATE `binary`, (SELECT 1 FROM t WHERE FALSE)``, prepared under the binary character
+set, therefore succeeds until any DDL on `t` and fails with error 1253 from then on. It runs in the statement that inserts the
+undo record, while the metadata lock is held. After a failure the connection prepares it again, loads the definition and
+compares; only a real difference replays the transaction, so `FLUSH TABLES` costs a load and nothing else.
+
+This is observed behavior, not a documented interface. A server that kept the character set of the first parse would never
+fail a probe. No unprivileged statement can test that at start-up, so run `DefinitionChangeTest` against a new server series.
+
+The first version read the catalog only on the connection of phase two when a snapshot could hide DDL. `PausedInstanceTest`
+showed that a paused undo then blocks a branch on MySQL. The pool is now the fallback after 500 ms; it is not the first choice,
+because callers that each hold a connection could wait for each other.
+
+## Cascades
+
+On MySQL a new child invalidates its parent's probe. On MariaDB it does not, but preparing a `DELETE` or an `UPDATE` opens
+every table that its actions reach, visible or not, and `Table_open_cache_hits` counts them. That count is compared with the
+visible foreign keys at each load, and with its earlier value after a delete or a change of an indexed column. So an account
+with only `SELECT`, `INSERT`, `UPDATE` and `DELETE` works there without set-up. Children without an action are not opened, so
+every insert and delete locks its key as a referenced value in case there is one.
+
+MySQL 9.6 showed such a count too, but it runs cascades in the SQL layer, which is new, and 8.0 was not tried. It therefore
+needs `REFERENCES ON *.*`, the weakest privilege that lists all foreign keys. Wrong guess: that `SELECT` on a child reveals its
+foreign keys, as the manual of this project said. MariaDB wants a privilege other than `SELECT`.
+
+## Functions and views
+
+They are no longer cached. A statement that names only tables and the commonest built-in functions costs nothing, and any other
+pays a lookup. Looking up every table of every read would double the round trips of reads, so the fact that a name is a table
+stays cached for 10 s. That, and DDL between the lookup and a read, are the two remaining gaps.
