@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.capture;
 
-import dev.quorate.jdbc.dialect.UndoCommit;
-import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.catalog.Schema;
@@ -9,6 +7,7 @@ import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.undo.Change;
 import dev.quorate.jdbc.undo.Change.Layout;
@@ -94,8 +93,8 @@ public final class Capture implements SessionSupplier {
   }
 
   /**
-   * Sends {@code write} with the undo record, which saves a round trip. The caller
-   * must record its change. If it does not count one row, the statement is executed again.
+   * Sends {@code write} with the undo record, which saves a round trip. The caller must record its
+   * change. If it does not count one row, the statement is executed again.
    */
   WriteResult deferWrite(SqlBuilder write) throws SQLException {
     getSession().deferWrite(write);

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.capture;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import dev.quorate.jdbc.capture.InsertRows.Source;
 import dev.quorate.jdbc.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.catalog.ColumnList;
@@ -25,7 +23,9 @@ import dev.quorate.jdbc.sql.SqlFragment;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an insert that changes no existing row. The inserted rows come from RETURNING. Without it,

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.transaction;
 
-import dev.quorate.jdbc.session.DeferredWriteException;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -8,6 +7,7 @@ import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.UndoCommit;
+import dev.quorate.jdbc.session.DeferredWriteException;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.StaleSchemaException;
 import dev.quorate.jdbc.session.WrittenTables;

@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.undo;
 
-import org.jspecify.annotations.Nullable;
-import dev.quorate.jdbc.session.DeferredWriteException;
 import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.session.DeferredWriteException;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
 import java.sql.ResultSet;
@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The statements on {@code quorate_undo}. Each runs in the session's open transaction. */
 public final class UndoTable {

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.servers;
 
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.quorate.client.GlobalTransaction;
 import java.sql.SQLException;
@@ -34,10 +34,12 @@ final class AutoCommitWriteTest extends EngineTest {
         connection -> {
           executeSql(connection, FIRST_WRITE);
           try (Statement statement = connection.createStatement()) {
-            String debit = "UPDATE stock SET quantity = quantity - 7 WHERE id = 1 AND quantity >= 7";
+            String debit =
+                "UPDATE stock SET quantity = quantity - 7 WHERE id = 1 AND quantity >= 7";
             assertThat(statement.executeUpdate(debit)).isOne();
             assertThat(statement.executeUpdate(debit)).isZero();
-            assertThat(statement.executeUpdate("INSERT INTO stock (id) VALUES (4) -- note")).isOne();
+            assertThat(statement.executeUpdate("INSERT INTO stock (id) VALUES (4) -- note"))
+                .isOne();
           }
           assertThat(database.queryRows("SELECT * FROM stock ORDER BY id"))
               .containsExactly("1,3,1", "2,20,2", "3,30,9", "4,null,null");
@@ -46,7 +48,10 @@ final class AutoCommitWriteTest extends EngineTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"INSERT INTO stock VALUES (1, 0, 0)", "UPDATE stock SET quantity = 100 WHERE id = 1"})
+      strings = {
+        "INSERT INTO stock VALUES (1, 0, 0)",
+        "UPDATE stock SET quantity = 100 WHERE id = 1"
+      })
   void violationIsTheDatabasesOwn(String sql) throws SQLException {
     List<String> initialRows = database.dumpTable("stock");
     SQLException expected = catchThrowableOfType(SQLException.class, () -> database.execute(sql));

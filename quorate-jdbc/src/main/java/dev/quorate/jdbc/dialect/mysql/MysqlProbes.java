@@ -56,7 +56,10 @@ final class MysqlProbes implements DefinitionProbes {
     return mask;
   }
 
-  /** Returns the start of a compound statement of MariaDB that runs {@code firstSql} and {@code checks}. */
+  /**
+   * Returns the start of a compound statement of MariaDB that runs {@code firstSql} and {@code
+   * checks}.
+   */
   static StringBuilder beginCompoundStatement(String firstSql, Checks checks) {
     StringBuilder sql = new StringBuilder(512).append("BEGIN NOT ATOMIC ").append(firstSql);
     for (int number : checks.probeNumbers()) {
