@@ -40,6 +40,7 @@ compares; only a real difference replays the transaction, so `FLUSH TABLES` cost
 
 This is observed behavior, not a documented interface. A server that kept the character set of the first parse would never
 fail a probe. No unprivileged statement can test that at start-up, so run `DefinitionChangeTest` against a new server series.
+It passed on MariaDB 10.11.19, MySQL 8.0.33 and MySQL 9.6.0.
 
 The first version read the catalog only on the connection of phase two when a snapshot could hide DDL. `PausedInstanceTest`
 showed that a paused undo then blocks a branch on MySQL. The pool is now the fallback after 500 ms; it is not the first choice,
@@ -53,7 +54,7 @@ visible foreign keys at each load, and with its earlier value after a delete or 
 with only `SELECT`, `INSERT`, `UPDATE` and `DELETE` works there without set-up. Children without an action are not opened, so
 every insert and delete locks its key as a referenced value in case there is one.
 
-MySQL 9.6 showed such a count too, but it runs cascades in the SQL layer, which is new, and 8.0 was not tried. It therefore
+MySQL 9.6 showed such a count too, but it runs cascades in the SQL layer, which is new, and the count was not tried on 8.0. It therefore
 needs `REFERENCES ON *.*`, the weakest privilege that lists all foreign keys. Wrong guess: that `SELECT` on a child reveals its
 foreign keys, as the manual of this project said. MariaDB wants a privilege other than `SELECT`.
 

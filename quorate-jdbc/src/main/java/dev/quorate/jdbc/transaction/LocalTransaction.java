@@ -160,6 +160,9 @@ public final class LocalTransaction {
    * Verifies the written tables and inserts the undo record, after a replay if DDL requires one.
    */
   private void prepareCommit() throws SQLException {
+    if (hasChangedSchema) {
+      return; // It is no branch, and its own DDL would fail the verification.
+    }
     for (int attemptCount = 1; locks != null; attemptCount++) {
       WrittenTables tables = holder.getSession().getWrittenTables();
       try {

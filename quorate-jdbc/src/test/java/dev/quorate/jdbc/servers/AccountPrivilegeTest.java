@@ -50,16 +50,16 @@ final class AccountPrivilegeTest {
   void documentedPrivilegesSuffice() throws Exception {
     grantDocumentedPrivileges();
     database.execute(
-        "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT, parent_id INT,"
+        "CREATE TABLE line (one INT AS (1), id INT PRIMARY KEY, stock_id INT, parent_id INT,"
             + " FOREIGN KEY (stock_id) REFERENCES stock (id) ON DELETE CASCADE ON UPDATE CASCADE,"
             + " FOREIGN KEY (parent_id) REFERENCES line (id) ON DELETE SET NULL)",
-        "INSERT INTO line VALUES (1, 1, NULL)");
+        "INSERT INTO line VALUES (DEFAULT, 1, 1, NULL)");
     wrapDatabase();
     wrapped.assertUndone(
         List.of("stock", "line"),
         connection -> {
           executeSql(connection, UPDATE);
-          executeSql(connection, "INSERT INTO line VALUES (2, 1, 1)");
+          executeSql(connection, "INSERT INTO line VALUES (DEFAULT, 2, 1, 1)");
           executeSql(connection, DELETE);
         });
   }

@@ -165,6 +165,19 @@ final class DefinitionChangeTest extends EngineTest {
         });
   }
 
+  @Test
+  void localTransactionCommitsItsOwnDdl() throws Exception {
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      executeSql(connection, UPDATE);
+      executeSql(connection, "DELETE FROM stock WHERE id = 9");
+      executeSql(connection, "ALTER TABLE stock ADD note INT DEFAULT 5");
+      connection.commit();
+    }
+    assertThat(database.queryRows("SELECT quantity, note FROM stock WHERE id = 1"))
+        .containsExactly("1,5");
+  }
+
   private void assertDeleteIsUndone() throws SQLException {
     wrapped.assertUndone(List.of("stock", "line"), connection -> executeSql(connection, DELETE));
   }
