@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The boundary between application threads and a client's event loop, which owns the sessions.
  *
- * <p>All work enters through one mailbox, also from the loop itself. A turn empties the mailbox and
+ * <p>All work is queued, also when it comes from the loop itself. A turn empties the queues and
  * then flushes each session once, so its calls share a frame, and a future's callback never
  * re-enters a session. One periodic tick serves all timeouts.
  */
@@ -39,11 +39,16 @@ final class Dispatcher {
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
+  private final long requestTimeoutNanos;
   private final HomeGroupSelector homeGroupSelector;
   private final @Nullable GroupSession[] sessionsByGroupId;
   private final List<GroupSession> sessions = new ArrayList<>();
   private final Queue<GroupSession> sessionsToFlush = new ArrayDeque<>();
   private final Queue<Task> mailbox = new ConcurrentLinkedQueue<>();
+
+  /** Tasks from the loop itself, which need no atomic instruction. All precede the mailbox's. */
+  private final Queue<Task> localTasks = new ArrayDeque<>();
+
   private final AtomicBoolean isTurnScheduled = new AtomicBoolean();
   private final Runnable turnTask = this::runTurn;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -56,6 +61,7 @@ final class Dispatcher {
     this.config = config;
     this.environment = environment;
     this.view = view;
+    requestTimeoutNanos = config.requestTimeout().toNanos();
     sessionsByGroupId = new @Nullable GroupSession[view.getGroupCount()];
     homeGroupSelector =
         new HomeGroupSelector(
@@ -76,7 +82,7 @@ final class Dispatcher {
   }
 
   long getRequestTimeoutNanos() {
-    return config.requestTimeout().toNanos();
+    return requestTimeoutNanos;
   }
 
   CompletableFuture<Void> getTermination() {
@@ -85,6 +91,11 @@ final class Dispatcher {
 
   /** Hands {@code task} to the event loop, or fails it if the client is closed. Thread-safe. */
   void submit(Task task) {
+    if (environment.isEventLoopThread() && !isClosed && mailbox.isEmpty()) {
+      localTasks.add(task);
+      scheduleTurn();
+      return;
+    }
     mailbox.add(task);
     // Read after the add: either this thread or finishClosing() sees the task.
     if (isClosed) {
@@ -178,7 +189,7 @@ final class Dispatcher {
     try {
       Task task;
       for (int taskCount = 0;
-          taskCount < MAX_TASKS_PER_TURN && !isClosed && (task = mailbox.poll()) != null;
+          taskCount < MAX_TASKS_PER_TURN && !isClosed && (task = pollTask()) != null;
           taskCount++) {
         task.start(this, nowNanos);
       }
@@ -187,10 +198,18 @@ final class Dispatcher {
       }
     } finally {
       isTurnScheduled.set(false);
-      if (!isClosed && !mailbox.isEmpty()) {
+      if (!isClosed && hasQueuedTask()) {
         scheduleTurn();
       }
     }
+  }
+
+  private @Nullable Task pollTask() {
+    return localTasks.isEmpty() ? mailbox.poll() : localTasks.remove();
+  }
+
+  private boolean hasQueuedTask() {
+    return !localTasks.isEmpty() || !mailbox.isEmpty();
   }
 
   private void tick() {
@@ -212,7 +231,7 @@ final class Dispatcher {
 
   private void terminateIfDrained(long nowNanos) {
     boolean isDrained =
-        mailbox.isEmpty()
+        !hasQueuedTask()
             && sessions.stream().noneMatch(session -> session.hasCall(Call::isAwaitedOnClose));
     if (isDrained || nowNanos >= closeDeadlineNanos) {
       finishClosing();
@@ -224,6 +243,9 @@ final class Dispatcher {
     for (GroupSession session : sessions) {
       session.getTracker().disconnect();
       session.removeCalls(call -> true).forEach(Dispatcher::failAsClosed);
+    }
+    while (!localTasks.isEmpty()) {
+      failAsClosed(localTasks.remove());
     }
     failQueuedTasks();
     termination.complete(null);
