@@ -1,6 +1,7 @@
 package dev.quorate.testkit.bench;
 
 import java.util.function.DoublePredicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the highest rate that passes. Short steps double the rate and then bisect; a long run must
@@ -12,11 +13,11 @@ import java.util.function.DoublePredicate;
 record SaturationSearch(DoublePredicate runStep, DoublePredicate runConfirmation) {
   private static final double MIN_RATE_PER_S = 10;
   private static final double MAX_RATE_PER_S = 10_000_000;
-  private static final double RESOLUTION = 1.06;
-  private static final double RESUMPTION_FACTOR = 1.25;
+  private static final double RESOLUTION = 1.03;
+  private static final double RESUMPTION_FACTOR = 1.12;
   private static final int MAX_RESUMPTION_COUNT = 3;
-  private static final double FIRST_BACKOFF_FACTOR = 0.93;
-  private static final int MAX_CONFIRMATION_COUNT = 5;
+  private static final double FIRST_BACKOFF_FACTOR = 0.96;
+  private static final int MAX_CONFIRMATION_COUNT = 6;
 
   /** Returns the rate of the last confirmation, which has failed if no rate passes. */
   double findRate(double initialRatePerS) {
@@ -38,8 +39,7 @@ record SaturationSearch(DoublePredicate runStep, DoublePredicate runConfirmation
 
   private double searchRate(double initialRatePerS) {
     Bracket bracket = narrowBracket(raiseRate(0, initialRatePerS, 2));
-    // The upper bound may have failed only because the JVMs were still compiling, so it is tried
-    // again.
+    // Interference can only make a step fail, so the upper bound is tried again.
     for (int round = 0;
         round < MAX_RESUMPTION_COUNT && runStep.test(bracket.failingRatePerS());
         round++) {
@@ -55,10 +55,16 @@ record SaturationSearch(DoublePredicate runStep, DoublePredicate runConfirmation
 
   private Bracket raiseRate(double passingRatePerS, double nextRatePerS, double factor) {
     Bracket bracket = new Bracket(passingRatePerS, nextRatePerS);
-    while (bracket.failingRatePerS() < MAX_RATE_PER_S && runStep.test(bracket.failingRatePerS())) {
+    while (bracket.failingRatePerS() < MAX_RATE_PER_S
+        && runStepWithRetry(bracket.failingRatePerS())) {
       bracket = new Bracket(bracket.failingRatePerS(), bracket.failingRatePerS() * factor);
     }
     return bracket;
+  }
+
+  /** The first run at a new rate can fail only because the JVMs compile for it. */
+  private boolean runStepWithRetry(double ratePerS) {
+    return IntStream.range(0, 2).anyMatch(_ -> runStep.test(ratePerS));
   }
 
   private Bracket narrowBracket(Bracket initialBracket) {

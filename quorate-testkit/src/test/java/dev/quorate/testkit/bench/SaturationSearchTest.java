@@ -21,8 +21,8 @@ class SaturationSearchTest {
                 rate -> stepRates.add(rate) && rate <= capacityPerS, rate -> rate <= capacityPerS)
             .findRate(4_000);
 
-    assertThat(ratePerS).isBetween(capacityPerS / 1.06, (double) capacityPerS);
-    assertThat(stepRates).hasSizeLessThanOrEqualTo(14);
+    assertThat(ratePerS).isBetween(capacityPerS / 1.03, (double) capacityPerS);
+    assertThat(stepRates).hasSizeLessThanOrEqualTo(16);
   }
 
   @Test
@@ -31,16 +31,17 @@ class SaturationSearchTest {
         .isBetween(5_500.0, 7_000.0);
   }
 
-  @Test
-  void spuriousFailureDoesNotCapTheResult() {
+  @Property(seed = "1")
+  void spuriousFailureDoesNotCapTheResult(@ForAll @IntRange(min = 1, max = 12) int failingStep) {
     AtomicInteger stepCount = new AtomicInteger();
 
     double ratePerS =
         new SaturationSearch(
-                rate -> stepCount.incrementAndGet() != 2 && rate <= 30_000, rate -> rate <= 30_000)
+                rate -> stepCount.incrementAndGet() != failingStep && rate <= 30_000,
+                rate -> rate <= 30_000)
             .findRate(4_000);
 
-    assertThat(ratePerS).isBetween(30_000 / 1.06, 30_000.0);
+    assertThat(ratePerS).isBetween(30_000 / 1.03, 30_000.0);
   }
 
   @Test
