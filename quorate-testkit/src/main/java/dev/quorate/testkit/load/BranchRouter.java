@@ -5,10 +5,23 @@ import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.participant.BranchCaller;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
 
 /** Spreads branch calls over the instances of a database and fails over among them. */
-record BranchRouter(Catalog catalog, BranchCaller caller) {
+final class BranchRouter {
+  private final BranchCaller caller;
+
+  /** By database index. Unlike the catalog's lists, it is small enough to stay in the cache. */
+  private final int[][] instanceIndexesByDatabase;
+
+  BranchRouter(Catalog catalog, BranchCaller caller) {
+    this.caller = caller;
+    instanceIndexesByDatabase =
+        catalog.listDatabases().stream()
+            .map(database -> catalog.listInstances(database.index()))
+            .map(instances -> instances.stream().mapToInt(Catalog.Instance::index).toArray())
+            .toArray(int[][]::new);
+  }
+
   /** Receives the result of a call, and the instance that was called last. */
   @FunctionalInterface
   interface ResultHandler {
@@ -17,24 +30,24 @@ record BranchRouter(Catalog catalog, BranchCaller caller) {
 
   /** Calls a responsive instance, if there is one, and another only if the branch did not run. */
   void routeCall(BranchCall call, long deadlineUs, ResultHandler handler) {
-    List<Catalog.Instance> instances = catalog.listInstances(call.write().databaseIndex());
-    int position = Math.floorMod(HashCommon.mix(call.transactionId()), instances.size());
+    int[] instanceIndexes = instanceIndexesByDatabase[call.write().databaseIndex()];
+    int position = Math.floorMod(HashCommon.mix(call.transactionId()), instanceIndexes.length);
     for (int skipCount = 0;
-        skipCount < instances.size() && !caller.isResponsive(instances.get(position).index());
+        skipCount < instanceIndexes.length && !caller.isResponsive(instanceIndexes[position]);
         skipCount++) {
-      position = (position + 1) % instances.size();
+      position = (position + 1) % instanceIndexes.length;
     }
-    callInstance(instances, position, instances.size(), call, deadlineUs, handler);
+    callInstance(instanceIndexes, position, instanceIndexes.length, call, deadlineUs, handler);
   }
 
   private void callInstance(
-      List<Catalog.Instance> instances,
+      int[] instanceIndexes,
       int position,
       int remainingAttemptCount,
       BranchCall call,
       long deadlineUs,
       ResultHandler handler) {
-    int instanceIndex = instances.get(position % instances.size()).index();
+    int instanceIndex = instanceIndexes[position % instanceIndexes.length];
     caller.callBranch(
         instanceIndex,
         call,
@@ -42,7 +55,12 @@ record BranchRouter(Catalog catalog, BranchCaller caller) {
         result -> {
           if (result == BranchResult.UNREACHABLE && remainingAttemptCount > 1) {
             callInstance(
-                instances, position + 1, remainingAttemptCount - 1, call, deadlineUs, handler);
+                instanceIndexes,
+                position + 1,
+                remainingAttemptCount - 1,
+                call,
+                deadlineUs,
+                handler);
           } else {
             handler.handleResult(instanceIndex, result);
           }

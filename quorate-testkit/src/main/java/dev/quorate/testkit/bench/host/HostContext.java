@@ -52,10 +52,15 @@ public record HostContext(
 
   /** Creates a service or load process that ends with the workspace. */
   <C> ManagedProcess<C> createWorkerProcess(
-      String name, Class<?> mainClass, Class<C> controlType, long clockOffsetUs) {
+      String name,
+      Class<?> mainClass,
+      Class<C> controlType,
+      long clockOffsetUs,
+      List<String> heapOptions) {
     List<String> options = new ArrayList<>(WORKER_JVM_OPTIONS);
     options.add(EventLoopThreads.JVM_OPTION);
     options.add("-D" + HistoryClock.OFFSET_PROPERTY + "=" + clockOffsetUs);
+    options.addAll(heapOptions);
     // SQLite unpacks its native library, and a killed process would leave it behind.
     options.add("-Djava.io.tmpdir=" + getOutput().getDataDirectory());
     // A commit that syncs blocks its carrier thread, and then needs the default count.

@@ -53,6 +53,24 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
     return Math.max(2, countProcessors() / (runsDatabases ? 2 : 1) / Math.max(1, nodeCount));
   }
 
+  /**
+   * With memory participants, each event loop of the load process allocates up to 200 MB/s. It gets
+   * a young generation that lasts about a second, in huge pages that are touched before the load
+   * starts. See journal/load-process-cpu.md.
+   */
+  List<String> listMemoryLoadHeapOptions() {
+    int threadCount = Math.min(computeLoadThreadCount(true), countProcessors());
+    return List.of(
+        "-Xms" + (256 + 320 * threadCount) + "m",
+        "-XX:NewSize=" + 128 * threadCount + "m",
+        "-XX:MaxNewSize=" + 192 * threadCount + "m",
+        "-XX:G1HeapRegionSize=4m",
+        "-XX:MaxTenuringThreshold=1",
+        "-XX:+AlwaysPreTouch",
+        "-XX:+IgnoreUnrecognizedVMOptions", // The next one exists only on Linux.
+        "-XX:+UseTransparentHugePages");
+  }
+
   private static int countProcessors() {
     return Runtime.getRuntime().availableProcessors();
   }

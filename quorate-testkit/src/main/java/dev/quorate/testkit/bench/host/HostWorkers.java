@@ -138,7 +138,11 @@ final class HostWorkers {
     if (plan.hasLoadWorker()) {
       ManagedProcess<LoadProcessControl> process =
           context.createWorkerProcess(
-              "load", LoadMain.class, LoadProcessControl.class, clockOffsetUs);
+              "load",
+              LoadMain.class,
+              LoadProcessControl.class,
+              clockOffsetUs,
+              usesMemory ? context.tuning().listMemoryLoadHeapOptions() : List.of());
       process
           .startProcess()
           .startWorker(

@@ -47,7 +47,8 @@ final class ServiceProcess {
     String name =
         "service-" + context.catalog().getInstance(instanceIndexes.getFirst()).formatName();
     process =
-        context.createWorkerProcess(name, ServiceMain.class, ServiceControl.class, clockOffsetUs);
+        context.createWorkerProcess(
+            name, ServiceMain.class, ServiceControl.class, clockOffsetUs, List.of());
   }
 
   /** Distributes the machine's instances over processes, which it does not start. */
