@@ -4,6 +4,10 @@ import static dev.quorate.server.CheckoutDriver.configureClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.Outcome;
+import dev.quorate.protocol.wire.BeginRequest;
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.raft.RaftSettings;
 import dev.quorate.raft.storage.StorageSettings;
 import dev.quorate.server.admin.ClusterStatus;
@@ -91,6 +95,31 @@ class ClusterTest {
       cluster.killNode(1);
 
       assertAllOutcomesAreCommitted(driver);
+    }
+  }
+
+  @Test
+  void followerKeepsAProbeOpenUntilItSendsARequest() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 1)) {
+      cluster.killNode(1);
+      cluster.killNode(2);
+      cluster.waitUntil(status -> !status.isAvailable());
+      try (RawConnection probe = RawConnection.open(cluster.getConfig(3).getListenAddress())) {
+        probe.sendHello(RawConnection.createHello(Hello.Purpose.CLIENT));
+        for (int pingCount = 0; pingCount < 3; pingCount++) {
+          probe.sendFrame(RequestBatch.getDefaultInstance().toByteArray());
+          assertThat(ReplyBatch.parseFrom(probe.readFrame()).hasRedirect()).isTrue();
+        }
+
+        probe.sendFrame(
+            RequestBatch.newBuilder()
+                .addBegins(BeginRequest.newBuilder().setTimeoutMs(1))
+                .build()
+                .toByteArray());
+
+        assertThat(ReplyBatch.parseFrom(probe.readFrame()).hasRedirect()).isTrue();
+        assertThat(probe.waitUntilClosed()).isZero();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.quorate.server.transport;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.Identity;
 import dev.quorate.server.security.TlsCredentials;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.Objects;
@@ -32,6 +33,11 @@ final class ReloadingCredentials {
     this.files = files;
     this.nodeId = nodeId;
     current = Contexts.create(loadCredentials(files, nodeId));
+    if (!OpenSsl.isAvailable()) {
+      LOGGER.warn(
+          "BoringSSL did not load, so clients reconnect more slowly after a restart: {}",
+          String.valueOf(OpenSsl.unavailabilityCause()));
+    }
   }
 
   TlsCredentials getCurrent() {
