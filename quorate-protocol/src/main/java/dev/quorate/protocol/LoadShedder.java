@@ -10,7 +10,12 @@ package dev.quorate.protocol;
  * journal/overload.md.
  */
 public final class LoadShedder {
-  private static final long TARGET_QUEUE_DELAY_MS = 20;
+  private static final long MIN_TARGET_DELAY_MS = 20;
+
+  /** Batching and jitter grow with the round trip. See journal/network-batching.md. */
+  private static final long TARGET_PER_BASE_DELAY = 10;
+
+  private static final long MAX_TARGET_DELAY_MS = 150;
   private static final long WINDOW_MS = 100;
   private static final int ONSET_WINDOW_COUNT = 3;
 
@@ -59,6 +64,10 @@ public final class LoadShedder {
 
   /** Returns whether a new transaction may start now. */
   public boolean tryAdmit(long nowMs) {
+    if (nowMs - lastAdmissionCheckMs > ONSET_WINDOW_COUNT * WINDOW_MS) {
+      // The load that the share was fitted to has ended.
+      admittedShare = 1;
+    }
     double minRateCredit = Math.max(0, nowMs - lastAdmissionCheckMs) * minRatePerS / 1_000;
     lastAdmissionCheckMs = nowMs;
     credit = Math.min(credit + admittedShare + minRateCredit, minRatePerS + 1);
@@ -70,25 +79,28 @@ public final class LoadShedder {
   }
 
   private void adjustShare() {
+    long targetMs =
+        Math.max(
+            MIN_TARGET_DELAY_MS,
+            Math.min(TARGET_PER_BASE_DELAY * baseDelayMs, MAX_TARGET_DELAY_MS));
     long queueDelayMs = windowMinDelayMs - baseDelayMs;
     long growthMs = windowMinDelayMs - previousMinDelayMs;
     previousMinDelayMs = windowMinDelayMs;
-    congestedWindowCount = queueDelayMs > TARGET_QUEUE_DELAY_MS ? congestedWindowCount + 1 : 0;
+    congestedWindowCount = queueDelayMs > targetMs ? congestedWindowCount + 1 : 0;
     if (admittedShare == 1 && congestedWindowCount < ONSET_WINDOW_COUNT) {
       return;
     }
 
     // The longer the queue stays empty, the faster the share returns.
-    idleWindowCount = queueDelayMs < TARGET_QUEUE_DELAY_MS / 2 ? idleWindowCount + 1 : 0;
+    idleWindowCount = queueDelayMs < targetMs / 2 ? idleWindowCount + 1 : 0;
     double expectedDelayMs = queueDelayMs + (double) PREDICTION_WINDOW_COUNT * growthMs;
-    double step = GAIN * (1 + idleWindowCount - expectedDelayMs / TARGET_QUEUE_DELAY_MS);
+    double step = GAIN * (1 + idleWindowCount - expectedDelayMs / targetMs);
     admittedShare *= 1 + Math.max(-MAX_STEP, Math.min(MAX_STEP, step));
     admittedShare = Math.max(MIN_SHARE, Math.min(1, admittedShare));
 
     if (admittedShare > MIN_SHARE) {
       stalledWindowCount = 0;
-    } else if (growthMs > -TARGET_QUEUE_DELAY_MS
-        && ++stalledWindowCount >= BASE_RESET_WINDOW_COUNT) {
+    } else if (growthMs > -targetMs && ++stalledWindowCount >= BASE_RESET_WINDOW_COUNT) {
       baseDelayMs = Math.min(windowMinDelayMs, MAX_BASE_DELAY_MS);
     }
   }

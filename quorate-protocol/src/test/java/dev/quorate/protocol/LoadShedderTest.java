@@ -2,6 +2,7 @@ package dev.quorate.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -36,6 +37,23 @@ class LoadShedderTest {
   @Test
   void slowNetworkIsNotCongestion() {
     assertThat(countAdmissions(10_000, 200)).isEqualTo(10_000);
+  }
+
+  @Test
+  void targetGrowsWithTheRoundTrip() {
+    countAdmissions(100, 8);
+
+    assertThat(countAdmissions(2_000, 70)).isEqualTo(2_000);
+    assertThat(countAdmissions(2_000, 250)).isLessThan(1_500);
+  }
+
+  @Test
+  void burstAfterTheOverloadHasEndedIsAdmitted() {
+    countAdmissions(100, 1);
+    assertThat(countAdmissions(1_300, 250)).isLessThan(1_300);
+    nowMs += 1_000;
+
+    assertThat(IntStream.range(0, 500)).allMatch(index -> shedder.tryAdmit(nowMs));
   }
 
   @Test
