@@ -4,7 +4,11 @@ groups:
   - name: quorate
     rules:
       - alert: QuorateGroupWithoutLeader
-        expr: max by (group) (quorate_replica_role{role="leader"}) == 0
+        # Any replica that knows a leader counts, so a failed scrape of the leader's node does not fire it.
+        # A group whose nodes are all down has no series, so the groups are those of the last day.
+        expr: >-
+          group by (group) (last_over_time(quorate_replica_has_leader[1d]))
+          unless on (group) quorate_replica_has_leader == 1
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} has no leader and refuses all work"}
