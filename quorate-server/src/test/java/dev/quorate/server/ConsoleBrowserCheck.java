@@ -25,8 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Renders the console in headless Chromium, which must be on the PATH. It is not part of the
- * default test run: {@code scripts/test -pl quorate-server -am -Dtest=ConsoleBrowserCheck}.
+ * Renders the console in headless Chromium, which must be on the PATH. It runs in continuous
+ * integration and with {@code scripts/test -Pbrowser}.
  */
 class ConsoleBrowserCheck {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
