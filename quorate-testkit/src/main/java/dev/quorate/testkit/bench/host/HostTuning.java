@@ -32,7 +32,8 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
   int computeServiceThreadCount(int instanceCount, boolean runsBranchesOnLoops) {
     return runsBranchesOnLoops
         ? Math.max(
-            1, Math.min(instanceCount / 6, countProcessors() / 2 / computeServiceProcessCount()))
+            1,
+            Math.min(instanceCount / 6, countProcessors() * 15 / 32 / computeServiceProcessCount()))
         : Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
   }
 
@@ -48,9 +49,10 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
         : Math.max(1, runsParticipants ? countProcessors() * 3 / 8 : countProcessors() / 16);
   }
 
-  /** The coordinators of a machine share its processors, or half of them beside SQL databases. */
+  /** The coordinators of a machine share its processors, or 9/16 of them beside SQL databases. */
   static int computeCoordinatorProcessorCount(int nodeCount, boolean runsDatabases) {
-    return Math.max(2, countProcessors() / (runsDatabases ? 2 : 1) / Math.max(1, nodeCount));
+    int sharedCount = runsDatabases ? countProcessors() * 9 / 16 : countProcessors();
+    return Math.max(2, sharedCount / Math.max(1, nodeCount));
   }
 
   /**

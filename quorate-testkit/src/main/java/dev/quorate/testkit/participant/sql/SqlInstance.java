@@ -59,6 +59,7 @@ final class SqlInstance implements AutoCloseable {
   private final Executor threads;
   private final boolean isAudited;
   private final InstanceFaults faults = new InstanceFaults();
+  private final BranchAdmission admission = new BranchAdmission();
   private final List<TableStatements> tables;
   private final QuorateClient client;
   private final QuorateDataSource dataSource;
@@ -104,7 +105,13 @@ final class SqlInstance implements AutoCloseable {
 
   /** Runs {@code call} as one local transaction on a virtual thread. */
   void startBranch(BranchCall call, Consumer<BranchResult> callback) {
-    threads.execute(() -> callback.accept(runBranch(call)));
+    long arrivalNs = System.nanoTime();
+    threads.execute(
+        () ->
+            callback.accept(
+                admission.tryAdmit(call, arrivalNs, System.nanoTime())
+                    ? runBranch(call)
+                    : BranchResult.FAILED));
   }
 
   private BranchResult runBranch(BranchCall call) {
@@ -217,18 +224,19 @@ final class SqlInstance implements AutoCloseable {
     }
   }
 
+  /**
+   * The recorder's lock must not be taken by the event loop itself; see {@link EventLoopThreads}.
+   */
   private PhaseTwoHandler decorateHandler(PhaseTwoHandler handler) {
-    PhaseTwoHandler faultyHandler =
-        batch ->
-            faults.isDatabaseUnreachable()
-                    || faults.getCommitDelayUs() > 0
-                    || (isAudited && batch.term() != phaseTwoTerm)
-                ? CompletableFuture.supplyAsync(
-                        () -> prepareAndApplyBatch(handler, batch), environment.threads())
-                    .thenCompose(report -> report)
-                : handler.applyBatch(batch);
-    return new RecordingPhaseTwoHandler(
-        faultyHandler, instance.database().index(), faults, environment.deliveryRecorder());
+    PhaseTwoHandler recordingHandler =
+        new RecordingPhaseTwoHandler(
+            batch -> prepareAndApplyBatch(handler, batch),
+            instance.database().index(),
+            faults,
+            environment.deliveryRecorder());
+    return batch ->
+        CompletableFuture.supplyAsync(() -> recordingHandler.applyBatch(batch), threads)
+            .thenCompose(report -> report);
   }
 
   /** The retained connection is idle here, because an instance applies one batch at a time. */
@@ -237,9 +245,10 @@ final class SqlInstance implements AutoCloseable {
     try {
       checkReachable();
       LockSupport.parkNanos(1_000 * faults.getCommitDelayUs());
+      boolean isNewTerm = batch.term() != phaseTwoTerm;
       phaseTwoTerm = batch.term();
       Connection connection = phaseTwoConnection;
-      if (connection != null && !connection.isClosed()) {
+      if (isNewTerm && connection != null && !connection.isClosed()) {
         prepareSession(connection, AuditContext.forPhaseTwo(batch.term()));
       }
       return handler.applyBatch(batch);
