@@ -56,6 +56,9 @@ These settings belong to the benchmark's databases. They change neither durabili
 
 ## Thread wake-ups
 
+The threads of this section now serve only database servers and shared files; see
+`service-event-loops.md`.
+
 In a profile of the service processes, SQLite took 35 to 38% of the CPU, context switches and
 wake-ups 13 to 19%, phase two 6 to 10% and HikariCP 5%. A branch passes through up to six threads.
 
