@@ -28,13 +28,14 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
     return Math.max(1, serviceProcessCount);
   }
 
-  /** Returns the number of event loops of a service process. */
-  int computeServiceThreadCount(int instanceCount, boolean runsBranchesOnLoops) {
-    return runsBranchesOnLoops
-        ? Math.max(
-            1,
-            Math.min(instanceCount / 6, countProcessors() * 15 / 32 / computeServiceProcessCount()))
-        : Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
+  /** Returns the number of event loops of a service process that runs only its clients on them. */
+  int computeClientLoopCount(int instanceCount) {
+    return Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
+  }
+
+  /** Likewise if they run the branches too. See journal/service-event-loops.md. */
+  int computeDatabaseLoopCount(int databaseCount) {
+    return Math.clamp(countProcessors() * 15 / 32 / computeServiceProcessCount(), 1, databaseCount);
   }
 
   /** Few, busy carriers of virtual threads sleep less. See journal/sqlite-stand-in.md. */

@@ -78,17 +78,11 @@ final class ServiceProcess {
   /** Starts a new incarnation at a new address, and returns that address by instance index. */
   synchronized Map<Integer, Address> startInstances() {
     Address address = Ports.allocateAddress(context.plan().name());
-    boolean runsBranchesOnLoops =
-        context.spec().participants() == ParticipantKind.SQLITE
-            && context.spec().settings().sync() == DatabaseSync.NORMAL;
     incarnation++;
     process
         .startProcess()
         .startInstances(
-            context.createWorkerSpec(
-                context
-                    .tuning()
-                    .computeServiceThreadCount(instanceIndexes.size(), runsBranchesOnLoops)),
+            context.createWorkerSpec(computeEventLoopCount()),
             new ServiceHostSpec(
                 process.getName() + "-" + incarnation,
                 instanceIndexes,
@@ -120,6 +114,19 @@ final class ServiceProcess {
       }
     }
     return newAddresses;
+  }
+
+  private int computeEventLoopCount() {
+    if (context.spec().participants() != ParticipantKind.SQLITE
+        || context.spec().settings().sync() != DatabaseSync.NORMAL) {
+      return context.tuning().computeClientLoopCount(instanceIndexes.size());
+    }
+    long databaseCount =
+        instanceIndexes.stream()
+            .map(index -> context.catalog().getInstance(index).database())
+            .distinct()
+            .count();
+    return context.tuning().computeDatabaseLoopCount((int) databaseCount);
   }
 
   /** Instances share a process if the same process-wide faults hit them at the same times. */
