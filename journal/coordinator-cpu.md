@@ -29,6 +29,26 @@ working set and slower lookups.
 | Parallel collector, 256 MB young | 112 µs, p99 1,424 ms | 104 µs, p99 245 ms | Not adopted: a full collection under a backlog of millions would cause elections |
 | Less inlining, for a faster warm-up | 123 µs | 115 µs | Within noise |
 
-**Next.** Transaction ids are dense, so a ring indexed by sequence would replace the hash table and keep live transactions
-in adjacent cache lines. Placing ids in the existing table by identity does not work: linear probing makes removal from a
-dense run linear in its length. Participations could be flat arrays likewise. Followers could apply in larger batches.
+## What the machine charges for memory
+
+A pointer chase takes 20 ns within 2 MB and 180 to 210 ns from 8 MB up, so there is no usable third-level cache, and a turn's
+socket work evicts most of the second. Touching new memory costs 4 µs per KiB with huge pages, or 8 ms for one page.
+
+| Change | Setting (24 cores, `memory`, single runs) | Without | With |
+|---|---|---|---|
+| Followers apply every 5 to 20 ms instead of every turn | 70,000/s | p50 40 ms | 16 to 23 ms |
+| A ring of transactions that change in place, copied only after a snapshot | Not measured alone. With the row above, share of the loops' time in applying | 27% at 100,000/s | 10% at 70,000/s |
+| No leak detection in Netty | Profile | 2% of the loops | 0 |
+| `GCTimeRatio=2`, 256 MB young generation | Steps from 60,000 to 130,000/s | Collapse in 3 of 6 runs, 2.5 GiB | Collapse at 160,000/s, 1.4 GiB |
+| And no huge pages | The same | | No collapse, 0.57 GiB |
+| `AlwaysPreTouch` on a heap that can grow | Load process | | A 6.7 s pause |
+| `PerMethodTrapLimit=0`, so that a first overload deoptimizes nothing | 100,000/s, then 160,000/s | p50 45 ms; compilers 3.4 cores | p50 87 ms; 0.3 cores. Dropped |
+
+A follower's batch works because a transaction's eight commands then hit the same cache lines. The collapse was G1
+answering a short stall by growing the heap, whose first touch was a longer stall. `MinHeapFreeRatio=60` followed because
+with 340,000 open transactions the heap stayed at 530 MB and every collection was a mixed one; its effect on latency was
+below that run's noise.
+
+**Where the time is now.** At 70,000/s the kernel's send and receive are 52% of the loops, and applying is 10%. Near
+saturation applying is 37% again, because latency lengthens each record's stay. A flat table for participations would
+remove two of the four dependent misses of a resolve, an estimated 4%, and was not worth a hash table of our own.

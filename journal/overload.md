@@ -26,5 +26,22 @@ retried elsewhere. A minimum rate is always admitted, since a slow disk looks li
 **Result.** The same 30,000/s run recovers within 15 s and then commits all of it. On 32 cores, 300,000/s offered gave
 114,000 to 132,000 commits/s against about 140,000 at the limit.
 
-**Left.** Latency in a sustained overload is 1 to 2 s, far above the 40 ms target per round: the rule is on or off, and
-several queues are in series. A service whose own database is the bottleneck is invisible to it.
+## From a switch to a share
+
+With a faster server the on-or-off rule collapsed again: at 160,000/s offered on 24 cores it committed 12%, and 1% at
+190,000/s. One fast entry reopened the gate for a burst, and a client that was itself the bottleneck emptied its mailbox every
+turn, so it saw no delay. The client now measures a begin's whole round trip, and both sides adjust an admitted share.
+
+| Controller, on a model queue at 1.2 to 10 times its capacity, with 0 or 100 ms of feedback lag | Use of the server | Steady worst delay |
+|---|---|---|
+| Step by the delay, up to 30% per 100 ms | 0.70 to 0.90 | 97 to 334 ms |
+| The same on the delay predicted two windows ahead | 0.86 to 1 | 101 to 280 ms |
+| **Three windows ahead, 5% per target of excess** | 0.97 to 1 | 22 to 57 ms |
+
+The property test found the first one's oscillation. On the real system 300,000/s offered now commits 49 to 66% where about
+170,000/s is the limit, though at 1 to 2 s, since the load generator's own queue is outside the loop.
+
+**A mistake.** To tolerate slow networks I started the base delay at the first samples, and raised it after one second of
+shedding without effect. A cold process is slow from its first request and for longer than that, so the base went to its
+cap, begins were admitted at 400 ms each, and every checkout timed out, for good. The base now starts at 8 ms and rises only
+after 10 s. A cold start at 130,000/s then recovers in 15 s.

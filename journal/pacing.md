@@ -32,6 +32,38 @@ so on a quiet connection an acquire that followed a vote waited the full delay f
 counters gave a mean of 0.6 ms at 10,000/s, of a 9 ms round. The rest was waiting for a CPU, at 190,000 context switches
 per second.
 
-**Not tried, in order of expected gain.** Running all of a node's groups on one loop until it is busy, since most wake-ups
-at moderate load are between loops; letting a loop write the log itself when the writer is idle; a short spin before a
-loop sleeps.
+## The sleep between turns was the latency
+
+The table above judged pacing on machines that other jobs kept busy, where saving CPU helps everyone. To compare settings
+under equal conditions, I ran them as 4 s phases of one warm run, switched through a temporary file, on 24 cores with builds
+on the other 8. Single runs; p99 varied threefold between equal phases, so only p50 is evidence.
+
+| `memory`, p50 in ms | 500/s | 10,000/s | 70,000/s | 110,000/s |
+|---|---|---|---|---|
+| Sleep by received bytes, as above | 5.9 | 12.3 | | 65 to 80 (at 100,000/s) |
+| Sleep 0.2 ms | | 14.7 | | |
+| Sleep a tenth of the commit delay, poll 50 µs | | 9.3 | 31.8 | |
+| No sleep, no polling | | 6.1 | | |
+| No sleep, poll 50 µs | | 5.2 to 5.8 | 17 to 23 | 30 to 47 |
+| Poll 100 µs | 5.4 | | | |
+| Poll 500 µs | 4.7, at 9.4 cores instead of 2.8 | | | |
+| Client writes at least half the commit delay apart | | 5.2 | 16 to 23 | 23 |
+| At most 6 client writes per turn, after the peers | | | 18 | 25 |
+
+A sleep of 0.1 ms costs far more than 0.1 ms: the timer is late, the virtual CPU has halted, its cache is cold, and a
+checkout passes about 40 turns. **Decision:** no sleep; poll 100 µs if the last wait was under 1 ms, so an idle loop does not
+poll; and `FlushQueue`'s count rule, which did as well as the timed rule and needs neither a timer nor a signal from the
+coordinator. The cost is CPU at moderate load: 11.6 cores instead of 8.4 at 10,000/s. Between machines the trade goes the
+other way; see `network-batching.md`.
+
+**Fewer loops beside databases.** With SQLite at 12,000/s, loops ran for 7.9 cores and waited 3.3 more in run queues, with a
+fifth of the machine idle: a woken thread is often placed behind a running one. A 0.1 ms scheduler slice, nice -10 and
+pinning the coordinators to 10 or 13 cores changed nothing beyond noise (p50 35 to 72 against 34 to 43 ms). One loop per node
+removed the waiting (0.1 cores) and used 2.9 cores for the same p50. Moving groups between loops at run time would get
+that automatically, but moves sockets and log channels too. Instead the benchmark tells each JVM its share of the machine,
+as a container would, and the default loop count follows.
+
+**Not done.** A third of the packets between peers are pure acknowledgements, because each direction has its own
+connection (67,000 of 279,000 per second at 110,000/s). Sharing one connection would save about 3% here and more between
+machines, but crash detection relies on a loop's own link. `O_DIRECT | O_DSYNC` saved 8% of a 0.31 ms sync at 4 KiB and
+nothing at 32 KiB. Writing the log from the loop would let a slow disk stop heartbeats.

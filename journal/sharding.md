@@ -44,4 +44,5 @@ Serializing on the event loop would cost an estimated 200 ns per object, 700 ms 
 outage, and so an election. Copy-on-write by epoch needs a check in every mutator. Chosen:
 transactions and participations are immutable records, so a snapshot copies an array of references, and the
 lock table is derived from them on restore. Each update allocates a new record, which the young collector
-reclaims.
+reclaims. Transactions later became copy-on-write after all, since one method finds them for every mutator; see
+`coordinator-cpu.md`.

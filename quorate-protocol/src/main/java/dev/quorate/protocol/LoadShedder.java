@@ -15,7 +15,7 @@ public final class LoadShedder {
   /** Batching and jitter grow with the round trip. See journal/network-batching.md. */
   private static final long TARGET_PER_BASE_DELAY = 10;
 
-  private static final long MAX_TARGET_DELAY_MS = 150;
+  private static final long MAX_TARGET_DELAY_MS = 80;
   private static final long WINDOW_MS = 100;
   private static final int ONSET_WINDOW_COUNT = 3;
 
@@ -29,12 +29,15 @@ public final class LoadShedder {
   private static final double MIN_SHARE = 0.02;
 
   /** A delay that does not fall in this many windows at the minimum share is not due to load. */
-  private static final int BASE_RESET_WINDOW_COUNT = 10;
+  private static final int BASE_RESET_WINDOW_COUNT = 100;
 
   private static final long MAX_BASE_DELAY_MS = 250;
 
+  /** A cold process is overloaded from its first request, so its delays cannot set the base. */
+  private static final long INITIAL_BASE_DELAY_MS = 8;
+
   private final double minRatePerS;
-  private long baseDelayMs = MAX_BASE_DELAY_MS;
+  private long baseDelayMs = INITIAL_BASE_DELAY_MS;
   private long windowMinDelayMs;
   private long previousMinDelayMs;
   private long windowEndMs = Long.MIN_VALUE;

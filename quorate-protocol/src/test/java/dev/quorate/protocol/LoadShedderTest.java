@@ -36,7 +36,14 @@ class LoadShedderTest {
 
   @Test
   void slowNetworkIsNotCongestion() {
-    assertThat(countAdmissions(10_000, 200)).isEqualTo(10_000);
+    assertThat(countAdmissions(10_000, 80)).isEqualTo(10_000);
+  }
+
+  @Test
+  void overloadFromTheFirstRequestIsShed() {
+    countAdmissions(2_000, 400);
+
+    assertThat(countAdmissions(5_000, 400)).isLessThan(500);
   }
 
   @Test
@@ -59,7 +66,7 @@ class LoadShedderTest {
   @Test
   void delayThatSheddingDoesNotLowerBecomesTheBase() {
     countAdmissions(100, 1);
-    countAdmissions(5_000, 200);
+    countAdmissions(20_000, 200);
 
     assertThat(countAdmissions(1_000, 200)).isEqualTo(1_000);
   }
