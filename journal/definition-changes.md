@@ -43,8 +43,10 @@ fail a probe. No unprivileged statement can test that at start-up, so run `Defin
 It passed on MariaDB 10.11.19, MySQL 8.0.33 and MySQL 9.6.0.
 
 The first version read the catalog only on the connection of phase two when a snapshot could hide DDL. `PausedInstanceTest`
-showed that a paused undo then blocks a branch on MySQL. The pool is now the fallback after 500 ms; it is not the first choice,
-because callers that each hold a connection could wait for each other.
+showed that a paused undo then blocks a branch on MySQL.
+Falling back to the pool after 500 ms then failed `ReservationTest`
+on MySQL: the undo waited for the branch's row, and the other branches had emptied the pool. Now the reader asks both and takes
+the first, and a transaction's first table gets its probe before the transaction begins, on its own connection.
 
 ## Cascades
 

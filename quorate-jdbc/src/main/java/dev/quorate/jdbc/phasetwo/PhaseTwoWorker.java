@@ -7,12 +7,14 @@ import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.session.CatalogReader;
+import dev.quorate.jdbc.session.PendingSession;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.ResourceTable;
 import dev.quorate.jdbc.undo.UndoTable;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoWorker.class);
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(250);
-  private static final long CATALOG_WAIT_MS = 500;
+  private static final long CATALOG_WAIT_MS = 50;
   private static final int THREAD_IDLE_SECONDS = 5;
 
   /** A resource has one batch at a time, so there are at most as many threads as busy resources. */
@@ -90,21 +92,24 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, Aut
 
   /**
    * Lends the connection between two batches to a thread whose own transaction cannot see new DDL.
-   * The pool is only the fallback during a slow batch, because the callers may have exhausted it.
+   * During a slow batch it also asks the pool and takes whichever comes first, because the batch
+   * may wait for the caller's row locks, and the callers may have exhausted the pool.
    */
   @Override
   public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
-    if (tryLockForCatalog()) {
-      try {
-        if (retained != null) {
-          return useSession(session -> query.runQuery(session.getConnection()));
-        }
-      } finally {
-        lock.unlock();
-      }
+    Optional<T> result = queryBetweenBatches(query);
+    if (result.isPresent()) {
+      return result.get();
     }
-    try (Session session = sessions.openSession()) {
-      return query.runQuery(session.getConnection());
+    try (PendingSession pending = new PendingSession(sessions, THREADS)) {
+      while (result.isEmpty()) {
+        Session session = pending.pollSession();
+        result =
+            session == null
+                ? queryBetweenBatches(query)
+                : Optional.of(query.runQuery(session.getConnection()));
+      }
+      return result.get();
     }
   }
 
@@ -159,12 +164,24 @@ public final class PhaseTwoWorker implements PhaseTwoHandler, CatalogReader, Aut
     }
   }
 
-  private boolean tryLockForCatalog() {
+  /** Returns empty if no batch ends within {@link #CATALOG_WAIT_MS}. */
+  private <T> Optional<T> queryBetweenBatches(CatalogQuery<T> query) throws SQLException {
     try {
-      return lock.tryLock(CATALOG_WAIT_MS, TimeUnit.MILLISECONDS);
+      if (!lock.tryLock(CATALOG_WAIT_MS, TimeUnit.MILLISECONDS)) {
+        return Optional.empty();
+      }
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
-      return false;
+      throw new SQLException(
+          "Interrupted while waiting for a connection to read the catalog", "HY008", interrupted);
+    }
+    try {
+      if (isClosed) {
+        throw new SQLException("The data source is closed", "08003");
+      }
+      return Optional.of(useSession(session -> query.runQuery(session.getConnection())));
+    } finally {
+      lock.unlock();
     }
   }
 

@@ -74,6 +74,16 @@ public final class WrittenTables {
         && table.version().signature().equals(getProbe(table.name()).signature);
   }
 
+  /**
+   * Gives {@code table} a probe before the transaction begins. At the commit, that load of its
+   * definition would hold row locks, and on MySQL need another connection.
+   */
+  public void ensureProbe(TableMetadata table) throws SQLException {
+    if (probes != null && !hasProbe(table)) {
+      renewProbe(probes, table, null);
+    }
+  }
+
   public boolean isEmpty() {
     return entries.isEmpty();
   }
@@ -172,7 +182,7 @@ public final class WrittenTables {
   }
 
   private Probe getProbe(TableName table) throws SQLException {
-    return PreparedProbes.forConnection(session.getConnection().unwrap(Connection.class))
+    return PreparedProbes.forConnection(session.getConnectionForSettings().unwrap(Connection.class))
         .getProbe(table);
   }
 

@@ -20,6 +20,9 @@ public interface Step {
   /** See {@link dev.quorate.jdbc.capture.Plan.Write#predictLocks}. */
   default void predictLocks(Capture capture, boolean mayRead) throws SQLException {}
 
+  /** Precedes {@link #execute} if the session has no open transaction. */
+  default void prepareSession(Capture capture) throws SQLException {}
+
   /** Runs the step. The application sees the result of the last call only. */
   void execute(Capture capture) throws SQLException;
 

@@ -122,6 +122,9 @@ final class StepRunner {
   /** Returns false if the database transaction was rolled back and another attempt is due. */
   private boolean attemptStep() throws SQLException {
     Session session = holder.getSession();
+    if (!session.isInTransaction() && !isReplayPending) {
+      step.prepareSession(capture);
+    }
     boolean wasWriting = session.isWriting();
     if (!session.beginWrite(participant.lockWaitTimeout())) {
       rollBackForReplay(null);

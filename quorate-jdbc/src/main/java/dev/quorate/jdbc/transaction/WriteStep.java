@@ -73,6 +73,16 @@ public final class WriteStep implements Step {
   }
 
   @Override
+  public void prepareSession(Capture capture) throws SQLException {
+    Session session = capture.getSession();
+    if (session.getDialect().getDefinitionProbes() != null) {
+      session
+          .getWrittenTables()
+          .ensureProbe(getPlan(capture, commands.get(0)).getTable().getMetadata());
+    }
+  }
+
+  @Override
   public void execute(Capture capture) throws SQLException {
     if (mayDeferWrite) {
       mayDeferWrite = false; // A further attempt must get the write's own result or error.

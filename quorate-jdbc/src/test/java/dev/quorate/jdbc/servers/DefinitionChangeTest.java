@@ -5,11 +5,14 @@ import static dev.quorate.jdbc.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +166,40 @@ final class DefinitionChangeTest extends EngineTest {
               .isNotEmpty();
           connection.commit();
         });
+  }
+
+  /** The branch needs a catalog connection while phase two, which has it, waits for the branch. */
+  @Test
+  void verificationSurvivesBlockedUndoAndExhaustedPool() throws Exception {
+    database.execute("CREATE TABLE part (id INT PRIMARY KEY)");
+    GlobalTransaction undone = wrapped.beginTransaction();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(undone, UPDATE);
+    HikariDataSource pool = wrapped.getInstance().getPool();
+    List<Connection> borrowed = new ArrayList<>();
+    try (Connection blocker = DriverManager.getConnection(database.getUrl())) {
+      blocker.setAutoCommit(false);
+      executeSql(blocker, "SELECT * FROM stock WHERE id = 1 FOR UPDATE");
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            connection.setAutoCommit(false);
+            executeSql(connection, "SELECT * FROM ledger");
+            executeSql(connection, "INSERT INTO part VALUES (1)");
+            while (pool.getHikariPoolMXBean().getActiveConnections() < pool.getMaximumPoolSize()) {
+              borrowed.add(pool.getConnection());
+            }
+            undone.rollback();
+            connection.commit();
+          });
+    } finally {
+      for (Connection connection : borrowed) {
+        connection.close();
+      }
+    }
+    assertThat(database.queryRows("SELECT id FROM part")).containsExactly("1");
+    wrapped.rollBack(transaction);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -28,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * decides.
  */
 @ParameterizedClass
-@MethodSource("dev.quorate.jdbc.servers.Engine#listServerProducts")
+@MethodSource("listEngines")
 class PausedInstanceTest {
   private static final long TERM = 1_000;
 
@@ -39,6 +40,12 @@ class PausedInstanceTest {
   private ServiceInstance pausing;
   private ServiceInstance healthy;
   private int lastRowId;
+
+  /** MariaDB's driver sends the undo record and the commit as one, so none can pause between. */
+  static Stream<Engine> listEngines() {
+    return Engine.listServers()
+        .filter(engine -> !engine.isMysqlFamily() || engine.usesConnectorJ());
+  }
 
   @AfterEach
   void dropDatabase() throws Exception {
@@ -165,7 +172,6 @@ class PausedInstanceTest {
             database,
             pool -> {
               pool.setTransactionIsolation("TRANSACTION_REPEATABLE_READ");
-              // With autocommit, MariaDB gets the undo record and the commit in one statement.
               pool.setAutoCommit(false);
               if (engine.isMysql()) {
                 // The wrapper keeps a wait_timeout below its own minimum of three minutes.
