@@ -53,6 +53,7 @@ leader now answers a query about an overdue transaction through the log
 
 **2. After a restart of all nodes, a group needs up to 2.6 s from listening to its first begin.** The JVMs are cold: TLS handshakes take
 0.9 s, the election 0.5 s, and applying the log the rest. `quorate bench` exempts the 30 s after such a restart; this check does not.
+`restart-time.md` has the fix.
 
 **3. Promises that are narrower than their wording.** The brief says that a transaction without a *saved* decision by its timeout rolls back;
 the code requires that the decision is *appended* by then. A batch that left a leader before its replacement is applied until the new leader
@@ -72,6 +73,9 @@ would break the rule that a change follows a committed one. Safety is still chec
 It was not as strict as possible: the promotion in *any* node's log exempted the run, although only an intact voter's log makes it final.
 The test now requires that. Seeds 45,000 to 45,999 pass.
 
+A second review of that change (79dbdba) found the test at least as strict as before. It adds one conjunct to the predicate that exempts a run, and changes no seed,
+limit or workload, so every run that is exempt now was exempt before.
+
 ## Not covered
 
 The recorder uses SQLite, single-statement branches and groups of three, and it kills instances inside its own process. Inserts, deletes,
@@ -80,5 +84,5 @@ PostgreSQL, MariaDB, membership changes and the peak load are left to `quorate b
 ## The same check on later code
 
 `black-box-check/run-locally` on one 8-core machine, after the SQL fixes and the full-log handover (13,560 transactions): every safety
-check held, and the minority refused within 947 ms. It exited with 1 on finding 2, which is not fixed: after all nodes were killed and
+check held, and the minority refused within 947 ms. It exited with 1 on finding 2, which was not fixed yet: after all nodes were killed and
 one was wiped, the first begin took 2.2 s for a client and 2.6 s for a group. The check was not repeated on separate machines.

@@ -35,6 +35,12 @@ final class Dispatcher {
 
   private static final double MIN_BEGINS_PER_S = 50;
 
+  /**
+   * A new leader may run in a cold JVM, which is slow at any load. Shedding then only starves some
+   * of the callers that retry. See journal/restart-time.md.
+   */
+  private static final long FAILOVER_GRACE_NANOS = SECONDS.toNanos(10);
+
   private final LoadShedder shedder = new LoadShedder(MIN_BEGINS_PER_S);
   private final ClientConfig config;
   private final ClientEnvironment environment;
@@ -54,6 +60,8 @@ final class Dispatcher {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   private volatile boolean isClosed;
+  private long graceEndNanos = Long.MIN_VALUE;
+  private long disconnectionCount;
   private long closeDeadlineNanos = Call.NO_TIMEOUT;
 
   Dispatcher(
@@ -148,14 +156,16 @@ final class Dispatcher {
 
   /** Returns whether begins are answered quickly enough for the client to send another. */
   boolean tryAdmitTransaction(long nowNanos) {
-    return shedder.tryAdmit(NANOSECONDS.toMillis(nowNanos));
+    return nowNanos < graceEndNanos || shedder.tryAdmit(NANOSECONDS.toMillis(nowNanos));
   }
 
   /** Records the reply to a begin, whose delay covers this event loop and the home group's. */
   void recordBeginReply(long submitNanos) {
     long nowNanos = environment.getTimeNanos();
-    shedder.recordDelay(
-        NANOSECONDS.toMillis(nowNanos - submitNanos), NANOSECONDS.toMillis(nowNanos));
+    if (nowNanos >= graceEndNanos) {
+      shedder.recordDelay(
+          NANOSECONDS.toMillis(nowNanos - submitNanos), NANOSECONDS.toMillis(nowNanos));
+    }
   }
 
   HomeGroupSelector getHomeGroupSelector() {
@@ -218,11 +228,17 @@ final class Dispatcher {
     }
     environment.schedule(TICK_INTERVAL_NANOS, this::tick);
     long nowNanos = environment.getTimeNanos();
+    long latestDisconnectionCount = 0;
     // Rerouting can add sessions, so an iterator would fail.
     for (int index = 0; index < sessions.size(); index++) {
       GroupSession session = sessions.get(index);
       session.tick(nowNanos);
       homeGroupSelector.rerouteBegins(session, nowNanos);
+      latestDisconnectionCount += session.getConnectionEpoch();
+    }
+    if (latestDisconnectionCount != disconnectionCount) {
+      disconnectionCount = latestDisconnectionCount;
+      graceEndNanos = nowNanos + FAILOVER_GRACE_NANOS;
     }
     if (closeDeadlineNanos != Call.NO_TIMEOUT) {
       terminateIfDrained(nowNanos);

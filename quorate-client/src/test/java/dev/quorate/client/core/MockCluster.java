@@ -32,13 +32,13 @@ import java.util.function.Supplier;
 /** Three mock nodes on virtual time. Group g starts with its leader on node g mod 3 + 1. */
 final class MockCluster implements ClientEnvironment {
   static final int GROUP_COUNT = 6;
-  private static final long ONE_WAY_DELAY_NANOS = 200_000;
 
   private record Event(long timeNanos, long sequence, Runnable task) {}
 
   final ScriptedReplies[] scripts = new ScriptedReplies[GROUP_COUNT];
   final List<MockConnection> connections = new ArrayList<>();
   final List<RequestBatch> leaderFrames = new ArrayList<>();
+  long oneWayDelayNanos = 200_000;
   Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster");
 
   private final int[] leaderNodeIds = {1, 2, 3, 1, 2, 3};
@@ -242,7 +242,7 @@ final class MockCluster implements ClientEnvironment {
 
     private void runOnNode(Runnable task) {
       schedule(
-          ONE_WAY_DELAY_NANOS,
+          oneWayDelayNanos,
           () -> {
             if (crashedNodeIds.contains(nodeId)) {
               reset(this);
@@ -256,7 +256,7 @@ final class MockCluster implements ClientEnvironment {
 
     private void respond(Runnable delivery) {
       schedule(
-          ONE_WAY_DELAY_NANOS,
+          oneWayDelayNanos,
           () -> {
             if (!isClosed) {
               delivery.run();

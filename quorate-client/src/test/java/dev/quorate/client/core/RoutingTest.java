@@ -9,8 +9,10 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,26 @@ class RoutingTest extends ClientFixture {
   void beginIsRefusedByAnOverloadedGroupAndDoesNotSpreadTheLoad() {
     cluster.scripts[0].beginStatus = Status.OVERLOADED;
     assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void slowRepliesAreShedButNotJustAfterAFailover() {
+    beginTransaction();
+    cluster.reset(cluster.listOpenConnections().get(0));
+    cluster.runFor(100);
+    cluster.oneWayDelayNanos = TimeUnit.MILLISECONDS.toNanos(50);
+
+    assertThat(beginFor(9_000)).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(beginFor(3_000)).anyMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private List<CompletableFuture<GlobalTransaction>> beginFor(int durationMs) {
+    List<CompletableFuture<GlobalTransaction>> begins = new ArrayList<>();
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      begins.add(client.beginAsync(TIMEOUT));
+      cluster.runFor(1);
+    }
+    return begins;
   }
 
   @Test

@@ -1,0 +1,66 @@
+# From a restart of all nodes to the first begin
+
+## Problem
+
+A begin must succeed within 2 s while a majority is reachable. After a restart of all nodes it took 2.2 to 2.6 s with a dozen TLS
+clients, and with 400 the first election alone took 8.8 s.
+
+## Setup
+
+Three nodes, a load machine and a recorder machine, each with 8 virtual cores; 3.5 ms round trip, TLS, fsync on. The load is
+`checkout.toml --participants memory --rate 4000` against the running cluster: 400 instances and 100 initiators. The recorder is
+`black-box-check/record` at 200/s. One node is killed once, and all three are killed three times and restarted 2 s later. Times count from the
+moment that a majority accepts connections. Each row adds to the one before, and is one run.
+
+| Change | First begin of the load (s) | Every database commits (s) | Recorder's worst wait: client, group (s) |
+|---|---|---|---|
+| None | Not measured: the load never drained, and handshakes still timed out 35 s after the last restart | | |
+| Redirected probes stay open | 5.3, 6.4, 7.0 | 9.5, 7.9, over 30 | no begin, 7.2 |
+| BoringSSL | 1.7, 1.4, 1.1 | 4.0, 2.6, 2.4 | under 2 |
+| The same again, with a profiler | 1.4, 1.4, 1.7 | 3.8, 2.7, 3.1 | 1.8, 1.9 |
+| Handshakes on four loops, and listening after the replay; not measured apart | 0.43, 0.40, 0.39 | 2.8, 1.8, 1.5 | 1.1, 1.4 |
+| The same at 15,000/s | 0.36, 0.52, 0.41 | 5.5, 4.6, 4.0 | 0.7, 1.1 |
+| At 4,000/s with the JDK's TLS in the load process | 0.49, 0.42, 1.01 | 3.2, 2.2, 2.2 | 1.0, 1.6 |
+| The same again | 0.37, 0.38, 0.69 | 3.8, 1.4, 2.7 | 0.7, 1.2 |
+
+## Causes
+
+**Every round of a leader search paid a handshake per replica.** A replica without a leader redirected and closed, and the client came
+back 40 to 160 ms later. An initiator also moved to another group every 60 ms. So the election that would end the storm competed with it. A
+connection that has carried only redirected pings now stays open, and a client moves ten times less often while its node knows no leader
+at all. A restarted node also knows no routes, and its empty ones used to replace the client's.
+
+**The JDK's handshake is Java code, and a new JVM interprets it.** I expected the open probes to suffice, and they did not: even 500
+handshakes per node took seconds. BoringSSL needs no warm-up. It adds 6 MB to the server and nothing to `quorate-sdk`, since one
+service process makes few handshakes.
+
+**One acceptor loop then was the longest queue.** In the profile it used 1.1 s and the four handshake threads 1.0 s together, with no hot
+spot: all of it was cold code. Peers waited in the same queue three times. The handshake threads are now event loops that do both.
+
+**A node listened before it could serve.** It loaded snapshots and replayed its log after it had begun to listen, so the bound depended on
+the size of its state. It now listens afterwards. Part of the last row's gain is therefore moved and not saved: from the process's start to
+the first begin took 4.2, 4.0 and 3.7 s before, and 3.9, 3.9 and 2.8 s after. The cost is that a node cannot vote during its replay, which matters
+if only one other replica is up. This change also exposed the quadratic snapshot load in `long-outages.md`.
+
+**The shedder starved a caller.** With all of that, one of three runs of `black-box-check/run-locally` still failed. The cold nodes answered in 40 to 120 ms for two
+seconds, the client's new shedder took that for overload and refused three quarters of the attempts for four, and one caller lost 47 times in a row. Shedding a queue under 200 ms
+only after 4 s failed in 1 of 16 runs, and let a real overload oscillate. A client now sheds nothing for 10 s after it loses a leader; the leaders
+still do. With that, 16 runs of 16 passed, each on a machine of its own, and the longest wait was 1.3 s. In a real overload, admission remains unfair to a caller that retries.
+
+## Not done
+
+| Option | Why not |
+|---|---|
+| Peers before clients | A peer is unknown until its handshake ends, and recognizing its address fails on loopback and behind address translation. Four loops made the queue short enough |
+| Session resumption | Ticket keys would have to survive the restart, on disk |
+| An ahead-of-time cache | It would shorten the 2.2 s of class loading before the node listens, but needs a training run for each JDK. It is the next step for the total downtime |
+| An immediate first election | The election timer now expires during start-up anyway |
+
+## Limit
+
+At 30,000/s the one load machine was saturated before any fault, and held 6 s of begins for the restarted nodes. The recorder's client still
+began within 1.2 s, but one of nine probes of a single group waited **2.5 s**, 1.8 s of it after that group's election. That run predates
+`network-batching.md`.
+
+The SDK's handshakes use the JDK. The benchmark's clients use BoringSSL, because they share the server's class path, unless
+`--jvm-option=-Dio.netty.handler.ssl.noOpenSsl=true` is given.
