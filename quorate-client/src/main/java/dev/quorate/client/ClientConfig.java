@@ -105,7 +105,7 @@ public record ClientConfig(
     private Duration beginTimeout = Duration.ofMillis(900);
     private Duration requestTimeout = Duration.ofSeconds(5);
     private Duration lockWait = Duration.ofSeconds(2);
-    private Duration maxBatchDelay = Duration.ofMillis(2);
+    private Duration maxBatchDelay = Duration.ofMillis(3);
     private int maxPendingRequests = 100_000;
 
     private Builder() {}

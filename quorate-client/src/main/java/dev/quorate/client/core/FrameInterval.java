@@ -10,7 +10,7 @@ import dev.quorate.protocol.BatchInterval;
  * that wait. See journal/network-batching.md.
  */
 final class FrameInterval {
-  private static final double QUIET_CALLS_PER_S = 500;
+  private static final double QUIET_CALLS_PER_S = 800;
   private static final double BUSY_CALLS_PER_S = 3_000;
 
   private static final int ROUND_TRIPS_PER_FRAME = 2;

@@ -64,7 +64,7 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
   List<String> listMemoryLoadHeapOptions() {
     int threadCount = Math.min(computeLoadThreadCount(true), countProcessors());
     return List.of(
-        "-Xms" + (256 + 320 * threadCount) + "m",
+        "-Xms" + (256 + 512 * threadCount) + "m",
         "-XX:NewSize=" + 128 * threadCount + "m",
         "-XX:MaxNewSize=" + 192 * threadCount + "m",
         "-XX:G1HeapRegionSize=4m",
