@@ -28,8 +28,11 @@ public final class EmbeddedCluster implements AutoCloseable {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
-  private static final int MIN_PORT = 10_000;
+  /**
+   * Above the ranges of the test kit and the test databases and below the ephemeral range, so that
+   * none of them takes a stopped node's port.
+   */
+  private static final int MIN_PORT = 20_000;
 
   private static final int MAX_PORT = 30_000;
   private static final int MAX_PORT_ATTEMPTS = 1_000;

@@ -31,8 +31,11 @@ public final class DatabaseServer implements AutoCloseable {
   private static final int LOG_TAIL_LENGTH = 2_000;
   private static final Pattern DATABASE_NAME = Pattern.compile("[a-z][a-z0-9_]{0,62}");
 
-  /** Below Linux's ephemeral range, so no outgoing connection takes the port during a restart. */
-  private static final int MIN_PORT = 12_000;
+  /**
+   * Above the test kit's range and below Linux's ephemeral range, so that neither takes the port
+   * during a restart.
+   */
+  private static final int MIN_PORT = 16_384;
 
   private static final int MAX_PORT = 20_000;
 

@@ -2,6 +2,8 @@ package dev.quorate.testkit.cluster;
 
 import dev.quorate.server.config.Address;
 import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.Set;
@@ -10,7 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Allocates listening ports below the ephemeral range, so that no outgoing connection takes the
- * port of a killed process before it restarts.
+ * port of a killed process before it restarts. The UDP port of the same number stays bound until
+ * this JVM exits, which reserves the number against this class in every process of the machine.
  */
 public final class Ports {
   public static final String LOOPBACK_HOST = "127.0.0.1";
@@ -18,20 +21,18 @@ public final class Ports {
   private static final int FIRST_PORT = 10_000;
   private static final int END_PORT = 16_384;
   private static final int MAX_ATTEMPT_COUNT = 1_000;
-  private static final Set<Integer> ALLOCATED_PORTS = ConcurrentHashMap.newKeySet();
+  private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
   private Ports() {}
 
-  /** Returns a free address on {@code host} whose port this JVM has not returned before. */
+  /** Returns a free address on {@code host} whose port no running JVM has allocated. */
   public static Address allocateAddress(String host) {
-    IOException lastFailure = new IOException("all ports are allocated");
+    IOException lastFailure = new IOException("no port was tried");
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
-      try (ServerSocket socket = new ServerSocket()) {
-        socket.bind(new InetSocketAddress(host, port));
-        if (ALLOCATED_PORTS.add(port)) {
-          return new Address(host, port);
-        }
+      try {
+        reservePort(host, port);
+        return new Address(host, port);
       } catch (IOException e) {
         lastFailure = e;
       }
@@ -40,5 +41,17 @@ public final class Ports {
         "cannot listen on %s at any port in %d..%d: %s"
             .formatted(host, FIRST_PORT, END_PORT - 1, lastFailure.getMessage()),
         lastFailure);
+  }
+
+  /** Reserves before it probes, so it never binds a port on which another process will listen. */
+  private static void reservePort(String host, int port) throws IOException {
+    DatagramSocket reservation = new DatagramSocket(port, InetAddress.getLoopbackAddress());
+    try (ServerSocket probe = new ServerSocket()) {
+      probe.bind(new InetSocketAddress(host, port));
+      RESERVATIONS.add(reservation);
+    } catch (IOException failure) {
+      reservation.close();
+      throw failure;
+    }
   }
 }
