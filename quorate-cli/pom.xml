@@ -12,6 +12,11 @@
   <artifactId>quorate-cli</artifactId>
   <description>The quorate command.</description>
 
+  <properties>
+    <!-- One test JVM per 16 processors, and at least one. Each runs whole clusters of processes. -->
+    <forkCount>0.0625C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.quorate</groupId>
