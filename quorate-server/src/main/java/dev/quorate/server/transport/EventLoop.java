@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -26,23 +25,11 @@ import java.util.function.Consumer;
 final class EventLoop implements Executor {
   static final int TIMEOUT_CHECK_INTERVAL_MS = 250;
 
-  private static final long WAIT_FOR_INPUT = 0;
-  private static final long DO_NOT_WAIT = -1;
   private static final int SCRATCH_BYTES = 256 << 10;
-
-  /** Waking a thread costs about this much, so a busy loop polls for as long before it sleeps. */
-  private static final long POLL_NANOS = 100_000;
-
-  /** A loop that last waited longer than this is idle, and sleeps at once. */
-  private static final long MAX_BUSY_WAIT_NANOS = 1_000_000;
-
-  /** The delay that batching may add to each turn, beside the round trip that a commit needs. */
-  private static final int TURNS_PER_ROUND_TRIP = 4;
-
-  private static final long MAX_TURN_INTERVAL_NANOS = 1_000_000;
 
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
+  private final TurnPacer pacer;
   private final Consumer<Throwable> failureHandler;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final Set<FramedChannel> channels = new LinkedHashSet<>();
@@ -50,16 +37,13 @@ final class EventLoop implements Executor {
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   private BooleanSupplier turnFinisher = () -> false;
-  private boolean isBusy;
-  private long minRoundTripNanos = Long.MAX_VALUE;
-  private long turnIntervalNanos;
-  private long turnStartNanos = System.nanoTime();
   private volatile boolean isStopping;
 
   EventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     thread = new FastThreadLocalThread(this::runTurns, threadName);
     nettyLoop = new ManualIoEventLoop(thread, SocketProvider.createIoHandlerFactory());
+    pacer = new TurnPacer(nettyLoop, () -> isStopping);
   }
 
   static long getMonotonicTimeMs() {
@@ -128,15 +112,8 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  /**
-   * Paces the turns by the shortest round trip to a peer. Between machines a packet costs more than
-   * a wait that is small beside that round trip. See journal/network-batching.md.
-   */
   void recordRoundTrip(long roundTripNanos) {
-    minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-    long intervalNanos =
-        Math.min(minRoundTripNanos / TURNS_PER_ROUND_TRIP, MAX_TURN_INTERVAL_NANOS);
-    turnIntervalNanos = intervalNanos > POLL_NANOS ? intervalNanos : 0;
+    pacer.recordRoundTrip(roundTripNanos);
   }
 
   void addChannel(FramedChannel channel) {
@@ -157,16 +134,10 @@ final class EventLoop implements Executor {
           () -> {
             boolean hasWork = false;
             while (!isStopping) {
-              if (hasWork) {
-                nettyLoop.run(DO_NOT_WAIT);
-              } else if (turnIntervalNanos > 0) {
-                awaitPacedInput();
-              } else {
-                awaitInput();
-              }
+              pacer.handleInput(hasWork);
               if (!isStopping) {
                 hasWork = turnFinisher.getAsBoolean();
-                if (turnIntervalNanos > 0) {
+                if (pacer.isAccumulatingInput()) {
                   flushQueue.flushAllChannels();
                 } else {
                   hasWork |= flushQueue.flushChannels();
@@ -180,29 +151,6 @@ final class EventLoop implements Executor {
       }
     } finally {
       termination.complete(true);
-    }
-  }
-
-  /** Waits until sockets or tasks are ready, and handles them. */
-  private void awaitInput() {
-    long startNanos = System.nanoTime();
-    boolean hasInput = false;
-    while (isBusy && !hasInput && System.nanoTime() - startNanos < POLL_NANOS) {
-      hasInput = nettyLoop.run(DO_NOT_WAIT) > 0;
-    }
-    if (!hasInput && !isStopping) {
-      nettyLoop.run(WAIT_FOR_INPUT);
-      isBusy = System.nanoTime() - startNanos < MAX_BUSY_WAIT_NANOS;
-    }
-  }
-
-  /** Lets input accumulate until the turn interval has passed, and handles it. */
-  private void awaitPacedInput() {
-    LockSupport.parkNanos(turnStartNanos + turnIntervalNanos - System.nanoTime());
-    turnStartNanos = System.nanoTime();
-    if (nettyLoop.run(DO_NOT_WAIT) == 0 && !isStopping) {
-      nettyLoop.run(WAIT_FOR_INPUT);
-      turnStartNanos = System.nanoTime();
     }
   }
 
