@@ -75,7 +75,12 @@ change and to 3.6 ms with the second. Every byte is still synced, in SQLite's or
 | Before (an earlier measurement) | 49 | |
 | Loops, with databases placed by offered load | 108 and 119 | 26 and 44 ms |
 | A heap that does not grow, without huge pages | 139 | 18 and 44 ms |
-| The same with `--reservable` | 4,845 of 4,850 eligible | 18 and 22 ms |
+| The same with `--reservable` | 4,845, every eligible one | 18 and 22 ms |
+| Exclusive, later, on 11 loops; no frame delay under 50,000 calls/s | 123, and 106 in a sale of 42 s | 30 and 53, 33 and 63 ms |
+
+The last row is worse in the control phase too, where an acquire took 1.7 ms instead of 1.2 ms. The
+other cores were busier, and no commit was found that explains it; that was not confirmed by an
+alternating run. The shorter frame delay showed no gain by itself. No run reached 150/s.
 
 The heap had grown to 16 GB, and loops stalled for 8 ms at a time, which is what the first touch of a
 huge page costs on this machine.
@@ -85,6 +90,9 @@ loop serves 6,000 branches per second with a mean queue delay of 0.09 ms. The lo
 further branch calls of 2 ms each, of which the acquire takes about 1.4 and the sockets 0.35, and for the
 decision. The exclusive sale's p99 comes from its first seconds, in which every process recompiles
 for the refusal path.
+
+`deadlock_and_timeout_storm.toml`, with phases of 8 s, passed with an unrelated p99 of 40 ms (limit
+75), 94% committed (80%) and 640 commits/s in overload (100).
 
 ## Cold starts
 
@@ -104,6 +112,9 @@ starts a call at once while seconds of replies wait in its sockets. The branch's
 limit on open branches would also count lock waits and failovers, and refuse work that can succeed.
 
 ## Sharing 32 cores
+
+A process has one loop per database, up to 15/32 of the processors. One loop per six instances, the
+first rule, left a small topology with a single thread.
 
 One run each, warm, at 20,000, 25,000 and 30,000/s for 7 s each, before the shedding:
 
