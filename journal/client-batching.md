@@ -34,3 +34,6 @@ A comparison on real processes was tried and says nothing: other jobs kept the m
 - All calls enter through one queue per client, also from the event loop. That costs a node and a compare-and-set per
   call, and means that a callback never re-enters a session and that a turn's calls share a frame.
 - There is no timer per request. A 20 ms tick scans a session only once its earliest deadline has passed.
+
+A loop's own calls now enter through a plain queue, and a request is encoded when it is submitted. The figures, and those
+for the interval on real processes, are in [load-process-cpu.md](load-process-cpu.md).
