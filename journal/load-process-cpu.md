@@ -56,7 +56,8 @@ run at 130,000/s on 24 cores never recovered. The probable cause is the base del
 4% instead of 7%. A failure caused by compilation used to cost a whole bisection and a slow climb. Only the search's unit
 tests cover the change; its duration is an estimate.
 
-The check and the analysis of 4.7 million arrivals took 8 s on 24 cores. The largest item, the sort into serial order, was
+The check and the analysis of 4.7 million arrivals, many of them refused, took 8 s on 24 cores. Start-up, drain and check
+together took 14 to 20 s for 5.8 million on 32 cores. The largest item, the sort into serial order, was
 13% of the CPU, so they are unchanged.
 
 ## Not tried, in order of expected gain
