@@ -18,4 +18,8 @@ second and sends one request per branch. The database must also keep serving new
 - The order of delivery is leader state, rebuilt from one array copy of the pending ids. Replicating it would need a
   linked map of millions of entries on every replica.
 
+**The target was absolute at first:** the credit grew while a batch took under 20 ms. Between machines even an empty batch
+takes longer, so the credit stayed at its minimum, and a backlog of 3.6 million fell by only 0.3 million in 200 s under
+load. The target now applies to the latency above that of batches without credit.
+
 The measured drains are in `docs/performance.md`.

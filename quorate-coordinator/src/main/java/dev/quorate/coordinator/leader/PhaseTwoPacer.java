@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
  * Congestion control for one database's phase two.
  *
  * <p>A batch may cover what arrived since the last one, so phase two keeps up, plus a credit for
- * the backlog. The credit starts small and grows while the database answers quickly. After a
- * failure a single small batch probes the database, with jittered exponential backoff.
+ * the backlog. The credit starts small and grows while it adds little to the latency of a batch.
+ * After a failure a single small batch probes the database, with jittered exponential backoff.
  */
 final class PhaseTwoPacer {
   /** Batch sizes are in units of one record deletion. An undo or a confirm costs this many. */
@@ -17,6 +17,7 @@ final class PhaseTwoPacer {
   private static final int MAX_CREDIT = 8_192;
   private static final int MAX_IN_FLIGHT_COUNT = 2;
   private static final long TARGET_LATENCY_MS = 20;
+
   private static final long MIN_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 800;
   private static final long MIN_TIMEOUT_MS = 1_000;
@@ -24,6 +25,12 @@ final class PhaseTwoPacer {
 
   private final RandomGenerator random;
   private int credit = MIN_CREDIT;
+
+  /**
+   * The latency of a batch without much credit, which is the network's and the instance's queue.
+   */
+  private long baseLatencyMs;
+
   private long arrivedCost;
   private long backoffMs;
   private long resumeMs;
@@ -64,9 +71,12 @@ final class PhaseTwoPacer {
     backoffMs = 0;
     hasBacklog = wasFull;
     timeoutMs = Math.clamp(4 * latencyMs, MIN_TIMEOUT_MS, MAX_TIMEOUT_MS);
+    boolean usedCredit = wasFull && credit > MIN_CREDIT;
+    baseLatencyMs = usedCredit ? Math.min(baseLatencyMs, latencyMs) : latencyMs;
     if (wasFull) {
-      int growth = latencyMs <= TARGET_LATENCY_MS / 2 ? credit : credit / 8;
-      int change = latencyMs <= TARGET_LATENCY_MS ? growth : -credit / 4;
+      long addedLatencyMs = latencyMs - baseLatencyMs;
+      int growth = addedLatencyMs <= TARGET_LATENCY_MS / 2 ? credit : credit / 8;
+      int change = addedLatencyMs <= TARGET_LATENCY_MS ? growth : -credit / 4;
       credit = Math.clamp(credit + change, MIN_CREDIT, MAX_CREDIT);
       // A backlog leaves the database a third of its time for new branches.
       resumeMs = nowMs + Math.min(latencyMs / 2, TARGET_LATENCY_MS);
