@@ -25,6 +25,26 @@ A failure of the merged statement is treated as a commit with an unknown result,
 Connector/J stays at 5 in a pool with autocommit and takes 4 in a pool without. That is a miss of the target for the
 default pool setting.
 
+## Fewer round trips on MariaDB
+
+`checkout.toml --scale 0.09` (12 databases on one server) was bound by CPU, most of it in the server and spread evenly over
+system calls, context switches and parsing. So the changes remove round trips. Each row is one run of 30 s on 24 cores of a
+shared machine, with fsync on; the CPU is that of the server per offered checkout.
+
+| Change | Round trips: update, insert | Offered/s | Server CPU, ms | Result |
+|---|---|---|---|---|
+| Start | 4, 3 | 3,600 | 3.1 | p99 2,910 ms |
+| `COMMIT` in the undo statement of a pool without autocommit; that pool and server-side preparation in the benchmark, as Seata has; phase two stays out of autocommit mode | 3, 2 | 4,500 | 2.05 | p99 1,063 ms |
+| An autocommit write travels with its undo record, and 40 connections per database | 2, 1 | 5,200 | 2.4 | Collapsed: commit share 0.88, and half again as many context switches |
+| The same with 16 connections, and one cascade check per batch of undos | 2, 1 | 5,200 | 1.87 | Commit share 0.987 |
+
+The changes within a row were not measured separately. A deferred write assumes a count of one; on another count, or a
+violation, the transaction is rolled back and the write runs alone, so the application gets the database's own result.
+
+That also gives Connector/J on MariaDB 4 round trips for an autocommit statement in a pool with autocommit, and the procedure
+now commits for MariaDB's driver on MySQL. Connector/J keeps 5 in such a pool on MySQL, and for an explicit transaction on
+MariaDB. The only way to 4 that is left is `START TRANSACTION` behind the driver's back, which was rejected above.
+
 ## Reloading definitions
 
 Cached definitions expire after 10 s, so that a new trigger or index is noticed. At first every thread then
@@ -53,3 +73,6 @@ other work kept at a load average of 40 to 90. Every run had zero safety violati
 
 So MariaDB has not passed this workload's expectations yet; it needs a run with about seven free cores. The collapse is
 real, though: a service that queues for its pool as long as the transaction may live does not recover from overload.
+
+After the changes above it passed twice with commit share 1 and zero violations, on 24 cores (p99 31 and 136 ms). By then the
+services' pool timeout was 2 s, and the availability probe no longer borrowed a second connection while a branch held one.

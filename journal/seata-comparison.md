@@ -66,6 +66,29 @@ servers per commit. Heaps are 4 GiB and pre-touched unless stated.
 - Wrong guess: that 15 s warms the servers up. The optimizing compiler was still busy near the end of it, and one MariaDB run rose
   from 1,063/s to 1,893/s between warm-up and measurement. The warm-up is now 45 s, **so these figures are lower bounds**.
 
+## Checkouts on MariaDB
+
+One otherwise idle 32-core virtual machine (AMD EPYC), loopback, MariaDB 10.11 with 12 databases, fsync on in the database and
+in both coordinators. The two commands alternated, Seata first, and every run had zero violations.
+
+```sh
+scripts/bench-seata workloads/checkout.toml --saturate --duration 30 --participants mariadb --scale 0.09 --clients 2 --concurrency 256,512
+sed 's/^max_p99_ms = 50$/max_p99_ms = 500/; s/^max_settle_p99_ms = 500$/max_settle_p99_ms = 2000/' workloads/checkout.toml >/tmp/peak.toml
+bin/quorate bench /tmp/peak.toml --saturate --duration 30 --participants mariadb --scale 0.09
+```
+
+| Run | Seata, commits/s | p99, ms | CPU per commit, ms | Quorate, commits/s | p99, ms | CPU per commit, ms | Ratio |
+|---|---|---|---|---|---|---|---|
+| 1 | 1,721 | 628 | 11.1 | 6,221 | 479 | 3.5 | 3.6 |
+| 2 | 1,877 | 388 | 10.6 | 7,321 | 447 | 3.1 | 3.9 |
+| 3 | 1,900 | 419 | 10.6 | 6,825 | 412 | 3.3 | 3.6 |
+
+The ratio of the medians is 3.6, and Quorate's worst run is 3.3 times Seata's best. That meets the required 3 and misses the
+goal of 5. Seata has no latency limit, so Quorate's was raised to about Seata's p99; its rate within the workload's own 50 ms
+was not measured, and the short steps at 3,600/s, just after the start, had 83 and 95 ms. Steps of 4 s passed up to 8,186/s,
+but the backlog grew in every 30 s run above 7,700/s. Quorate's branch calls cross sockets and Seata's do not.
+[Round trips](database-round-trips.md) lists the changes that preceded this.
+
 ## Not settled
 
 The last `memory` row had the lowest CPU per commit on the noisiest host, so `--batching false` may win on a quiet one:
