@@ -74,5 +74,5 @@ other work kept at a load average of 40 to 90. Every run had zero safety violati
 So MariaDB has not passed this workload's expectations yet; it needs a run with about seven free cores. The collapse is
 real, though: a service that queues for its pool as long as the transaction may live does not recover from overload.
 
-After the changes above it passed twice with commit share 1 and zero violations, on 24 cores (p99 31 and 136 ms). By then the
+After the changes above it passed in all three runs with commit share 1 and zero violations, on 24 cores (p99 31, 136 and 463 ms). By then the
 services' pool timeout was 2 s, and the availability probe no longer borrowed a second connection while a branch held one.
