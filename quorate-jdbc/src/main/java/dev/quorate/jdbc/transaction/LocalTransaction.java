@@ -160,8 +160,9 @@ public final class LocalTransaction {
    * Verifies the written tables and inserts the undo record, after a replay if DDL requires one.
    */
   private void prepareCommit() throws SQLException {
-    if (hasChangedSchema) {
-      return; // It is no branch, and its own DDL would fail the verification.
+    // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
+    if (hasChangedSchema && !(locks instanceof BranchLocks)) {
+      return;
     }
     for (int attemptCount = 1; locks != null; attemptCount++) {
       WrittenTables tables = holder.getSession().getWrittenTables();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -213,6 +214,24 @@ final class DefinitionChangeTest extends EngineTest {
     }
     assertThat(database.queryRows("SELECT quantity, note FROM stock WHERE id = 1"))
         .containsExactly("1,5");
+  }
+
+  @Test
+  void branchKeepsItsUndoRecordAfterRefusedDdl() throws Exception {
+    List<String> initialRows = database.dumpTable("stock");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      try (TransactionContext.Scope ignored = transaction.getContext().bind()) {
+        executeSql(connection, UPDATE);
+      }
+      assertThatThrownBy(() -> executeSql(connection, "CREATE TABLE part (id INT)"))
+          .hasMessageContaining("spans the start or the end");
+      connection.commit();
+    }
+    transaction.rollback();
+    wrapped.waitUntilSettled();
+    assertThat(database.dumpTable("stock")).isEqualTo(initialRows);
   }
 
   private void assertDeleteIsUndone() throws SQLException {
