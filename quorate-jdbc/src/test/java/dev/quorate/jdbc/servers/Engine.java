@@ -48,10 +48,6 @@ public enum Engine {
     return listAll().filter(engine -> engine.getDialectName().equals(engine.urlScheme));
   }
 
-  public static Stream<Engine> listServerProducts() {
-    return listProducts().filter(engine -> engine != SQLITE);
-  }
-
   public String getDialectName() {
     return product == null ? urlScheme : product.name().toLowerCase(Locale.ROOT);
   }

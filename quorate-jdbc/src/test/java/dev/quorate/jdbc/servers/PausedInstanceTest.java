@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * decides.
  */
 @ParameterizedClass
-@MethodSource("listEngines")
+@MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
 class PausedInstanceTest {
   private static final long TERM = 1_000;
 
@@ -40,12 +40,6 @@ class PausedInstanceTest {
   private ServiceInstance pausing;
   private ServiceInstance healthy;
   private int lastRowId;
-
-  /** MariaDB's driver sends the undo record and the commit as one, so none can pause between. */
-  static Stream<Engine> listEngines() {
-    return Engine.listServers()
-        .filter(engine -> !engine.isMysqlFamily() || engine.usesConnectorJ());
-  }
 
   @AfterEach
   void dropDatabase() throws Exception {
@@ -95,6 +89,7 @@ class PausedInstanceTest {
         return;
       }
       PhaseTwoBatch.Undo undo = createUnvotedUndo(transaction);
+      boolean hasCommitted = commitsWithUndoRecord() && readQuantity(rowId) == 9;
 
       boolean isUndone = isApplied(healthy.applyBatch(createBatch(TERM, undo, otherUndo)));
       assertThat(readQuantity(otherRowId)).isEqualTo(10);
@@ -102,7 +97,7 @@ class PausedInstanceTest {
       pausing.getPausePoint().resume();
       boolean hasFailed = catchThrowable(branch::join) != null;
 
-      assertThat(hasFailed).as("pause %d", callCount).isEqualTo(isUndone);
+      assertThat(hasFailed).as("pause %d", callCount).isEqualTo(isUndone && !hasCommitted);
       if (!isApplied(racingUndo)) {
         waitUntilApplied(createBatch(TERM, undo));
       }
@@ -131,6 +126,7 @@ class PausedInstanceTest {
   @Test
   void idleTimeoutEndsPausedTransactions() throws Exception {
     startInstances(Duration.ofSeconds(2));
+    assumeFalse(commitsWithUndoRecord(), "No branch can pause between its record and its commit");
     int rowId = insertRow();
     createVotedUndo(insertRow()); // Loads the table's definition.
     GlobalTransaction transaction = wrapped.beginTransaction();
@@ -186,6 +182,11 @@ class PausedInstanceTest {
     healthy.stopClusterDeliveries();
     waitUntilApplied(createBatch(TERM));
     assertThat(isApplied(pausing.applyBatch(createBatch(TERM)))).isTrue();
+  }
+
+  /** MariaDB's driver sends both in one statement, and nothing for the later call of commit. */
+  private boolean commitsWithUndoRecord() {
+    return engine.isMysqlFamily() && !engine.usesConnectorJ();
   }
 
   private int insertRow() throws SQLException {
