@@ -29,7 +29,7 @@ final class TransactionIndex {
         : displaced.get(transactionId);
   }
 
-  /** Makes room, because adding in the order of {@link #streamTransactions} is else quadratic. */
+  /** Without this, adding in the order of {@link #streamTransactions} takes quadratic time. */
   void ensureCapacity(int transactionCount) {
     displaced.ensureCapacity(transactionCount);
   }

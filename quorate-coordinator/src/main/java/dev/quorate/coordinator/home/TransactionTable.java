@@ -238,7 +238,7 @@ public final class TransactionTable {
     transactions.add(transaction);
   }
 
-  /** Returns the transaction, or a copy in its place if a snapshot may be reading it. */
+  /** Returns the transaction, or replaces it with a copy if a snapshot may be reading it. */
   private @Nullable Transaction findForUpdate(long transactionId) {
     Transaction transaction = transactions.find(transactionId);
     if (transaction == null || transaction.snapshotCount == snapshotCount) {

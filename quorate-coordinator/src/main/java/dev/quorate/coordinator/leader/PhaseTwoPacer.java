@@ -17,7 +17,6 @@ final class PhaseTwoPacer {
   private static final int MAX_CREDIT = 8_192;
   private static final int MAX_IN_FLIGHT_COUNT = 2;
   private static final long TARGET_LATENCY_MS = 20;
-
   private static final long MIN_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 800;
   private static final long MIN_TIMEOUT_MS = 1_000;

@@ -38,7 +38,7 @@ public final class Planner {
   /** A statement with its plan for one namespace and one generation of the schema. */
   public record PlannedStatement(
       ParsedStatement statement, FunctionCalls calls, String namespace, Schema schema, Plan plan) {
-    /** Returns what the written table keeps a global transaction from undoing, or null. */
+    /** Returns why a global transaction could not undo this write to its table, or null. */
     public @Nullable String findTableRefusal() {
       if (!(plan instanceof Plan.Write write)) {
         return plan instanceof Plan.Uncaptured uncaptured ? uncaptured.construct() : null;

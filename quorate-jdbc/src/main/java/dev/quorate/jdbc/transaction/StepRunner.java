@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class StepRunner {
   static final int MAX_FAILED_ATTEMPT_COUNT = 3;
 
-  /** Follows the earlier steps when they are replayed for their own sake. */
+  /** The current step of {@link #replayTransaction}, which only repeats the earlier ones. */
   private static final Step EMPTY_STEP =
       new Step() {
         @Override

@@ -205,7 +205,6 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     readCount++;
-
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     loop.runGuarded(this::deliverFrames);
