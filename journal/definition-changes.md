@@ -48,6 +48,10 @@ Falling back to the pool after 500 ms then failed `ReservationTest`
 on MySQL: the undo waited for the branch's row, and the other branches had emptied the pool. Now the reader asks both and takes
 the first, and a transaction's first table gets its probe before the transaction begins, on its own connection.
 
+A local transaction that ran DDL skips the verification, which its own DDL would fail. Wrong guess: that such a transaction is
+never a branch. A branch's DDL is refused, but after the context was unbound the refusal came only after the mark, so the
+branch committed without its undo record (`DefinitionChangeTest#branchKeepsItsUndoRecordAfterRefusedDdl`).
+
 ## Cascades
 
 On MySQL a new child invalidates its parent's probe. On MariaDB it does not, but preparing a `DELETE` or an `UPDATE` opens

@@ -45,3 +45,8 @@ The property test found the first one's oscillation. On the real system 300,000/
 shedding without effect. A cold process is slow from its first request and for longer than that, so the base went to its
 cap, begins were admitted at 400 ms each, and every checkout timed out, for good. The base now starts at 8 ms and rises only
 after 10 s. A cold start at 130,000/s then recovers in 15 s.
+
+**A remaining cost.** A delay that is not due to load becomes the base only after the share has reached its minimum, and the
+share falls slowly near the target. With 5,000 begins/s and a delay that steps from 1 ms to a constant, `LoadShedder` alone
+refused none at 20 ms, and refused begins for 87 s at 23 ms, 49 s at 25, 27 s at 30, 19 s at 40 and 13 s at 100. The earlier rule
+refused none up to 40 ms, and never stopped refusing above that. A minimum target of 40 ms was not measured under overload.
