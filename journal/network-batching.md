@@ -38,7 +38,7 @@ minimum or the connect's, because one that includes queueing would feed back.
 on a fast physical network, where it may buy little.
 
 **The shedder had the same blind spot.** Its target of 20 ms above the fastest delay is below this network's ordinary jitter, and it refused a quarter
-of the begins at 15,000/s. The target is now ten times the fastest delay, from 20 to 80 ms. Its share also stayed low after the load had
+of the begins at 15,000/s. The target is now ten times the fastest delay, from 40 to 80 ms. Its share also stayed low after the load had
 ended, so it refused the lock probes of check 5, which the benchmark reported as 450 violations. It now resets after 300 ms without a begin.
 
 ## Memory participants on several machines

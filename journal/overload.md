@@ -50,3 +50,9 @@ after 10 s. A cold start at 130,000/s then recovers in 15 s.
 share falls slowly near the target. With 5,000 begins/s and a delay that steps from 1 ms to a constant, `LoadShedder` alone
 refused none at 20 ms, and refused begins for 87 s at 23 ms, 49 s at 25, 27 s at 30, 19 s at 40 and 13 s at 100. The earlier rule
 refused none up to 40 ms, and never stopped refusing above that. A minimum target of 40 ms was not measured under overload.
+
+The review found that a target of 20 ms refused begins for up to 87 s when a commit slowed from 1 to 23 ms without any load,
+as when the near follower dies. The guarantee allows 40 ms, so that is the smallest target. The figures above are for 20 ms.
+At 40 ms the property test found a limit cycle again, driven by the fast return after an empty queue. A search over the model
+gave the present constants: six windows ahead, 0.15% per millisecond, and 3% more per idle window. Without lag the server is
+fully used at 42 ms. With 100 ms of lag it is 90% used, and the worst delay over all overload factors is 458 ms.

@@ -10,7 +10,7 @@ package dev.quorate.protocol;
  * journal/overload.md.
  */
 public final class LoadShedder {
-  private static final long MIN_TARGET_DELAY_MS = 20;
+  private static final long MIN_TARGET_DELAY_MS = 40;
 
   /** Batching and jitter grow with the round trip. See journal/network-batching.md. */
   private static final long TARGET_PER_BASE_DELAY = 10;
@@ -20,10 +20,12 @@ public final class LoadShedder {
   private static final int ONSET_WINDOW_COUNT = 3;
 
   /** The share follows the delay expected this many windows ahead. Otherwise it oscillates. */
-  private static final int PREDICTION_WINDOW_COUNT = 3;
+  private static final int PREDICTION_WINDOW_COUNT = 6;
 
-  /** The relative change of the share in one window, per target of expected excess delay. */
-  private static final double GAIN = 0.05;
+  /** The relative change of the share in one window, per millisecond of expected excess. */
+  private static final double GAIN_PER_MS = 0.0015;
+
+  private static final double IDLE_STEP = 0.03;
 
   private static final double MAX_STEP = 0.5;
   private static final double MIN_SHARE = 0.02;
@@ -97,7 +99,7 @@ public final class LoadShedder {
     // The longer the queue stays empty, the faster the share returns.
     idleWindowCount = queueDelayMs < targetMs / 2 ? idleWindowCount + 1 : 0;
     double expectedDelayMs = queueDelayMs + (double) PREDICTION_WINDOW_COUNT * growthMs;
-    double step = GAIN * (1 + idleWindowCount - expectedDelayMs / targetMs);
+    double step = GAIN_PER_MS * (targetMs - expectedDelayMs) + IDLE_STEP * idleWindowCount;
     admittedShare *= 1 + Math.max(-MAX_STEP, Math.min(MAX_STEP, step));
     admittedShare = Math.max(MIN_SHARE, Math.min(1, admittedShare));
 

@@ -47,6 +47,13 @@ class LoadShedderTest {
   }
 
   @Test
+  void delayWithinTheGuaranteeIsNeverShed() {
+    countAdmissions(100, 0);
+
+    assertThat(countAdmissions(10_000, 40)).isEqualTo(10_000);
+  }
+
+  @Test
   void targetGrowsWithTheRoundTrip() {
     countAdmissions(100, 8);
 
