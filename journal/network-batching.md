@@ -49,3 +49,44 @@ ended, so it refused the lock probes of check 5, which the benchmark reported as
 | Each machine holds some databases of every service, and its transactions use only those | Chosen. Coordinators see the same resources, clients and requests, and transactions still span groups |
 
 Workloads whose traffic cannot be split evenly are refused.
+
+## Results
+
+Machines with 8 virtual cores, of which the host took up to 18%; round trip 3.5 ms idle and 7 to 15 ms under load; TLS, fsync on. No run had a
+safety violation. **None meets the 50 ms bound on p99**: a checkout is over 20 sequential round trips. The rates below are judged by the commit share of 0.99 alone.
+
+### The coordinator tier
+
+`checkout.toml --participants memory` with rising phases of 12 to 25 s. Each cell has one commit share per run.
+
+| Coordinators, groups, load machines | Offered/s | Commit share | p99 (ms) |
+|---|---|---|---|
+| 3, 12, 5 | 70,000 | 0.999 | 673 |
+| | 85,000 | 0.999, 0.999, **0.913** | 627, 723, 2,753 |
+| | 100,000 | **0.814, 0.873, 0.851** | 3,500 to 4,500 |
+| 12, 24, 9, at c880128 | 200,000 | 0.996, **0.976**, 0.996 | 1,009, 1,027, 650 |
+| | 300,000 | **0.964, 0.919, 0.949** | 1,764, 1,635, 1,142 |
+| | 340,000 | **0.947, 0.909, 0.912** | about 1,800 |
+| The same 20 minutes earlier, with the shedder's target capped at 150 ms | 200,000, 260,000, 300,000 | 0.997, 0.995, 0.992 | 547, 831, 1,190 |
+
+So twelve machines hold 200,000/s in two runs of three, which is 2.4 times the 85,000/s of three; no rate between 200,000 and 300,000 was tried on that code.
+At 300,000/s the loss was 5% refused begins and 0.8% aborts, in the one run that I broke down. The cap had been lowered to 80 ms against a collapse after a cold
+start on one machine, and probably causes the refusals; other changes and the steal differed too. 48 groups were no better than 24.
+
+Three machines were at 80% of their CPU and their tunnel's thread at 82% near 100,000/s, and then had elections. I did not find what stalls them.
+
+### SQLite at full scale
+
+6 coordinator, 12 service and 3 load machines, 168 cores; single runs.
+
+| Workload | Result | p50, p99 (ms) |
+|---|---|---|
+| `machine_loss.toml`: 40,000/s for ten minutes | Exits with 0. Commit share 0.9997, `failover_p99_ms` 816, longest begin 496 ms, and every undecided transaction commits | 243, 518 |
+| `failover_backlog.toml` | 206,000 pending branches drain in 3.2 s without a repeat; longest begin 290 ms. Misses only its latency bounds | 246, 453 |
+| `flash_sale.toml --reservable` | Every eligible sale commits, 4,845/s. Unrelated p99 rises 1.06 times. Misses only its latency bounds | 286, 491 |
+| `flash_sale.toml` | The exclusive row commits **7.7/s**, since it is locked for 130 ms. Unrelated p99 does not rise | 217, 338 (unrelated) |
+
+The lost machine is the test kit's power loss of one coordinator, whose connections stay silent. With 3, 10 and 3 machines (128 cores), a 90 s version refused half of the begins
+after the loss. That run had the 20 ms shedding target and was not repeated.
+
+The batching has a cost here: an earlier run at a quarter of this load, on other machines and without it, committed 14/s on the exclusive row.

@@ -22,6 +22,10 @@ moment that a majority accepts connections. Each row adds to the one before, and
 | The same at 15,000/s | 0.36, 0.52, 0.41 | 5.5, 4.6, 4.0 | 0.7, 1.1 |
 | At 4,000/s with the JDK's TLS in the load process | 0.49, 0.42, 1.01 | 3.2, 2.2, 2.2 | 1.0, 1.6 |
 | The same again | 0.37, 0.38, 0.69 | 3.8, 1.4, 2.7 | 0.7, 1.2 |
+| The same, with the clients spread over five machines | 0.31, 0.37, 0.58 | 1.6, 1.9, 1.8 | No recorder |
+
+With all 500 clients in one process, single begins still took up to 4.6 s. With five load machines the slowest took 1.24 s, so I attribute that to the one
+process. The crash of a single node delayed no begin by more than 0.7 s at 4,000/s.
 
 ## Causes
 
@@ -45,7 +49,7 @@ if only one other replica is up. This change also exposed the quadratic snapshot
 **The shedder starved a caller.** With all of that, one of three runs of `black-box-check/run-locally` still failed. The cold nodes answered in 40 to 120 ms for two
 seconds, the client's new shedder took that for overload and refused three quarters of the attempts for four, and one caller lost 47 times in a row. Shedding a queue under 200 ms
 only after 4 s failed in 1 of 16 runs, and let a real overload oscillate. A client now sheds nothing for 10 s after it loses a leader; the leaders
-still do. With that, 16 runs of 16 passed, each on a machine of its own, and the longest wait was 1.3 s. In a real overload, admission remains unfair to a caller that retries.
+still do. With that, 21 runs of 21 passed, each on a machine of its own, and the longest wait was 1.3 s. In a real overload, admission remains unfair to a caller that retries.
 
 ## Not done
 
