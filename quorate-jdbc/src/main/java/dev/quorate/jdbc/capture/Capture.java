@@ -79,6 +79,18 @@ public final class Capture implements SessionSupplier {
     hasWritten = true;
   }
 
+  /**
+   * Returns the session for a preliminary read. After DDL that can call a function that writes, so
+   * it must not run in autocommit mode. The caller of the plan rolls back what this begins.
+   */
+  Session beginPreview() throws SQLException {
+    Session session = getSession();
+    if (session.getDialect().getStoredCode() != null) {
+      session.beginRead();
+    }
+    return session;
+  }
+
   /** Notes that the commit directly follows the one statement that is about to run. */
   public void markPrecedesCommit() {
     precedesCommit = true;

@@ -35,7 +35,7 @@ public final class LockingReadPlan implements Plan {
         selector.addKeyLocks(capture, keys);
       } else if (mayRead) {
         addLocks(
-            capture, selector.getTable(), selector.previewRows(capture.getSession(), parameters));
+            capture, selector.getTable(), selector.previewRows(capture.beginPreview(), parameters));
       }
     }
   }

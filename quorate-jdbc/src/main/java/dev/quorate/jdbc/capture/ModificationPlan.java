@@ -48,7 +48,7 @@ final class ModificationPlan implements Plan.Write {
         predictRowLocks(capture, table.createKeyImage(key), parameters);
       }
     } else if (mayRead) {
-      for (Tuple image : selector.previewRows(capture.getSession(), parameters)) {
+      for (Tuple image : selector.previewRows(capture.beginPreview(), parameters)) {
         predictRowLocks(capture, image, parameters);
       }
     }

@@ -9,6 +9,7 @@ import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.sql.FunctionCalls;
+import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.sql.ParsedStatement;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
@@ -38,6 +39,20 @@ public final class Planner {
   /** A statement with its plan for one namespace and one generation of the schema. */
   public record PlannedStatement(
       ParsedStatement statement, FunctionCalls calls, String namespace, Schema schema, Plan plan) {
+    /** Returns the name of the table of a captured write, unless it has several candidates. */
+    public @Nullable RelationName findWrittenTable() {
+      if (!(plan instanceof Plan.Write)) {
+        return null;
+      }
+      List<TableReference> targets =
+          statement instanceof Insert insert
+              ? List.of(insert.table())
+              : ((Modification) statement).targets();
+      return targets.size() == 1
+          ? new RelationName(targets.get(0).schema(), targets.get(0).name())
+          : null;
+    }
+
     /** Returns why a global transaction could not undo this write to its table, or null. */
     public @Nullable String findTableRefusal() {
       if (!(plan instanceof Plan.Write write)) {

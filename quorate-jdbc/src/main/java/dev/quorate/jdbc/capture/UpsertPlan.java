@@ -74,7 +74,7 @@ final class UpsertPlan implements Plan.Write {
     for (InsertRow row : statement.rows()) {
       Tuple proposed = rows.computeImage(row, parameters);
       if (mayRead && table.getLockKeyFormat().createRowKey(proposed) == null) {
-        for (Tuple image : findConflicts(capture.getSession(), row, parameters, "").images) {
+        for (Tuple image : findConflicts(capture.beginPreview(), row, parameters, "").images) {
           table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
         }
       }

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.session.CatalogReader;
@@ -7,8 +9,12 @@ import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.sql.SqlErrors;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds calls of functions that may write and are not declared safe, also inside views. Functions
- * and views are looked up for every execution; only that a name denotes a table is cached. Function
- * names match in any schema, which errs towards a refusal. Thread-safe.
+ * and views are looked up before every execution, when only the fact that a name denotes a table
+ * may be cached, and again before the commit. Function names match in any schema, which errs
+ * towards a refusal. Thread-safe.
  */
 public final class CallInspector {
   private record Spelling(String namespace, RelationName name) {}
@@ -34,20 +41,62 @@ public final class CallInspector {
   /**
    * Refuses a statement of a session in {@code namespace} if it can call such a function.
    *
-   * @return whether it uses a view or a stored function
+   * @param writtenTable is skipped, because the commit verifies its whole definition
+   * @return what its transaction must verify; null if nothing
    */
-  public boolean checkCalls(CatalogReader reader, String namespace, FunctionCalls calls)
+  public @Nullable UnverifiedCalls checkCalls(
+      CatalogReader reader,
+      String namespace,
+      FunctionCalls calls,
+      @Nullable RelationName writtenTable)
       throws SQLException {
     StoredCode storedCode = dialect.getStoredCode();
     if (storedCode == null) {
-      return false;
+      return null;
     }
-    Inspection inspection = new Inspection(storedCode, reader, namespace);
-    String construct = inspection.findRefusedConstruct(calls, null);
-    if (construct != null) {
-      throw SqlErrors.createRefusal(construct);
+    Inspection inspection = new Inspection(storedCode, reader, namespace, true);
+    Set<Call> candidates = new LinkedHashSet<>(inspection.findCandidates(calls.calls()));
+    Set<RelationName> relations = new LinkedHashSet<>(calls.relations());
+    relations.remove(writtenTable);
+    inspection.checkNames(candidates, relations);
+    UnverifiedCalls unverified =
+        new UnverifiedCalls(candidates, relations, inspection.functionVersions);
+    return unverified.isEmpty() ? null : unverified;
+  }
+
+  /**
+   * Fails if the executed statements can have called such a function. Their transaction must be
+   * open, so that it still locks the tables and views that they read.
+   *
+   * @param connection that of the transaction; null if it has left {@code namespace}
+   */
+  public void verifyCalls(
+      CatalogReader reader,
+      @Nullable Connection connection,
+      String namespace,
+      UnverifiedCalls unverified)
+      throws SQLException {
+    StoredCode storedCode = requireNonNull(dialect.getStoredCode());
+    List<StoredCode.Name> cachedTables = new ArrayList<>();
+    Collection<RelationName> uncachedNames = new ArrayList<>();
+    for (RelationName name : unverified.relations()) {
+      if (tableSpellings.contains(new Spelling(namespace, name))) {
+        cachedTables.add(new StoredCode.Name(name.schema(), name.name()));
+      } else {
+        uncachedNames.add(name);
+      }
     }
-    return inspection.usesStoredCode;
+    boolean isCacheCurrent =
+        cachedTables.isEmpty()
+            || (connection != null && storedCode.excludesViews(connection, cachedTables));
+    Inspection inspection = new Inspection(storedCode, reader, namespace, false);
+    inspection.checkNames(
+        unverified.calls(), isCacheCurrent ? uncachedNames : unverified.relations());
+    // A version in between may have written.
+    if (!inspection.functionVersions.containsAll(unverified.functionVersions())) {
+      throw SqlErrors.createSerializationFailure(
+          "a function that it called was redefined or dropped before its commit", null);
+    }
   }
 
   static String describeCall(String name, String location) {
@@ -59,22 +108,37 @@ public final class CallInspector {
     private final StoredCode storedCode;
     private final CatalogReader reader;
     private final String namespace;
+    private final boolean usesCache;
     private final Set<RelationName> visitedNames = new HashSet<>();
-    private boolean usesStoredCode;
+    private final Set<String> functionVersions = new HashSet<>();
 
-    Inspection(StoredCode storedCode, CatalogReader reader, String namespace) {
+    Inspection(StoredCode storedCode, CatalogReader reader, String namespace, boolean usesCache) {
       this.storedCode = storedCode;
       this.reader = reader;
       this.namespace = namespace;
+      this.usesCache = usesCache;
     }
 
-    /** {@code calls} belong to the query of {@code view}, or to the statement if that is null. */
-    @Nullable String findRefusedConstruct(FunctionCalls calls, @Nullable RelationName view)
+    void checkNames(Collection<Call> calls, Collection<RelationName> relations)
         throws SQLException {
-      String construct = calls.calls().isEmpty() ? null : inspectFunctions(calls.calls(), view);
-      for (RelationName name : calls.relations()) {
+      String construct = findRefusedConstruct(calls, relations, null);
+      if (construct != null) {
+        throw SqlErrors.createRefusal(construct);
+      }
+    }
+
+    List<Call> findCandidates(Collection<Call> calls) {
+      return calls.isEmpty() ? List.of() : calls.stream().filter(this::mayBeUnsafe).toList();
+    }
+
+    /** The names belong to the query of {@code view}, or to a statement if that is null. */
+    private @Nullable String findRefusedConstruct(
+        Collection<Call> calls, Collection<RelationName> relations, @Nullable RelationName view)
+        throws SQLException {
+      String construct = inspectFunctions(findCandidates(calls), view);
+      for (RelationName name : relations) {
         if (construct == null
-            && !tableSpellings.contains(new Spelling(namespace, name))
+            && !(usesCache && tableSpellings.contains(new Spelling(namespace, name)))
             && visitedNames.add(name)) {
           construct = inspectRelation(name, view);
         }
@@ -82,9 +146,8 @@ public final class CallInspector {
       return construct;
     }
 
-    private @Nullable String inspectFunctions(List<Call> calls, @Nullable RelationName view)
+    private @Nullable String inspectFunctions(List<Call> candidates, @Nullable RelationName view)
         throws SQLException {
-      List<Call> candidates = calls.stream().filter(this::mayBeUnsafe).toList();
       if (candidates.isEmpty()) {
         return null;
       }
@@ -95,7 +158,10 @@ public final class CallInspector {
         if (function.mayWrite()) {
           return describeCall(function.name(), view == null ? "" : " in the view " + view);
         }
-        usesStoredCode = true;
+        String version = function.version();
+        if (version != null) {
+          functionVersions.add(version);
+        }
         foundNames.add(function.name());
       }
       for (Call call : candidates) {
@@ -122,17 +188,18 @@ public final class CallInspector {
         tableSpellings.add(new Spelling(namespace, name));
         return null;
       }
-      usesStoredCode = true;
+      tableSpellings.remove(new Spelling(namespace, name));
       for (StoredCode.Relation relation : relations) {
         String query = relation.viewQuery();
         if (query == null) {
           continue;
         }
-        String construct =
-            query.isEmpty()
-                ? "the view %s, because the account cannot see its query; grant it SELECT and SHOW VIEW"
-                    .formatted(name)
-                : findRefusedConstruct(FunctionCalls.findCalls(query, dialect.getSyntax()), name);
+        if (query.isEmpty()) {
+          return "the view %s, because the account cannot see its query; grant it SELECT and SHOW VIEW"
+              .formatted(name);
+        }
+        FunctionCalls calls = FunctionCalls.findCalls(query, dialect.getSyntax());
+        String construct = findRefusedConstruct(calls.calls(), calls.relations(), name);
         if (construct != null) {
           return construct;
         }

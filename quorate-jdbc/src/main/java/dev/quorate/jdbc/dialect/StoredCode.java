@@ -7,8 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up a database's stored functions and views as they are now. Thread-safe. */
 public interface StoredCode {
-  /** A stored function. Its name is {@linkplain Dialect#foldIdentifier folded}. */
-  record Function(String name, boolean mayWrite) {}
+  /**
+   * A stored function. Its name is {@linkplain Dialect#foldIdentifier folded}.
+   *
+   * @param version changes with its definition; null if a call locks that until the commit
+   */
+  record Function(String name, boolean mayWrite, @Nullable String version) {}
+
+  /** The name of a table or a view, as written. */
+  record Name(@Nullable Identifier schema, Identifier name) {}
 
   /**
    * A table or a view.
@@ -30,6 +37,12 @@ public interface StoredCode {
   List<Relation> findRelations(
       Connection connection, String namespace, @Nullable Identifier schema, Identifier name)
       throws SQLException;
+
+  /**
+   * Returns true only if the session of {@code connection} means no view by any of {@code names}.
+   * It takes one round trip and ignores the snapshot of the open transaction.
+   */
+  boolean excludesViews(Connection connection, List<Name> names) throws SQLException;
 
   /**
    * Returns whether a view can use objects that the account cannot see. Its query then quotes the

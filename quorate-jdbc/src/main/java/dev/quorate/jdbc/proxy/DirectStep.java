@@ -23,11 +23,13 @@ final class DirectStep implements Step, SessionHolder.Cursor {
    * What to send.
    *
    * @param parameterSets empty for a plain statement; otherwise one per entry of the batch
+   * @param fetchesAllRows whether a commit follows at once, which a cursor would not survive
    */
   record Request(
       String sql,
       List<Parameters> parameterSets,
       boolean isBatch,
+      boolean fetchesAllRows,
       StatementOptions options,
       KeyRequest keyRequest) {}
 
@@ -131,6 +133,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     Statement opened = openStatement(session);
     try {
       request.options.applySettings(opened);
+      if (request.fetchesAllRows) {
+        opened.setFetchSize(0);
+      }
       session.setActiveStatement(opened);
       ResultSet rows = sendRequest(opened);
       generatedKeys =

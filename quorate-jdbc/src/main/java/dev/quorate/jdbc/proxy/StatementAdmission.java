@@ -4,16 +4,18 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.catalog.CallInspector;
+import dev.quorate.jdbc.catalog.UnverifiedCalls;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may run in the calling thread's transaction context. */
 final class StatementAdmission {
-  /** With {@code usesStoredCode}, DDL could yet make the statement call a function that writes. */
-  record Admission(PlannedStatement planned, boolean usesStoredCode) {}
+  /** {@code calls} is null unless DDL could yet make the statement call a function that writes. */
+  record Admission(PlannedStatement planned, @Nullable UnverifiedCalls calls) {}
 
   private StatementAdmission() {}
 
@@ -26,7 +28,7 @@ final class StatementAdmission {
           participant.planner().planStatement(holder, holder.getNamespace(), sql);
       if (TransactionContext.getCurrent() == null) {
         checkLocalStatement(planned.plan(), participant.isStrict());
-        return new Admission(planned, false);
+        return new Admission(planned, null);
       } else if (planned.statement() instanceof Direct direct
           && direct.kind() != Direct.Kind.READ
           && direct.kind() != Direct.Kind.SESSION) {
@@ -42,7 +44,9 @@ final class StatementAdmission {
       }
       CallInspector inspector = participant.catalog().getSchema().getCallInspector();
       return new Admission(
-          planned, inspector.checkCalls(holder, holder.getNamespace(), planned.calls()));
+          planned,
+          inspector.checkCalls(
+              holder, holder.getNamespace(), planned.calls(), planned.findWrittenTable()));
     } catch (SQLException refusal) {
       throw connection.recordRefusal(refusal);
     }

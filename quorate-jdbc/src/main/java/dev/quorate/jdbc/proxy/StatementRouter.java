@@ -5,11 +5,11 @@ import dev.quorate.jdbc.capture.LockingReadPlan;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
+import dev.quorate.jdbc.catalog.UnverifiedCalls;
 import dev.quorate.jdbc.proxy.StatementAdmission.Admission;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Parameters.Argument;
-import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SessionUse;
@@ -49,13 +49,14 @@ record StatementRouter(
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
     List<PlannedStatement> statements = new ArrayList<>(1);
-    List<FunctionCalls> storedCalls = new ArrayList<>(0);
+    List<UnverifiedCalls> unverifiedCalls = new ArrayList<>(0);
     boolean areAllCaptured = true;
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
       Admission admission = StatementAdmission.admitStatement(connection, command.sql());
       PlannedStatement planned = admission.planned();
-      if (admission.usesStoredCode()) {
-        storedCalls.add(planned.calls());
+      UnverifiedCalls calls = admission.calls();
+      if (calls != null) {
+        unverifiedCalls.add(calls);
       }
       statements.add(planned);
       // Each statement of a batch that uses the session must see the effect of the one before it.
@@ -81,11 +82,20 @@ record StatementRouter(
           .getLog()
           .discardSteps("it reads the session's last generated key");
     }
+    String namespace = holder.getNamespace();
+    // A statement that fails may have called a function too.
+    for (UnverifiedCalls calls : unverifiedCalls) {
+      connection.getTransaction().getCalls().recordCalls(namespace, calls);
+    }
+    boolean needsVerification = !unverifiedCalls.isEmpty();
     Execution execution =
         areAllCaptured
-            ? executeWrites(commands, storedCalls, isBatch)
-            : executeDirectly(first.plan(), commands, isBatch);
+            ? executeWrites(commands, needsVerification, isBatch)
+            : executeDirectly(first.plan(), commands, needsVerification, isBatch);
     for (PlannedStatement planned : statements) {
+      if (areAllCaptured && !connection.isAutoCommit()) {
+        connection.getTransaction().getCalls().recordWrite(namespace, planned.findWrittenTable());
+      }
       holder.recordStatementUse(
           planned.calls().sessionUse(),
           planned.statement() instanceof Insert,
@@ -127,17 +137,16 @@ record StatementRouter(
   }
 
   private Execution executeWrites(
-      List<Command> commands, List<FunctionCalls> storedCalls, boolean isBatch)
-      throws SQLException {
+      List<Command> commands, boolean needsVerification, boolean isBatch) throws SQLException {
     WriteStep step =
         new WriteStep(
             connection.getParticipant().planner(),
-            connection.getHolder(),
+            connection.getHolder().getNamespace(),
             commands,
-            storedCalls,
             keyRequest,
             options.getQueryTimeoutSeconds());
-    if (connection.isAutoCommit()) {
+    // A deferred write would run after the verification.
+    if (connection.isAutoCommit() && !needsVerification) {
       step.markAutoCommit();
     }
     connection.runStep(step);
@@ -152,14 +161,15 @@ record StatementRouter(
         : new Execution(updateCounts, isBatch ? null : rows, null, null);
   }
 
-  private Execution executeDirectly(Plan plan, List<Command> commands, boolean isBatch)
+  private Execution executeDirectly(
+      Plan plan, List<Command> commands, boolean needsVerification, boolean isBatch)
       throws SQLException {
     Command first = commands.get(0);
     DirectStep step;
     if (plan instanceof LockingReadPlan lockingRead) {
       SqlFragment replacement = lockingRead.getReplacementQuery().orElse(null);
       Command query = replacement == null ? first : bindFragment(replacement, first.parameters());
-      step = createDirectStep(List.of(query), false, Access.LOCK, false);
+      step = createDirectStep(List.of(query), false, Access.LOCK, false, true);
       connection.runStep(
           new LockingReadStep(
               connection.getParticipant().planner(),
@@ -171,10 +181,15 @@ record StatementRouter(
       Direct.Kind kind =
           plan instanceof Plan.Unmodified unmodified ? unmodified.statement().kind() : null;
       boolean isWrite = kind == null || kind == Direct.Kind.ADMINISTRATION;
+      boolean needsTransaction = needsVerification || !connection.isAutoCommit();
       step =
           createDirectStep(
-              commands, isBatch, isWrite ? Access.WRITE : Access.READ, kind == Direct.Kind.READ);
-      runWithoutLocks(step, kind);
+              commands,
+              isBatch,
+              isWrite ? Access.WRITE : Access.READ,
+              kind == Direct.Kind.READ,
+              needsTransaction);
+      runWithoutLocks(step, kind, needsTransaction);
     }
     List<Long> updateCounts = new ArrayList<>(commands.size());
     for (long updateCount : step.getUpdateCounts()) {
@@ -183,10 +198,11 @@ record StatementRouter(
     return new Execution(updateCounts, null, step.getGeneratedKeys(), step);
   }
 
-  private void runWithoutLocks(DirectStep step, Direct.@Nullable Kind kind) throws SQLException {
+  private void runWithoutLocks(
+      DirectStep step, Direct.@Nullable Kind kind, boolean needsTransaction) throws SQLException {
     Participant participant = connection.getParticipant();
     try {
-      if (connection.isAutoCommit()) {
+      if (!needsTransaction) {
         step.runStatement();
       } else {
         if (kind == Direct.Kind.ADMINISTRATION) {
@@ -208,10 +224,14 @@ record StatementRouter(
   }
 
   private DirectStep createDirectStep(
-      List<Command> commands, boolean isBatch, Access access, boolean isPlainRead) {
+      List<Command> commands,
+      boolean isBatch,
+      Access access,
+      boolean isPlainRead,
+      boolean needsTransaction) {
     SessionHolder holder = connection.getHolder();
     LocalTransaction transaction = connection.getTransaction();
-    if (connection.isAutoCommit() && access != Access.LOCK) {
+    if (!needsTransaction) {
       // The statement is its own transaction, which the driver commits.
       transaction = new LocalTransaction(connection.getParticipant(), holder);
       transaction.getLog().discardSteps("it has ended");
@@ -222,6 +242,7 @@ record StatementRouter(
             commands.get(0).sql(),
             isPrepared ? commands.stream().map(Command::parameters).toList() : List.of(),
             isBatch,
+            needsTransaction && connection.isAutoCommit(),
             options,
             keyRequest),
         access,

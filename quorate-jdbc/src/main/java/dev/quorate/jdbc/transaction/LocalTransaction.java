@@ -25,6 +25,7 @@ public final class LocalTransaction {
   private final Participant participant;
   private final SessionHolder holder;
   private final ReplayLog log = new ReplayLog();
+  private final CallLog calls = new CallLog();
   private @Nullable GlobalLocks locks;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
@@ -41,6 +42,10 @@ public final class LocalTransaction {
 
   public ReplayLog getLog() {
     return log;
+  }
+
+  public CallLog getCalls() {
+    return calls;
   }
 
   /** Returns whether no step has locked or written yet. */
@@ -84,8 +89,15 @@ public final class LocalTransaction {
     }
   }
 
-  /** Notes DDL, which may commit implicitly and may be rolled back. */
-  public void recordSchemaChange() {
+  /** Precedes DDL, which may commit implicitly and may be rolled back. */
+  public void recordSchemaChange() throws SQLException {
+    checkUsable();
+    try {
+      verifyCalls();
+    } catch (SQLException failure) {
+      abort(failure);
+      throw failure;
+    }
     hasChangedSchema = true;
     log.discardSteps("it ran DDL");
   }
@@ -157,9 +169,11 @@ public final class LocalTransaction {
   }
 
   /**
-   * Verifies the written tables and inserts the undo record, after a replay if DDL requires one.
+   * Verifies the calls and the written tables and inserts the undo record, after a replay if DDL
+   * requires one.
    */
   private void prepareCommit() throws SQLException {
+    verifyCalls();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
@@ -180,7 +194,20 @@ public final class LocalTransaction {
           throw stale;
         }
         replayTransaction(locks, stale);
+        verifyCalls();
       }
+    }
+  }
+
+  /** A failure dooms the global transaction, like the refusal of a statement. */
+  private void verifyCalls() throws SQLException {
+    try {
+      calls.verifyCalls(participant, holder);
+    } catch (SQLException failure) {
+      if (locks == null) {
+        recordRefusedWrite();
+      }
+      throw failure;
     }
   }
 

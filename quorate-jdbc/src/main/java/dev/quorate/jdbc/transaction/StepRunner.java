@@ -105,7 +105,7 @@ final class StepRunner {
     if (session == null) {
       participant.sessions().checkAvailable();
     }
-    step.predictLocks(capture, session == null || !session.isWriting());
+    predictLocks(session);
     LockSet missing = branchLocks.findMissingLocks(capture.getLocks());
     if (missing.isEmpty()) {
       return;
@@ -116,6 +116,19 @@ final class StepRunner {
       }
     } else if (!holder.isInUse() || !locks.confirmLocks(missing)) {
       awaitLocks(missing);
+    }
+  }
+
+  /** Ends the transaction that a preliminary read has begun, if any. */
+  private void predictLocks(@Nullable Session session) throws SQLException {
+    if (session != null && session.isInTransaction()) {
+      step.predictLocks(capture, !session.isWriting());
+      return;
+    }
+    try {
+      step.predictLocks(capture, true);
+    } finally {
+      rollBackSession();
     }
   }
 
@@ -179,6 +192,14 @@ final class StepRunner {
 
   private void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
+    rollBackSession();
+    if (branch != null) {
+      branch.getUndoRecord().truncateStatements(0);
+    }
+    log.checkReplayable(cause);
+  }
+
+  private void rollBackSession() throws SQLException {
     Session session = holder.findSession();
     try {
       if (session != null) {
@@ -189,10 +210,6 @@ final class StepRunner {
       // PostgreSQL reports that a schema change invalidated a prepared statement.
       holder.discardSession(closed);
     }
-    if (branch != null) {
-      branch.getUndoRecord().truncateStatements(0);
-    }
-    log.checkReplayable(cause);
   }
 
   private void awaitLocks(LockSet missing) throws SQLException {

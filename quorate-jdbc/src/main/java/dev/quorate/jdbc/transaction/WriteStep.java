@@ -8,10 +8,8 @@ import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
-import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
-import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,27 +22,21 @@ public final class WriteStep implements Step {
   public record Command(String sql, Parameters parameters) {}
 
   private final Planner planner;
-  private final CatalogReader catalogReader;
   private final String namespace;
   private final List<Command> commands;
-  private final List<FunctionCalls> storedCalls;
   private final KeyRequest keyRequest;
   private final int queryTimeoutSeconds;
   private List<WriteResult> results = List.of();
   private boolean mayDeferWrite;
 
-  /** {@code storedCalls} are checked again after the writes, which may have waited for DDL. */
   public WriteStep(
       Planner planner,
-      SessionHolder holder,
+      String namespace,
       List<Command> commands,
-      List<FunctionCalls> storedCalls,
       KeyRequest keyRequest,
       int queryTimeoutSeconds) {
     this.planner = planner;
-    catalogReader = holder;
-    namespace = holder.getNamespace();
-    this.storedCalls = storedCalls;
+    this.namespace = namespace;
     this.commands = commands;
     this.keyRequest = keyRequest;
     this.queryTimeoutSeconds = queryTimeoutSeconds;
@@ -52,7 +44,7 @@ public final class WriteStep implements Step {
 
   /** Notes that the step is its whole transaction, whose results are read after the commit. */
   public void markAutoCommit() {
-    mayDeferWrite = commands.size() == 1 && storedCalls.isEmpty() && queryTimeoutSeconds == 0;
+    mayDeferWrite = commands.size() == 1 && queryTimeoutSeconds == 0;
   }
 
   /** Returns the result of each command. */
@@ -113,11 +105,6 @@ public final class WriteStep implements Step {
       }
     } finally {
       session.setQueryTimeout(0);
-    }
-    for (FunctionCalls calls : storedCalls) {
-      // A function may have written even if the statement matched no row.
-      capture.markWritten();
-      capture.getSchema().getCallInspector().checkCalls(catalogReader, namespace, calls);
     }
     return newResults;
   }

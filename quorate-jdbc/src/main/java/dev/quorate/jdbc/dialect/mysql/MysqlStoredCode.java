@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.mysql;
 
+import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.support.Queries;
@@ -8,6 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Reads stored functions and views from {@code information_schema}. */
@@ -45,7 +47,7 @@ final class MysqlStoredCode implements StoredCode {
         FROM information_schema.routines WHERE routine_type = 'FUNCTION' AND routine_name IN (?%s)
         """
             .formatted(", ?".repeat(names.size() - 1)),
-        row -> new Function(row.getString(1).toLowerCase(Locale.ROOT), row.getBoolean(2)),
+        row -> new Function(row.getString(1).toLowerCase(Locale.ROOT), row.getBoolean(2), null),
         names.toArray(String[]::new));
   }
 
@@ -70,6 +72,30 @@ final class MysqlStoredCode implements StoredCode {
         row -> new Relation(row.getString(1)),
         schemaName,
         name.text());
+  }
+
+  /** A view has no indexes, so the hint fails for it, and for a table without a primary key. */
+  @Override
+  public boolean excludesViews(Connection connection, List<Name> names) throws SQLException {
+    StringJoiner sql = new StringJoiner(", ", "DO ", "");
+    for (Name name : names) {
+      Identifier schema = name.schema();
+      sql.add(
+          "(SELECT 1 FROM %s%s USE INDEX (PRIMARY) WHERE FALSE)"
+              .formatted(
+                  schema == null ? "" : MysqlDialect.quoteName(schema.text()) + ".",
+                  MysqlDialect.quoteName(name.name().text())));
+    }
+    try {
+      Queries.executeSql(connection, sql.toString());
+      return true;
+    } catch (SQLException failure) {
+      FailureKind kind = MysqlErrors.classifyFailure(failure);
+      if (kind == FailureKind.STATEMENT || kind == FailureKind.SCHEMA) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   @Override

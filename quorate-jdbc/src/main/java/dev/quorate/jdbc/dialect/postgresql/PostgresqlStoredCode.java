@@ -6,6 +6,7 @@ import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,11 @@ final class PostgresqlStoredCode implements StoredCode {
     return Queries.queryRows(
         connection,
         """
-        SELECT proname, %s FROM pg_catalog.pg_proc routine
+        SELECT proname, %s, concat(oid, ':', xmin) FROM pg_catalog.pg_proc routine
         WHERE proname IN (CAST(? AS name)%s) AND (pronamespace <> 'pg_catalog'::regnamespace OR %1$s)
         """
             .formatted(MAY_WRITE_SQL, ", CAST(? AS name)".repeat(names.size() - 1)),
-        row -> new Function(row.getString(1), row.getBoolean(2)),
+        row -> new Function(row.getString(1), row.getBoolean(2), row.getString(3)),
         names.toArray(String[]::new));
   }
 
@@ -79,6 +80,35 @@ final class PostgresqlStoredCode implements StoredCode {
         row -> new Relation(row.getString(1)),
         dialect.foldIdentifier(name),
         schema == null ? "" : dialect.foldIdentifier(schema));
+  }
+
+  /**
+   * These functions read the catalog cache, not the snapshot. {@code to_regclass} would fail for a
+   * schema that the role may not use.
+   */
+  @Override
+  public boolean excludesViews(Connection connection, List<Name> names) throws SQLException {
+    List<String> parameters = new ArrayList<>();
+    for (Name name : names) {
+      Identifier schema = name.schema();
+      parameters.add(schema == null ? "" : dialect.quoteIdentifier(dialect.foldIdentifier(schema)));
+      parameters.add(dialect.quoteIdentifier(dialect.foldIdentifier(name.name())));
+    }
+    return Queries.queryStrings(
+            connection,
+            """
+            SELECT relation_name FROM (VALUES (?, ?)%s) AS name (schema_name, relation_name),
+              unnest(CASE WHEN schema_name IN ('', '"pg_temp"')
+                THEN ARRAY(SELECT quote_ident(element) FROM unnest(current_schemas(true)) element)
+                ELSE ARRAY[CAST(schema_name AS text)] END) AS qualifier,
+              pg_identify_object('pg_catalog.pg_class'::regclass,
+                CASE WHEN has_schema_privilege(to_regnamespace(qualifier), 'USAGE')
+                  THEN to_regclass(qualifier || '.' || relation_name) END, 0) AS object
+            WHERE object.type = 'view'
+            """
+                .formatted(", (?, ?)".repeat(names.size() - 1)),
+            parameters.toArray(String[]::new))
+        .isEmpty();
   }
 
   @Override
