@@ -34,7 +34,7 @@ Rejected without building them:
 
 Both servers parse a prepared statement again when a table's cached definition has been replaced, and they use the session's
 current character set for it. ``DO '' COLLATE `binary`, (SELECT 1 FROM t WHERE FALSE)``, prepared under the binary character
-set, therefore succeeds until any DDL on `t` and fails with error 1253 from then on. It runs in the statement that inserts the
+set, therefore succeeds until any DDL on `t` and fails with error 1253 from then on. On MySQL it runs in the statement that inserts the
 undo record, while the metadata lock is held. After a failure the connection prepares it again, loads the definition and
 compares; only a real difference replays the transaction, so `FLUSH TABLES` costs a load and nothing else.
 
@@ -68,4 +68,37 @@ foreign keys, as the manual of this project said. MariaDB wants a privilege othe
 
 They are no longer cached. A statement that names only tables and the commonest built-in functions costs nothing, and any other
 pays a lookup. Looking up every table of every read would double the round trips of reads, so the fact that a name is a table
-stays cached for 10 s. That, and DDL between the lookup and a read, are the two remaining gaps.
+stays cached for 10 s. That left two gaps, the cached name and DDL between the lookup and the statement.
+`ConcurrentCallChangeTest` showed both on every server and driver: the function's write was committed.
+
+Now each local transaction records the names that it used (`CallLog`) and looks them up again before it commits. Its locks keep
+the tables and views in place until then, and on MariaDB and MySQL the functions too. PostgreSQL does not lock a function, so
+the `oid` and `xmin` of the first lookup must still be there. That misses only a function that comes and goes between the two.
+
+| Option | Verdict |
+|---|---|
+| Run reads in a read-only transaction | Not built. It forbids `nextval` and functions declared safe, and cannot cover a write's subquery |
+| Look up each relation again | A round trip per relation, on MySQL under REPEATABLE READ through the connection of phase two. Kept as the fallback |
+| **One statement for all cached names that ignores the snapshot** | Chosen: `pg_identify_object` on PostgreSQL; elsewhere `USE INDEX (PRIMARY)`, which fails for a view |
+| Add it to the undo insert | Not built. It would save a round trip in a branch that reads another table |
+
+A table that is read and then written needs no check, so a single-row update keeps its round trips, with or without a read of
+that table before it. A read in autocommit mode went from 1 to 3 or 4 (`RoundTripTest`). Throughput was not measured.
+
+Two things turned up on the way. The preliminary read evaluates the predicate, and did so in autocommit mode, so it could commit a
+function's write by itself; it now runs in a transaction that is rolled back. And a locking read in autocommit mode with a fetch
+size already failed on PostgreSQL and with Connector/J, because the commit came before the last row.
+
+The transaction around a read has a side effect: pgJDBC repeats a statement whose result type DDL has changed only outside a
+transaction, so `SELECT *` failed after `ADD COLUMN`. The wrapper now repeats a transaction's first read itself.
+
+## Non-transactional tables
+
+A probe at the commit is too late for a new trigger that writes to a MyISAM table, or for `ALTER TABLE ... ENGINE = MyISAM`. All
+cases of `NonTransactionalWriteTest` for those failed. On MariaDB the probe now precedes the write and holds the metadata lock from there: in a
+compound statement with the read of the before image, at the head of the one with a deferred write, and otherwise in a round trip of its own. The
+commit then skips it, unless a rollback to a savepoint may have released the lock. The probe says `FOR UPDATE`, so that the write needs no stronger lock while DDL waits.
+
+MySQL has no compound statement outside a stored program, so its update would take a fifth round trip. A subquery on
+`information_schema.triggers` in the before image costs the 419 µs above and reads the snapshot. Neither was built, and
+`docs/guarantees.md` states the assumption.

@@ -140,9 +140,9 @@ final class RowSelector {
     }
     appendClauses(query, parameters).appendText(selectionSuffix);
     return selectsImages
-        ? session.executeQuery(query, table.getImageFormat()::readImages)
+        ? session.executeSelect(query, table.getImageFormat()::readImages)
         : table.readRows(
-            session, key, key, session.executeQuery(query, this::readKeys), imageSuffix);
+            session, key, key, session.executeSelect(query, this::readKeys), imageSuffix);
   }
 
   /** Appends the statement's clauses from FROM on. */

@@ -241,7 +241,7 @@ public final class Table {
     if (keys.size() != 1) {
       return readRows(session, key, key, keys, dialect.getLockingClause(null));
     }
-    return session.executeQuery(
+    return session.executeSelect(
         key.bindValues(new SqlBuilder(singleRowQuery), keys.get(0)), imageFormat::readImages);
   }
 
@@ -264,7 +264,7 @@ public final class Table {
       SqlBuilder query =
           new SqlBuilder(formatImageQuery(columns, sourceColumns, chunk.size()) + lockingClause);
       chunk.forEach(tuple -> sourceColumns.bindValues(query, tuple));
-      images.addAll(session.executeQuery(query, imageFormat::readImages));
+      images.addAll(session.executeSelect(query, imageFormat::readImages));
     }
     return images;
   }

@@ -24,6 +24,12 @@ public interface DefinitionProbes {
 
   void runChecks(Connection connection, Checks checks) throws SQLException;
 
+  /** Returns whether a query can carry checks, so that they precede a write at no round trip. */
+  boolean canPrecedeQuery();
+
+  /** Returns a statement that runs {@code checks} and then returns the rows of {@code querySql}. */
+  String formatCheckedQuery(Checks checks, String querySql);
+
   /** Returns whether {@link Dialect#getInsertUndoSql} can include {@code checks}. */
   boolean canPrecedeUndoInsert(Checks checks);
 

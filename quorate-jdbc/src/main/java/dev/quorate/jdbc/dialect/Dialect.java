@@ -146,8 +146,8 @@ public interface Dialect {
   String getInsertUndoSql(Checks checks, UndoCommit commit);
 
   /**
-   * Like {@link #getInsertUndoSql}, preceded by {@code writeSql}. Unless that counts exactly one
-   * row, the statement fails like a check. Called only if {@link #canWriteWithUndo}.
+   * Like {@link #getInsertUndoSql}, with {@code writeSql} after the probes. Unless that counts
+   * exactly one row, the statement fails like a check. Called only if {@link #canWriteWithUndo}.
    */
   default String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
     throw new UnsupportedOperationException("The undo insert cannot include " + writeSql);

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.SingleWriter;
@@ -237,9 +239,28 @@ public final class Session implements AutoCloseable {
         });
   }
 
+  /** Like {@link #executeQuery}, for a SELECT, which can carry the probe that precedes a write. */
+  public <T> T executeSelect(SqlBuilder sql, ResultReader<T> reader) throws SQLException {
+    // The timeout that a driver sets does not apply inside a compound statement.
+    if (queryTimeoutSeconds > 0) {
+      return executeQuery(sql, reader);
+    }
+    return writtenTables.runWithEarlyCheck(
+        checks ->
+            executeQuery(
+                checks.isEmpty()
+                    ? sql
+                    : new SqlBuilder(
+                            requireNonNull(dialect.getDefinitionProbes())
+                                .formatCheckedQuery(checks, sql.getText()))
+                        .addBindings(sql),
+                reader));
+  }
+
   /** Runs {@code action}, which must close the results that it opens. */
   public <T extends @Nullable Object> T executeStatement(
       SqlBuilder sql, boolean returnsGeneratedKeys, StatementAction<T> action) throws SQLException {
+    writtenTables.runEarlyCheck();
     String text = sql.getText();
     boolean isReusable = !returnsGeneratedKeys && queryTimeoutSeconds == 0;
     PreparedStatement statement =

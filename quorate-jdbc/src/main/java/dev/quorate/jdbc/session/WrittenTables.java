@@ -28,10 +28,21 @@ public final class WrittenTables {
     void runStatement(Checks checks) throws SQLException;
   }
 
+  private static final int MAX_EARLY_CHECK_COUNT = 3;
+
+  /** A query that first runs the checks that it is given. */
+  @FunctionalInterface
+  interface CheckedQuery<T> {
+    T runQuery(Checks checks) throws SQLException;
+  }
+
   private static final class Entry {
     final TableMetadata table;
     boolean affectsChildRows;
     boolean hasReturnedValidity;
+
+    /** Whether its probe has succeeded, and the transaction still holds that metadata lock. */
+    boolean hasPassedProbe;
 
     Entry(TableMetadata table) {
       this.table = table;
@@ -42,6 +53,7 @@ public final class WrittenTables {
   private final Dialect dialect;
   private final @Nullable DefinitionProbes probes;
   private final List<Entry> entries = new ArrayList<>(0);
+  private @Nullable Entry earlyCheckEntry;
 
   WrittenTables(Session session, Dialect dialect) {
     this.session = session;
@@ -54,6 +66,66 @@ public final class WrittenTables {
     if (table.version() != null || table.validityCondition() != null) {
       getEntry(table).hasReturnedValidity = false;
     }
+  }
+
+  /**
+   * Makes the session run the probe of {@code table} before its next statement, if a query can
+   * carry it. No rollback reverts what a new trigger or engine has written to a non-transactional
+   * table.
+   */
+  public void scheduleEarlyCheck(TableMetadata table) {
+    if (probes != null && probes.canPrecedeQuery() && table.version() != null) {
+      Entry entry = getEntry(table);
+      earlyCheckEntry = entry.hasPassedProbe ? null : entry;
+    }
+  }
+
+  /** Leaves the probe to the commit, which runs it before a deferred write. */
+  public void cancelEarlyCheck() {
+    earlyCheckEntry = null;
+  }
+
+  /** Follows a rollback to a savepoint, which can release metadata locks. */
+  public void resetPassedProbes() {
+    entries.forEach(entry -> entry.hasPassedProbe = false);
+  }
+
+  /** Runs the scheduled probe, if any, in a round trip of its own. */
+  void runEarlyCheck() throws SQLException {
+    if (earlyCheckEntry != null) {
+      runWithEarlyCheck(
+          checks -> {
+            requireNonNull(probes).runChecks(session.getConnection(), checks);
+            return true;
+          });
+    }
+  }
+
+  /**
+   * Passes the scheduled probe, if any, to {@code query}, and repeats that if the definition is
+   * unchanged.
+   */
+  <T> T runWithEarlyCheck(CheckedQuery<T> query) throws SQLException {
+    Entry entry = earlyCheckEntry;
+    earlyCheckEntry = null;
+    if (entry == null || probes == null) {
+      return query.runQuery(Checks.NONE);
+    }
+    Probe probe = getProbe(entry.table.name());
+    for (int checkCount = 0; checkCount < MAX_EARLY_CHECK_COUNT; checkCount++) {
+      ensureProbe(entry.table);
+      try {
+        T result = query.runQuery(new Checks(List.of(probe.number), List.of()));
+        entry.hasPassedProbe = true;
+        return result;
+      } catch (SQLException failure) {
+        if (!probes.isCheckFailure(failure)) {
+          throw failure;
+        }
+        probe.signature = null;
+      }
+    }
+    throw new StaleSchemaException(entry.table.name());
   }
 
   /** Notes a change that would fire the action of a foreign key to {@code table}. */
@@ -155,7 +227,9 @@ public final class WrittenTables {
         renewProbe(probes, entry.table, outsideReader);
         continue;
       }
-      probeNumbers.add(probe.number);
+      if (!entry.hasPassedProbe) {
+        probeNumbers.add(probe.number);
+      }
       if (entry.affectsChildRows && version.referenceCheck() != null) {
         referenceChecks.add(version.referenceCheck());
       }

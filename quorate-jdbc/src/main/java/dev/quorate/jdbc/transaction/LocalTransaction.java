@@ -14,6 +14,7 @@ import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Step.Access;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * inside a global transaction, and then ends with exactly one vote.
  */
 public final class LocalTransaction {
+  /** Each connection of the pool can have a stale plan, and fails once for it. */
+  private static final int MAX_STALE_PLAN_COUNT = 64;
+
   private final Participant participant;
   private final SessionHolder holder;
   private final ReplayLog log = new ReplayLog();
@@ -58,8 +62,7 @@ public final class LocalTransaction {
     StepRunner runner = null;
     try {
       if (step.getAccess() == Access.READ) {
-        holder.getSession().beginRead();
-        step.execute(createCapture());
+        runRead(step);
       } else {
         runner = new StepRunner(participant, holder, log, joinContext(step.getAccess()), step);
         runner.runStep();
@@ -199,15 +202,39 @@ public final class LocalTransaction {
     }
   }
 
-  /** A failure dooms the global transaction, like the refusal of a statement. */
+  /**
+   * Repeats a transaction's first statement if DDL has changed the result type of its prepared
+   * plan, as the driver does in autocommit mode.
+   */
+  private void runRead(Step step) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Session session = holder.getSession();
+      boolean isFirstStatement = !session.isInTransaction();
+      session.beginRead();
+      try {
+        step.execute(createCapture());
+        return;
+      } catch (SQLException failure) {
+        boolean isStalePlan =
+            "0A000".equals(failure.getSQLState())
+                && session.getDialect().classifyFailure(failure) == FailureKind.SCHEMA;
+        if (!isFirstStatement || !isStalePlan || attemptCount > MAX_STALE_PLAN_COUNT) {
+          throw failure;
+        }
+        holder.rollBackForRetry();
+      }
+    }
+  }
+
+  /** A refusal makes the global transaction roll back, like that of a statement. */
   private void verifyCalls() throws SQLException {
     try {
       calls.verifyCalls(participant, holder);
-    } catch (SQLException failure) {
+    } catch (SQLFeatureNotSupportedException refusal) {
       if (locks == null) {
         recordRefusedWrite();
       }
-      throw failure;
+      throw refusal;
     }
   }
 

@@ -91,6 +91,9 @@ public final class SavepointStep implements Step, Savepoint {
     public void execute(Capture capture) throws SQLException {
       String verb = isRollback ? "ROLLBACK TO " : "RELEASE ";
       capture.getSession().executeUpdate(new SqlBuilder(verb + sql));
+      if (isRollback) {
+        capture.getSession().getWrittenTables().resetPassedProbes();
+      }
       BranchState branch = capture.getBranch();
       if (isRollback && branch != null) {
         branch.getUndoRecord().truncateStatements(statementCount);

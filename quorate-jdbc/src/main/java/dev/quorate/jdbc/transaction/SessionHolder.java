@@ -190,11 +190,25 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
             || (!cursors.isEmpty() && cursors.stream().anyMatch(Cursor::pinsSession)));
   }
 
+  /** Rolls back, and gives up the connection if that fails. */
+  void rollBackForRetry() throws SQLException {
+    Session current = session;
+    try {
+      if (current != null) {
+        current.rollback();
+      }
+    } catch (SQLException closed) {
+      // The rollback aborted the connection, or the pool had evicted it, as HikariCP does when
+      // PostgreSQL reports that a schema change invalidated a prepared statement.
+      discardSession(closed);
+    }
+  }
+
   /**
    * Gives up a connection that failed with {@code failure}, and rethrows that if the application
    * depends on the connection's state.
    */
-  void discardSession(SQLException failure) throws SQLException {
+  private void discardSession(SQLException failure) throws SQLException {
     boolean wasPinned = isPinned();
     try {
       releaseSession();

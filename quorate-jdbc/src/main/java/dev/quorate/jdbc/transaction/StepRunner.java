@@ -128,7 +128,7 @@ final class StepRunner {
     try {
       step.predictLocks(capture, true);
     } finally {
-      rollBackSession();
+      holder.rollBackForRetry();
     }
   }
 
@@ -192,24 +192,11 @@ final class StepRunner {
 
   private void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
-    rollBackSession();
+    holder.rollBackForRetry();
     if (branch != null) {
       branch.getUndoRecord().truncateStatements(0);
     }
     log.checkReplayable(cause);
-  }
-
-  private void rollBackSession() throws SQLException {
-    Session session = holder.findSession();
-    try {
-      if (session != null) {
-        session.rollback();
-      }
-    } catch (SQLException closed) {
-      // The rollback aborted the connection, or the pool had evicted it, as HikariCP does when
-      // PostgreSQL reports that a schema change invalidated a prepared statement.
-      holder.discardSession(closed);
-    }
   }
 
   private void awaitLocks(LockSet missing) throws SQLException {

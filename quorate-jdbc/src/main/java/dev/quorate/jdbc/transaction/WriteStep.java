@@ -101,9 +101,13 @@ public final class WriteStep implements Step {
           plan = plan.createReplayPlan(results.get(newResults.size()));
         }
         session.getWrittenTables().recordWrite(plan.getTable().getMetadata());
+        if (capture.getBranch() != null) {
+          session.getWrittenTables().scheduleEarlyCheck(plan.getTable().getMetadata());
+        }
         newResults.add(plan.execute(capture, command.parameters, keyRequest));
       }
     } finally {
+      session.getWrittenTables().cancelEarlyCheck();
       session.setQueryTimeout(0);
     }
     return newResults;

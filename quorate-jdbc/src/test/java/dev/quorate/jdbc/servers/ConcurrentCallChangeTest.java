@@ -10,6 +10,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -182,6 +183,23 @@ final class ConcurrentCallChangeTest extends EngineTest {
               }
             }
             assertThat(rowCount).isEqualTo(3);
+          }
+        });
+  }
+
+  /** pgJDBC prepares a statement again after DDL only if that fails outside a transaction. */
+  @Test
+  void autoCommitReadSurvivesChangedResultType() throws SQLException {
+    runAndRollBack(
+        connection -> {
+          for (int index = 0; index < 8; index++) {
+            if (index == 7) {
+              database.execute("ALTER TABLE rate ADD note INT");
+            }
+            try (PreparedStatement query = connection.prepareStatement("SELECT * FROM rate");
+                ResultSet rows = query.executeQuery()) {
+              assertThat(rows.getMetaData().getColumnCount()).isEqualTo(index == 7 ? 2 : 1);
+            }
           }
         });
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Counts a branch's network round trips, commit included, between the driver and the server. */
 class RoundTripTest {
   private static final int WARMUP_COUNT = 8;
+  private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
   private static final SqlWrite UPDATE =
       new SqlWrite(
           "UPDATE stock SET quantity = quantity - ?, note = 'b' WHERE id = ? AND quantity > 0",
@@ -49,16 +52,32 @@ class RoundTripTest {
           engine.isMysqlFamily()
               ? 4 + (isPoolAutoCommit ? 1 : 0) - (engine.usesConnectorJ() ? 0 : 1)
               : 4;
-      assertThat(countRoundTrips(wrapped, counter, false)).isEqualTo(expectedCount);
+      assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
+          .isEqualTo(expectedCount);
       boolean defersWrite = engine.getDialectName().equals("mariadb");
-      assertThat(countRoundTrips(wrapped, counter, true))
+      assertThat(countRoundTrips(wrapped, counter, true, UPDATE::execute))
           .isEqualTo(expectedCount - (defersWrite ? 1 : 0));
+      ConnectionAction read = connection -> Queries.executeSql(connection, READ);
+      assertThat(countRoundTrips(wrapped, counter, true, read))
+          .isEqualTo(engine.isMysqlFamily() && isPoolAutoCommit ? 4 : 3);
+      // The verification of the written table covers the read.
+      ConnectionAction readAndUpdate =
+          connection -> {
+            read.runAction(connection);
+            UPDATE.execute(connection);
+          };
+      assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
+          .isEqualTo(expectedCount + 1);
     }
   }
 
   /** The minimum excludes catalog queries and the pool's validation of an idle connection. */
   private static int countRoundTrips(
-      WrappedDatabase wrapped, RoundTripCounter counter, boolean isAutoCommit) throws Exception {
+      WrappedDatabase wrapped,
+      RoundTripCounter counter,
+      boolean isAutoCommit,
+      ConnectionAction action)
+      throws Exception {
     GlobalTransaction transaction = wrapped.beginTransaction();
     List<Integer> counts = new ArrayList<>();
     for (int index = 0; index < WARMUP_COUNT; index++) {
@@ -66,7 +85,7 @@ class RoundTripTest {
           transaction,
           connection -> {
             connection.setAutoCommit(isAutoCommit);
-            UPDATE.execute(connection);
+            action.runAction(connection);
             if (!isAutoCommit) {
               connection.commit();
             }

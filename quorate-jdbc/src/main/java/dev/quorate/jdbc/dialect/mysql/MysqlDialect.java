@@ -189,8 +189,8 @@ final class MysqlDialect implements Dialect {
     return formatCompoundUndoInsert(writeSql + "; " + ROW_COUNT_CHECK + "; ", checks, commit);
   }
 
-  private String formatCompoundUndoInsert(String firstSql, Checks checks, UndoCommit commit) {
-    return MysqlProbes.beginCompoundStatement(firstSql, checks)
+  private String formatCompoundUndoInsert(String writeSql, Checks checks, UndoCommit commit) {
+    return MysqlProbes.beginCompoundStatement(writeSql, checks)
         .append(insertUndoPrefix)
         .append(
             switch (commit) {

@@ -57,14 +57,15 @@ final class MysqlProbes implements DefinitionProbes {
   }
 
   /**
-   * Returns the start of a compound statement of MariaDB that runs {@code firstSql} and {@code
-   * checks}.
+   * Returns the start of a compound statement of MariaDB that runs the probes, {@code writeSql} and
+   * the reference checks.
    */
-  static StringBuilder beginCompoundStatement(String firstSql, Checks checks) {
-    StringBuilder sql = new StringBuilder(512).append("BEGIN NOT ATOMIC ").append(firstSql);
+  static StringBuilder beginCompoundStatement(String writeSql, Checks checks) {
+    StringBuilder sql = new StringBuilder(512).append("BEGIN NOT ATOMIC ");
     for (int number : checks.probeNumbers()) {
       sql.append("EXECUTE ").append(NAME_PREFIX).append(number).append("; ");
     }
+    sql.append(writeSql);
     for (String check : checks.referenceChecks()) {
       sql.append(check).append("; ");
     }
@@ -74,9 +75,10 @@ final class MysqlProbes implements DefinitionProbes {
   @Override
   public void prepareProbe(Connection connection, int probeNumber, TableName table)
       throws SQLException {
+    // A probe that precedes a write takes its metadata lock; an upgrade would deadlock with DDL.
     String probe =
-        "DO '' COLLATE `binary`, (SELECT 1 FROM %s WHERE FALSE)"
-            .formatted(MysqlDialect.quoteTableName(table));
+        "DO '' COLLATE `binary`, (SELECT 1 FROM %s WHERE FALSE%s)"
+            .formatted(MysqlDialect.quoteTableName(table), canPrecedeQuery() ? " FOR UPDATE" : "");
     Queries.executeSql(
         connection,
         "SET @quorate_collation = @@collation_connection, collation_connection = 'binary'");
@@ -98,6 +100,17 @@ final class MysqlProbes implements DefinitionProbes {
     for (int number : checks.probeNumbers()) {
       Queries.executeSql(connection, "EXECUTE " + NAME_PREFIX + number);
     }
+  }
+
+  /** MySQL has no compound statement outside a stored program. */
+  @Override
+  public boolean canPrecedeQuery() {
+    return settings.isMariadb();
+  }
+
+  @Override
+  public String formatCheckedQuery(Checks checks, String querySql) {
+    return beginCompoundStatement("", checks).append(querySql).append("; END").toString();
   }
 
   @Override
