@@ -128,6 +128,9 @@ def check_atomicity(record, evidence):
             unexplained_keys.discard(get_write_key(write))
             if signs not in expected_signs:
                 yield f"amount {write['amount']} has the changes {signs}: {transaction}"
+            elif write["kind"] == "CREDIT" and signs:
+                if record.get_changes(write)[0][0] < transaction["replies"][-1]["startUs"]:
+                    yield f"credit {write['amount']} preceded the commit request: {transaction}"
     yield from (f"no write explains the change {key}" for key in unexplained_keys)
 
 
@@ -156,8 +159,16 @@ def check_final_rows(record, evidence):
 def check_try_confirm_cancel(record, evidence):
     """A try is followed by a confirm after a commit, and otherwise by a cancel; never by both."""
     callbacks = defaultdict(list)
+    last_replies = {t["id"]: t["replies"][-1] for t in record.transactions}
     for callback in sorted(record.events["Callback"], key=lambda event: event["timeUs"]):
         callbacks[callback["transactionId"]].append(callback["kind"])
+        request_us = last_replies[callback["transactionId"]]["startUs"]
+        if callback["kind"] == "confirm" and callback["timeUs"] < request_us:
+            yield f"a confirm preceded the commit request at {request_us}: {callback}"
+    for transaction in record.transactions:
+        try_results = [r["result"] for r in transaction["replies"] if r["request"] == "try"]
+        if try_results == ["OK"] and "try" not in callbacks.get(transaction["id"], []):
+            yield f"a try succeeded without its callback: {transaction}"
     for transaction_id, kinds in callbacks.items():
         expected_kind = "confirm" if record.outcomes[transaction_id] == "COMMITTED" else "cancel"
         evidence[expected_kind] += 1
