@@ -86,3 +86,84 @@ PostgreSQL, MariaDB, membership changes and the peak load are left to `quorate b
 `black-box-check/run-locally` on one 8-core machine, after the SQL fixes and the full-log handover (13,560 transactions): every safety
 check held, and the minority refused within 947 ms. It exited with 1 on finding 2, which was not fixed yet: after all nodes were killed and
 one was wiped, the first begin took 2.2 s for a client and 2.6 s for a group. The check was not repeated on separate machines.
+
+## After the throughput work
+
+The check was repeated after BoringSSL, batched applying on followers, copy-on-write snapshots, the new shedder and request pacing.
+**Every safety promise held. The two-second bound did not** (findings 4 and 5).
+
+### Can the checker fail?
+
+27 corruptions were applied, one at a time, to a passing history and its databases: a flipped outcome or reply, a lost or repeated undo,
+overlapping locks, an applied batch of a replaced leader, a begin of 2.000001 s, and so on, at least one for each check. The checker
+missed three: a credit before the commit request, a confirm before it, and a successful try without any callback. With those conditions
+added it finds all 27, and all runs below used them.
+
+A query now expires an overdue transaction, so `check_timeouts` alone no longer shows that the timer works. The audit rows do: in run 3,
+31,901 of 32,095 abandoned transactions with an undo had it before their query.
+
+### Method
+
+Three coordinators and three recorders at 1,500 transactions/s each, on virtual machines of 8 cores; 4 ms round trip, TLS, fsync on. The
+fault file was derived from UDP heartbeats between the machines and from the moments at which nodes listened.
+
+- **Run 3**, commit 17a916d, 480 s, one fault at a time: two-way splits with and without a recorder, four one-way splits, a blocked link,
+  a three-way split, pauses of one and two nodes, power loss of each node and twice of all, and a destroyed and replaced machine.
+- **Run 4**, the same commit, 270 s, 12 faults of these kinds, with three power losses of all nodes and a wiped disk. Two more machines each
+  ran 200 clients with the JDK's TLS on six event loops. Each client opened a resource and began 10 empty transactions per second, retrying
+  after 50 ms. They were meant for run 3 too, and failed to start there because of a wrong class path.
+- **Run 5**, commit 42316d6, 225 s, the same clients, a snapshot every 256 KiB, and overlapping faults: 5% loss, an old disk restored, two
+  disks capped at 50 operations/s, a paused recorder, splits that move every 2 s, and two power losses of all nodes, one with a wiped disk.
+  It exceeds the assumptions of the time bounds, so only safety was judged; begins were late under the capped disks and the pause. Its first attempt is void: the script did not sync the disk that it
+  had restored, the power loss emptied that copy, and with the wiped disk the majority was lost. The cluster rightly served nothing more.
+
+The counts are the recorders'. The 400 clients' outcomes, 951,959 in run 4, agreed with their replies too.
+
+| Promise | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|
+| One outcome | Holds: 2,046,475 transactions, 1,361 replies unknown | Holds: 1,068,200 and 3,014 | Holds: 911,552 and 1,401 |
+| Confirm or cancel | Holds: 169,233 actions | Holds: 85,044 | Holds: 72,463 |
+| Majority before the reply | Holds: a minority confirmed none of 60,828 begins | Holds: 32,948 | Holds: 3,396 |
+| Timeouts | Holds: 40,822 abandoned, 28,229 late commit requests | Holds: 21,513 and 15,508 | Holds: 18,189 and 13,986 |
+| Lock exclusion | Holds: 1,408,299 write locks, 3,824,364 reservations | Holds: 703,964 and 1,933,765 | Holds: 606,068 and 1,653,476 |
+| Lower bound | Holds: 207,249 debits refused | Holds: 112,560 | Holds: 93,442 |
+| Replaced leader | Holds: 105 of 105 late batches refused | Holds: 56 of 56 | Holds: 87 of 87 |
+| Phase two | Holds | Holds | Holds |
+| Begin within 2 s, in each probed group | Holds: 0.83 s | 0.64 s, but 4.9 s after a restart of all: **finding 4** | |
+| Begin within 2 s, for a client | 3.9 s in one recorder: **finding 5** | 1.7 s, but 3.5 s after a restart of all: **finding 4** | |
+| Refusal within 1 s | Holds: 944 ms | Recorders: 957 ms. The 400 clients: **1.5 s** | |
+
+`black-box-check/run-locally` passed on 17a916d, with 13,290 transactions, begins within 0.81 s and refusals within 926 ms. It passed on
+42316d6 too: 13,339, 1.09 s and 925 ms.
+
+### Findings
+
+**4. After a power loss of all nodes, 400 TLS clients delay every begin beyond 2 s. Not fixed.** Times count from the moment that two
+nodes listened. In run 3, without those clients, the worst waits were 0.56 s for a client and 0.83 s for a group.
+
+| Restart | First and last group has a leader (s) | The 400 clients (s) | Recorders' clients (s) | Probed groups (s) |
+|---|---|---|---|---|
+| 1 | 0.7, 1.9 | 2.3 | 1.9 | 4.9 |
+| 2 | 0.8, 1.5 | 3.0 | 1.7 | 3.0 |
+| 3 | 1.7, 2.3 | 3.5 | 2.7 | 3.0 |
+
+The elections are late, so the nodes cause at least part of it. Peers probably queue behind the clients' handshakes, but no profile was
+taken. `restart-time.md` has 0.4 to 1.0 s with one recorder at 200/s, and after a kill instead of a power loss. In run 5, whose logs are short,
+the plain restart took 1.0 s, so the amount of replayed log may matter. The one with a wiped disk took 3.1 s from the moment that both intact nodes listened.
+
+The 400 clients' slow refusals occurred during splits too, and took up to 2.0 s in run 5. In the one split examined, their machines were 2 to 9% idle.
+
+**5. A client's shedder can hold retrying callers for 4 s. Not fixed.** In run 3 one recorder had 1,944 late begins, nearly all in two episodes
+of a few seconds, and at least 193 gave up after 2.5 s. The first had no fault on its links. Its begins slowed to 100 to 200 ms, it shed them, and the
+retries grew to 15,000/s. Each refusal is a task on the event loop that is already behind, so a refusal took 26 to 56 ms and an admitted begin up to 1.8 s. Probes
+from the same process, which bypass the library, took 10 ms, and 52 ms at most. In the second episode the recorder's own arrivals were also up to 2.3 s late.
+
+That machine lost about 5% of its time to the hypervisor, and the recorder that lost 0.2% never shed. So the assumption about the CPU is
+doubtful here, but the retries amplify the delay. Refusing in the caller's thread is untried.
+
+**6. One blocked link between two nodes stops most commits of some clients.** For those 7 s, two of three recorders committed under 30%
+of their usual rate, while begins took under 0.8 s. No promise covers this. The likely cause is that a home leader and a resource leader
+on the two ends both keep their majorities, and cannot reach each other.
+
+Schema changes, PostgreSQL and MariaDB are outside this check, so it says nothing about the verification of definitions at commit beyond
+an unchanged SQLite table.
