@@ -15,6 +15,7 @@ was 1.0 in every Quorate run unless stated.
 | 1 | 74568c0 | Seata and `memory` alternately |
 | 2 | e39392f | `baseline` and SQLite alternately |
 | 3 | 9c7db81 | 500/s, cold 150,000/s, cold SQLite, 500/s, `memory` search, full sync, 500/s, the other shape |
+| 4 | 42316d6 | `memory` search, Seata without batching, `memory` search, 15 groups |
 
 The client's pacing changed between series 1 and 2 (3e0a729, fa65738), so series 1 does not describe the final code.
 
@@ -30,6 +31,8 @@ bin/quorate bench workloads/checkout.toml --participants memory --saturate
 | 1 | 1 | 128,190 | 124,340 | 23.8 | 48.5 | 100 | 186 | 1 | 133,700 | 133,700 (76) |
 | 1 | 7 | 114,500 | 111,060 | 20.9 | 39.0 | 112 | 207 | 1 | 172,200 | 172,200 (161), 165,300 (56), 152,400 (74), 134,800 (54) |
 | 3 | 1 | 133,710 | 129,700 | 24.5 | 49.2 | 97 | 157 | 1 | 133,700 | |
+| 4 | 1 | 88,586 | 85,928 | 23.6 | 45.2 | 145 | 243 | 82 | 88,600 | |
+| 4 | 7 | 127,920 | 124,050 | 24.9 | 47.6 | 102 | 165 | 2 | 128,000 | |
 
 ## Seata
 
@@ -42,8 +45,10 @@ scripts/bench-seata workloads/checkout.toml --saturate --duration 30 --concurren
 | 1 | 1 | 3,947 | 2,147 | 230 | 452 | 4,951 | 6,102 | 87 |
 | 1 | 1 | 4,162 | 2,182 | 222 | 452 | 4,772 | 5,887 | 3 |
 | 1 | 7 | 3,946 | 2,289 | 243 | 358 | 5,132 | 6,263 | 1 |
+| 4, `--batching false` | 1 | 4,981 | 2,777 | 182 | 377 | 3,322 | 4,372 | 27 |
 
-Seata is offered 60,000/s and has no latency limit. Its phase two fell behind in every run.
+Seata is offered 60,000/s and has no latency limit. Its phase two fell behind in every run. It was faster without
+batching, so the ratio uses that one run. Other limits on open transactions were not tried without batching.
 
 ## End to end
 
@@ -79,7 +84,7 @@ under the highest steal time of all runs, so it is no upper bound.
 
 ## Other runs
 
-All belong to series 3. A run without `--saturate` starts from cold JVMs, and its figures omit the warm-up (30 of 90 s, or 15 of 30 s).
+The last row belongs to series 4, and the others to series 3. A run without `--saturate` starts from cold JVMs, and its figures omit the warm-up (30 of 90 s, or 15 of 30 s).
 
 | Options | Offered | Settled | p50 | p99 | Coordinator CPU | Total CPU | Steal | Result |
 |---|---|---|---|---|---|---|---|---|
@@ -90,6 +95,31 @@ All belong to series 3. A run without `--saturate` starts from cold JVMs, and it
 | `--rate 20000` | 20,012 | 19,415 | 19.4 | 186 | 478 | 1,131 | 48 | Failed on p99 |
 | `--saturate --database-sync full` | 2,724 | 2,644 | 21.8 | 43.8 | 2,730 | 4,979 | 2 | Passed; at 4,000/s the backlog grew |
 | Other shape, `--participants memory --saturate` | 81,920 | 79,468 | 19.4 | 38.7 | 158 | 257 | 12 | Passed; 85,400/s failed with a p99 of 61 |
+| `--participants memory --saturate --groups 15` | 113,200 | 109,800 | 21.8 | 43.7 | 140 | 216 | 1 | Passed; 128,000 and 122,900/s failed with a p99 of 64 and 62 |
 
 The other shape is `checkout.toml` with uniform keys and two transactions of equal weight: order and stock; and order,
 stock, coupon, wallet and two shipments. Each branch writes 1 to 5 rows, so a transaction has 12 rows on average, against 4.5.
+
+## Results
+
+The coordinator rows use series 3 and 4.
+
+| Measurement | Required | Median | Worst | Met |
+|---|---|---|---|---|
+| Coordinator tier, offered rate | 150,000 | 127,920 | 88,586 | No |
+| Coordinator CPU per checkout at that rate | 80 | 102 | 145 | No |
+| Settled rate over Seata's best run | 40 | 25 | 17 | No |
+| p50 at 500/s | 6 | 5.74 | 5.90 | Yes |
+| End to end, offered rate | 20,000 | 12,070 | 10,673 | No |
+
+In series 1, the only one with three alternating pairs, the ratio of the medians to Seata with batching is 28. The gain over the
+baseline is between 2.6 and 3.6 with `memory`, and at most 2.5 with SQLite, where the baseline's limit was not bracketed.
+
+- **The p99 bound sets both rates, not throughput.** From cold, 150,000/s with `memory` and 20,000/s with SQLite were sustained
+  for the 60 measured seconds, at a p99 of 70 and 186 ms. Every failed confirmation failed on p99. The cause of the tail was not profiled.
+- **The search is noisy.** Near the limit p99 is not monotonic in the rate, and each failed confirmation lowers the rate by a
+  growing step. One search fell from 172,200 to 114,500/s that way. The worst `memory` search had the most steal time, but the
+  SQLite searches failed with little.
+- **CPU per checkout is close to the inverse of the rate.** The coordinators used about 13 cores in every `memory` search with 12 groups,
+  and 6.2 cores at 500/s. At low rates the figure therefore measures event loops that do not sleep, not work per checkout.
+- 15 groups used more CPU than 12 and reached no higher rate, in one run.
