@@ -39,7 +39,7 @@ socket work evicts most of the second. Touching new memory costs 4 µs per KiB w
 | Followers apply every 5 to 20 ms instead of every turn | 70,000/s | p50 40 ms | 16 to 23 ms |
 | A ring of transactions that change in place, copied only after a snapshot | Not measured alone. With the row above, share of the loops' time in applying | 27% at 100,000/s | 10% at 70,000/s |
 | No leak detection in Netty | Profile | 2% of the loops | 0 |
-| `GCTimeRatio=2`, 256 MB young generation | Steps from 60,000 to 130,000/s | Collapse in 3 of 6 runs, 2.5 GiB | Collapse at 160,000/s, 1.4 GiB |
+| `GCTimeRatio=2`, 256 MB young generation | Steps from 60,000 to 130,000/s | Collapse in 3 of 5 runs, 2.5 GiB | Collapse at 160,000/s, 1.4 GiB |
 | And no huge pages | The same | | No collapse, 0.57 GiB |
 | `AlwaysPreTouch` on a heap that can grow | Load process | | A 6.7 s pause |
 | `PerMethodTrapLimit=0`, so that a first overload deoptimizes nothing | 100,000/s, then 160,000/s | p50 45 ms; compilers 3.4 cores | p50 87 ms; 0.3 cores. Dropped |
