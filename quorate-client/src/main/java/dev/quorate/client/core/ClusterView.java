@@ -1,5 +1,7 @@
 package dev.quorate.client.core;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.protocol.wire.GroupRoute;
@@ -7,6 +9,7 @@ import dev.quorate.protocol.wire.NodeAddress;
 import dev.quorate.protocol.wire.Topology;
 import dev.quorate.protocol.wire.Welcome;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class ClusterView {
   static final int NO_NODE = 0;
 
+  private static final long SUSPICION_NANOS = SECONDS.toNanos(1);
+
   private final String clusterId;
   private final int groupCount;
   private final List<ServerAddress> seeds;
@@ -24,6 +29,7 @@ final class ClusterView {
   /** Entries are never removed, because a stale topology may lack the only reachable node. */
   private final Map<Integer, ServerAddress> nodeAddresses = new TreeMap<>();
 
+  private final Map<ServerAddress, Long> suspicionEndsNanos = new HashMap<>();
   private final GroupRoute[] routes;
   private boolean isAnyLeaderKnown;
 
@@ -63,6 +69,30 @@ final class ClusterView {
   /** Returns false if the last node that answered has heard of no leader since it started. */
   boolean isAnyLeaderKnown() {
     return isAnyLeaderKnown;
+  }
+
+  /** Records that {@code address} refused a connection or is silent. The suspicion expires. */
+  void suspectAddress(ServerAddress address, long nowNanos) {
+    suspicionEndsNanos.put(address, nowNanos + SUSPICION_NANOS);
+  }
+
+  void clearSuspicion(ServerAddress address) {
+    suspicionEndsNanos.remove(address);
+  }
+
+  /** Returns whether {@code nodeId} is known and not suspected. */
+  boolean isReachable(int nodeId, long nowNanos) {
+    ServerAddress address = nodeAddresses.get(nodeId);
+    return address != null && nowNanos >= suspicionEndsNanos.getOrDefault(address, nowNanos);
+  }
+
+  /** Returns whether the group's announced leader or a majority of its replicas is reachable. */
+  boolean isGroupReachable(int groupId, long nowNanos) {
+    List<Integer> nodeIds = routes[groupId].getReplicaNodeIdsList();
+    long reachableCount = nodeIds.stream().filter(nodeId -> isReachable(nodeId, nowNanos)).count();
+    return nodeIds.isEmpty()
+        || 2 * reachableCount > nodeIds.size()
+        || isReachable(getLeaderNodeId(groupId), nowNanos);
   }
 
   int getLeaderNodeId(int groupId) {

@@ -9,13 +9,16 @@ import java.util.function.IntFunction;
 /**
  * Chooses the home group of new transactions. A client keeps to one group so that its requests
  * share frames, leaves it while it has no leader, and then returns.
+ *
+ * <p>A move costs TLS handshakes, at a moment when all clients need some. So it is prompt only if a
+ * reachable node leads the other group, and during an outage of the whole cluster the client waits
+ * in its preferred group. See journal/restart-time.md.
  */
 final class HomeGroupSelector {
-  /** Bounds the connections that a client opens while every group is unavailable. */
   private static final long MIN_MOVE_INTERVAL_NANOS = MILLISECONDS.toNanos(60);
 
-  /** After a restart of all nodes no group is better, and each move costs TLS handshakes. */
-  private static final long LEADERLESS_MOVE_INTERVAL_NANOS = MILLISECONDS.toNanos(600);
+  /** How long the current group gets to elect a leader while no other group is more promising. */
+  private static final long ELECTION_WAIT_NANOS = MILLISECONDS.toNanos(600);
 
   private static final long RETURN_DELAY_NANOS = SECONDS.toNanos(1);
 
@@ -24,8 +27,11 @@ final class HomeGroupSelector {
     CONNECTED_ON_OTHER_NODE,
     LED_BY_OTHER_NODE,
     CONNECTED,
-    UNKNOWN
+    UNKNOWN,
+    UNREACHABLE
   }
+
+  private record Candidate(int groupId, Rank rank) {}
 
   private final ClientEnvironment environment;
   private final IntFunction<GroupSession> sessions;
@@ -37,6 +43,8 @@ final class HomeGroupSelector {
   private boolean isPreferenceFromResource;
   private int currentGroupId;
   private long lastMoveNanos = -RETURN_DELAY_NANOS;
+  private long nextRankingNanos;
+  private long outageEndNanos;
 
   HomeGroupSelector(
       ClientEnvironment environment,
@@ -78,13 +86,26 @@ final class HomeGroupSelector {
 
   /** Tries to move away from {@code groupId}, and returns whether another group is current. */
   private boolean leaveGroup(int groupId, long nowNanos) {
-    long intervalNanos =
-        view.isAnyLeaderKnown() ? MIN_MOVE_INTERVAL_NANOS : LEADERLESS_MOVE_INTERVAL_NANOS;
-    if (groupId == currentGroupId && nowNanos - lastMoveNanos >= intervalNanos) {
-      currentGroupId = findBestOtherGroup(nowNanos);
-      lastMoveNanos = nowNanos;
+    if (groupId != currentGroupId || nowNanos < nextRankingNanos) {
+      return groupId != currentGroupId;
+    }
+    nextRankingNanos = nowNanos + MIN_MOVE_INTERVAL_NANOS;
+    Candidate best = findBestOtherGroup(nowNanos);
+    if (best.rank() == Rank.CONNECTED_ON_OTHER_NODE || best.rank() == Rank.CONNECTED) {
+      moveToGroup(best.groupId(), nowNanos);
+    } else if (!view.isAnyLeaderKnown() || best.rank() == Rank.UNREACHABLE) {
+      moveToGroup(preferredGroupId, nowNanos);
+      outageEndNanos = nowNanos + ELECTION_WAIT_NANOS;
+    } else if (nowNanos >= outageEndNanos
+        && (best.rank() != Rank.UNKNOWN || nowNanos - lastMoveNanos >= ELECTION_WAIT_NANOS)) {
+      moveToGroup(best.groupId(), nowNanos);
     }
     return groupId != currentGroupId;
+  }
+
+  private void moveToGroup(int groupId, long nowNanos) {
+    currentGroupId = groupId;
+    lastMoveNanos = nowNanos;
   }
 
   /** Refuses the overdue begins of a session without a leader, and moves the others. */
@@ -105,7 +126,7 @@ final class HomeGroupSelector {
   }
 
   /** Starts at a random group, so that the clients of a failed group spread over the others. */
-  private int findBestOtherGroup(long nowNanos) {
+  private Candidate findBestOtherGroup(long nowNanos) {
     int failedNodeId = sessions.apply(currentGroupId).getTracker().getPresumedLeaderNodeId();
     int bestGroupId = currentGroupId;
     Rank bestRank = Rank.UNKNOWN;
@@ -113,19 +134,23 @@ final class HomeGroupSelector {
     for (int offset = 0; offset < groupCount; offset++) {
       int groupId = (firstGroupId + offset) % groupCount;
       if (groupId != currentGroupId) {
-        Rank rank = rankGroup(sessions.apply(groupId).getTracker(), failedNodeId, nowNanos);
+        Rank rank = rankGroup(groupId, failedNodeId, nowNanos);
         if (bestGroupId == currentGroupId || rank.compareTo(bestRank) < 0) {
           bestGroupId = groupId;
           bestRank = rank;
         }
       }
     }
-    return bestGroupId;
+    return new Candidate(bestGroupId, bestRank);
   }
 
-  private static Rank rankGroup(LeaderTracker tracker, int failedNodeId, long nowNanos) {
+  private Rank rankGroup(int groupId, int failedNodeId, long nowNanos) {
+    LeaderTracker tracker = sessions.apply(groupId).getTracker();
     int nodeId = tracker.getPresumedLeaderNodeId();
-    boolean isOnOtherNode = nodeId != failedNodeId && nodeId != ClusterView.NO_NODE;
+    if (!view.isReachable(nodeId, nowNanos)) {
+      return view.isGroupReachable(groupId, nowNanos) ? Rank.UNKNOWN : Rank.UNREACHABLE;
+    }
+    boolean isOnOtherNode = nodeId != failedNodeId;
     if (tracker.isAvailable()) {
       return isOnOtherNode ? Rank.CONNECTED_ON_OTHER_NODE : Rank.CONNECTED;
     }

@@ -35,6 +35,9 @@ final class LeaderTracker {
   /** Counted in ticks and not in time, so that a stall of the client itself suspects nobody. */
   private static final int PING_TIMEOUT_TICKS = 8;
 
+  /** Covers a TLS handshake on a busy machine, so that a correct hint costs one connection. */
+  private static final long PRESUMED_LEADER_WAIT_NANOS = MILLISECONDS.toNanos(200);
+
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
   private static final long ELECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(160);
   private static final long OUTAGE_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
@@ -46,6 +49,9 @@ final class LeaderTracker {
   private static final long PARALLEL_CONNECTION_DELAY_NANOS = SECONDS.toNanos(1);
 
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** A search whose next round is overdue by this much has no caller, and its results are stale. */
+  private static final long ABANDONED_SEARCH_NANOS = SECONDS.toNanos(5);
 
   /** Receives the events of the leader connection. */
   interface Listener {
@@ -151,6 +157,18 @@ final class LeaderTracker {
     if (isPingOutstanding && unansweredTickCount < PING_TIMEOUT_TICKS) {
       unansweredTickCount++;
     }
+    if (leader != null && !isAvailable()) {
+      view.suspectAddress(leader.address, nowNanos);
+    }
+    for (Link probe : probes) {
+      if (!probe.isRedirected && nowNanos - probe.activeNanos >= SLOW_SEARCH_NANOS) {
+        view.suspectAddress(probe.address, nowNanos);
+      }
+    }
+    if (roundCount > 0 && nowNanos - nextRoundNanos >= ABANDONED_SEARCH_NANOS) {
+      disconnect();
+      presumedLeaderNodeId = ClusterView.NO_NODE;
+    }
     // Probes are in order of age.
     while (!probes.isEmpty() && nowNanos - probes.get(0).activeNanos >= PROBE_TIMEOUT_NANOS) {
       probes.get(0).handleClosed("no reply");
@@ -159,7 +177,7 @@ final class LeaderTracker {
 
   /** Starts a round of probes if no leader is available and the backoff has elapsed. */
   void searchForLeader(long nowNanos) {
-    if (isAvailable() || nowNanos < nextRoundNanos) {
+    if (isAvailable() || nowNanos < nextRoundNanos || isAwaitingPresumedLeader(nowNanos)) {
       return;
     }
     if (++roundCount == 1) {
@@ -187,6 +205,14 @@ final class LeaderTracker {
   /** A ping is a batch without requests, whose encoding is empty. */
   private static ByteBuffer createPing() {
     return ByteBuffer.allocate(0);
+  }
+
+  private boolean isAwaitingPresumedLeader(long nowNanos) {
+    return roundCount == 1
+        && leader == null
+        && nowNanos - searchStartNanos < PRESUMED_LEADER_WAIT_NANOS
+        && view.isReachable(getPresumedLeaderNodeId(), nowNanos)
+        && probes.stream().anyMatch(probe -> !probe.isRedirected);
   }
 
   /** Returns whether {@code position} is the highest so far. */
@@ -286,6 +312,7 @@ final class LeaderTracker {
     public void handleWelcome(Welcome welcome) {
       if (welcome.getRefusal().isEmpty()) {
         nodeId = welcome.getNodeId();
+        view.clearSuspicion(address);
         view.updateTopology(welcome.getTopology());
         connection.send(createPing());
       } else {
@@ -330,6 +357,9 @@ final class LeaderTracker {
       lastFailure = address + ": " + reason;
       LOGGER.debug("Connection for group {} ended: {}", groupId, lastFailure);
       hasProbeFailed |= !equals(leader);
+      if (nodeId == ClusterView.NO_NODE) {
+        view.suspectAddress(address, environment.getTimeNanos());
+      }
       if (equals(leader)) {
         closeLeader();
       } else {

@@ -85,7 +85,9 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   public void close() {
     isClosed = true;
     if (channel != null && channel.isRegistered()) {
-      var unused = channel.close();
+      // The node would report the alert that cancels a handshake as a TLS failure.
+      ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+      var unused = isWelcomed || tls == null ? channel.close() : tls.close();
     }
   }
 

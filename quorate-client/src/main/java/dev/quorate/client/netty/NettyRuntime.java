@@ -22,7 +22,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -30,7 +32,13 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** The implementation of {@link ClientRuntime}, on epoll where it is available and else on NIO. */
 public final class NettyRuntime implements ClientRuntime {
-  private static final int CONNECT_TIMEOUT_MS = 3_000;
+  /**
+   * Shorter than TCP's first retransmission. The core repeats the attempts that it still needs, and
+   * the others would all start a TLS handshake when a partition heals.
+   */
+  private static final int CONNECT_TIMEOUT_MS = 600;
+
+  private static final int HANDSHAKE_THREAD_KEEP_ALIVE_S = 10;
 
   /** Consecutive within a process and random across processes, which spreads the home groups. */
   private static final AtomicInteger NEXT_CLIENT_INDEX =
@@ -40,6 +48,9 @@ public final class NettyRuntime implements ClientRuntime {
   private final ExecutorService resolver =
       Executors.newCachedThreadPool(new DefaultThreadFactory("quorate-resolver", true));
   private final Set<ClientCore> clients = ConcurrentHashMap.newKeySet();
+
+  /** Runs the cryptography of TLS handshakes, which would delay the timeouts of a whole loop. */
+  private final ThreadPoolExecutor handshakeExecutor;
 
   /** Makes close wait for connects in progress, which need the loops. */
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
@@ -53,6 +64,15 @@ public final class NettyRuntime implements ClientRuntime {
             threadCount,
             new DefaultThreadFactory("quorate-client", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    handshakeExecutor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            HANDSHAKE_THREAD_KEEP_ALIVE_S,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("quorate-handshake", true));
+    handshakeExecutor.allowCoreThreadTimeOut(true);
   }
 
   /** Connects a client on a runtime that stops when the client does. */
@@ -115,11 +135,15 @@ public final class NettyRuntime implements ClientRuntime {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     ClientConfig.Tls tls = config.tls();
     return new NettyEnvironment(
-        eventLoop, bootstrap, resolver, tls == null ? null : new TlsCredentials(tls));
+        eventLoop,
+        bootstrap,
+        resolver,
+        tls == null ? null : new TlsCredentials(tls, handshakeExecutor));
   }
 
   private void startShutdown() {
     resolver.shutdownNow();
+    eventLoops.terminationFuture().addListener(terminated -> handshakeExecutor.shutdown());
     var unused = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 }

@@ -11,6 +11,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -25,12 +26,14 @@ final class TlsCredentials {
   private static final String NODE_URI_PREFIX = "quorate:node:";
 
   private final ClientConfig.Tls files;
+  private final Executor handshakeExecutor;
   private List<Long> modificationTimesMs;
   private SslContext context;
 
   /** Throws {@link IllegalArgumentException} if a file is unreadable or invalid. */
-  TlsCredentials(ClientConfig.Tls files) {
+  TlsCredentials(ClientConfig.Tls files, Executor handshakeExecutor) {
     this.files = files;
+    this.handshakeExecutor = handshakeExecutor;
     modificationTimesMs = readModificationTimes(files);
     context = createContext(files);
   }
@@ -45,7 +48,7 @@ final class TlsCredentials {
         LOGGER.warn("The previous TLS credentials stay in use: {}", e.getMessage());
       }
     }
-    return context.newHandler(allocator, address.host(), address.port());
+    return context.newHandler(allocator, address.host(), address.port(), handshakeExecutor);
   }
 
   /** Rejects a peer that the same authority certified for another role, such as a service. */
