@@ -40,7 +40,7 @@ final class CertificatesCommand {
         names = "--days",
         paramLabel = "N",
         description = "How long the certificate is valid (default: ${DEFAULT-VALUE}).")
-    private long validityDays = CertificateAuthority.DEFAULT_VALIDITY.toDays();
+    private long validityDays = CertificateAuthority.DEFAULT_VALIDITY_DAYS;
 
     final int issueCertificate(String name, Identity identity, List<String> hosts)
         throws IOException {

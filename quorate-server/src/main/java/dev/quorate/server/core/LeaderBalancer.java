@@ -17,20 +17,23 @@ final class LeaderBalancer {
   /** A node that has just restarted runs cold code, and one that keeps failing must not lead. */
   private static final long REQUIRED_HEALTH_MS = 10_000;
 
-  /** Nodes that start together are equally cold, and should be balanced before load arrives. */
+  /**
+   * A new cluster should be balanced before load arrives. A restarted one has clients waiting, for
+   * which an early transfer would be a second outage.
+   */
   private static final long STARTUP_REQUIRED_HEALTH_MS = 500;
 
   private static final long STARTUP_PERIOD_MS = 10_000;
 
   private final int nodeId;
-  private final long startTimeMs;
+  private final long startupEndMs;
 
   /** By group id, for the groups that this node leads in place of a healthy preferred node. */
   private Map<Integer, Observation> observations = Map.of();
 
-  LeaderBalancer(int nodeId, long startTimeMs) {
+  LeaderBalancer(int nodeId, long startTimeMs, boolean isFirstStart) {
     this.nodeId = nodeId;
-    this.startTimeMs = startTimeMs;
+    startupEndMs = isFirstStart ? startTimeMs + STARTUP_PERIOD_MS : startTimeMs;
   }
 
   /**
@@ -86,9 +89,7 @@ final class LeaderBalancer {
   }
 
   private long getRequiredHealthMs(long nowMs) {
-    return nowMs - startTimeMs < STARTUP_PERIOD_MS
-        ? STARTUP_REQUIRED_HEALTH_MS
-        : REQUIRED_HEALTH_MS;
+    return nowMs < startupEndMs ? STARTUP_REQUIRED_HEALTH_MS : REQUIRED_HEALTH_MS;
   }
 
   private static boolean hasReplicated(ReplicaStatus status, Observation last) {

@@ -70,13 +70,16 @@ public final class LoopCore {
     directory = new ClusterDirectory(config, dataDirectory.listStoredNodes());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();
-    balancer = new LeaderBalancer(config.nodeId(), nextMaintenanceMs);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
       if (ownsGroup(options.groupId())) {
         openGroup(options);
       }
     }
+    // A new group has only its founding entry.
+    boolean isFirstStart =
+        groups.stream().allMatch(group -> group.getReplica().getStatus().lastIndex() <= 1);
+    balancer = new LeaderBalancer(config.nodeId(), nextMaintenanceMs, isFirstStart);
   }
 
   /** Creates the answer to a Hello that {@link HelloValidator} accepts. */

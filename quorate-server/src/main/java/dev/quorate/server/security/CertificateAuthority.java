@@ -43,7 +43,10 @@ import org.bouncycastle.util.IPAddress;
  * {@code NAME.key}. Every key is a fresh P-256 key.
  */
 public final class CertificateAuthority {
-  public static final Duration DEFAULT_VALIDITY = Duration.ofDays(825);
+  /** A compile-time constant, because loading this class verifies a signed jar for 0.2 s. */
+  public static final int DEFAULT_VALIDITY_DAYS = 825;
+
+  public static final Duration DEFAULT_VALIDITY = Duration.ofDays(DEFAULT_VALIDITY_DAYS);
 
   private static final String AUTHORITY_NAME = "ca";
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(7_300);

@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
 
   private final NodeContext context;
   private final List<EventLoop> loops;
+  private final List<HandshakeQueue> handshakeQueues = new ArrayList<>();
   private final List<GroupLoop> groupLoops;
   private final AdminService adminService;
   private final HttpGateway http;
@@ -70,6 +72,11 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     permits.put(Hello.Purpose.PEER, new Semaphore(MAX_PEER_CONNECTION_COUNT));
     permits.put(Hello.Purpose.ADMIN, new Semaphore(MAX_OPERATOR_CONNECTION_COUNT));
     permits.put(Hello.Purpose.DISCOVERY, new Semaphore(MAX_HANDSHAKE_COUNT));
+    for (EventLoop loop : loops) {
+      HandshakeQueue queue = new HandshakeQueue();
+      handshakeQueues.add(queue);
+      loop.execute(() -> loop.setTurnFinisher(queue::startNextHandshake));
+    }
   }
 
   /** Starts to listen. It blocks, and must not be called on an event loop. */
@@ -96,11 +103,12 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       return;
     }
     EventLoop loop = loops.get(nextLoopIndex);
+    HandshakeQueue queue = handshakeQueues.get(nextLoopIndex);
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
-    loop.execute(() -> startHandshake(socket, loop));
+    loop.execute(() -> startHandshake(socket, loop, queue));
   }
 
-  private void startHandshake(Channel socket, EventLoop loop) {
+  private void startHandshake(Channel socket, EventLoop loop, HandshakeQueue queue) {
     try {
       context.sockets().prepareChannel(socket, /* isOutgoing= */ false);
     } catch (ChannelException alreadyClosed) {
@@ -108,6 +116,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       socket.unsafe().closeForcibly();
       return;
     }
+    queue.addChannel(socket);
     socket.pipeline().addLast(http.createDetector());
     FramedChannel channel = new FramedChannel(socket, loop, FrameListener.IGNORE_ALL);
     channel.setListener(new Handshake(channel, loop));

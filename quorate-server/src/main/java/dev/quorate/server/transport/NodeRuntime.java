@@ -30,6 +30,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   private final @Nullable ReloadingCredentials credentials;
   private final List<EventLoop> acceptorLoops = new ArrayList<>();
   private final List<GroupLoop> groupLoops = new ArrayList<>();
+  private volatile boolean isStarting = true;
 
   /**
    * Checks the listen address and the TLS files, and starts idle event loops.
@@ -45,6 +46,10 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     listenAddress = resolveListenAddress(config);
     TlsConfig tls = config.tls();
     credentials = tls == null ? null : new ReloadingCredentials(tls, config.nodeId());
+    if (credentials != null) {
+      ReloadingCredentials loaded = credentials;
+      background.execute(() -> TlsWarmUp.runHandshakes(loaded, () -> isStarting));
+    }
 
     int processorCount = Runtime.getRuntime().availableProcessors();
     int groupCount = config.cluster().groupCount();
@@ -73,6 +78,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
 
   /** Starts to accept connections. Call it after {@link #openGroups}. */
   public void startListening(DataDirectory dataDirectory) throws IOException {
+    isStarting = false;
     AdminService adminService = new AdminService(context.config(), this);
     RunningNode node =
         new RunningNode(
@@ -106,6 +112,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   /** Closes every connection and waits for the loops. It must not be called on one of them. */
   @Override
   public void close() {
+    isStarting = false;
     acceptorLoops.forEach(EventLoop::stop);
     groupLoops.forEach(loop -> loop.getEventLoop().stop());
   }

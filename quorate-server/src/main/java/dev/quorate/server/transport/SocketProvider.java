@@ -73,6 +73,9 @@ final class SocketProvider {
     if (credentials != null) {
       SslHandler tls = credentials.getChannelContext(isOutgoing).newHandler(allocator);
       tls.setCloseNotifyFlushTimeoutMillis(1);
+      if (isOutgoing) {
+        HandshakeQueue.markAsPeer(tls.engine());
+      }
       channel.pipeline().addLast(tls);
     }
   }
