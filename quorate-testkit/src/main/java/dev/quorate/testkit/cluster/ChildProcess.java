@@ -13,8 +13,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -25,11 +23,6 @@ import java.util.concurrent.TimeoutException;
  * @param <C> the interface that the child serves; arguments and results travel as JSON
  */
 public final class ChildProcess<C> {
-  /** The parent-death signal follows the thread that forked, so that thread must never end. */
-  private static final ExecutorService SPAWNER =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("process-spawner").daemon().factory());
-
   private static final List<String> COMMON_JVM_OPTIONS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -74,14 +67,10 @@ public final class ChildProcess<C> {
         new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    try {
-      ChildProcess<C> child =
-          new ChildProcess<>(name, logFile, SPAWNER.submit(builder::start).get(), controlType);
-      Thread.ofPlatform().name("control-" + name).daemon().start(child::readResponses);
-      return child;
-    } catch (ExecutionException | InterruptedException e) {
-      throw new ProcessException("cannot start " + name + ": " + e.getMessage(), e);
-    }
+    ChildProcess<C> child =
+        new ChildProcess<>(name, logFile, ProcessSpawner.startProcess(name, builder), controlType);
+    Thread.ofPlatform().name("control-" + name).daemon().start(child::readResponses);
+    return child;
   }
 
   /**

@@ -1,4 +1,5 @@
 package dev.quorate.seata;
+import dev.quorate.testkit.cluster.ProcessSpawner;
 
 import dev.quorate.testkit.cluster.ProcessException;
 import dev.quorate.testkit.cluster.Tasks;
@@ -40,11 +41,10 @@ record SeataCluster(Workspace workspace, List<Process> servers) {
     List<Process> servers = new ArrayList<>();
     for (int index = 0; index < SERVER_COUNT; index++) {
       Process server =
-          new ProcessBuilder(buildCommand(workspace, javaHome, jvmOptions, index))
+          ProcessSpawner.startProcess("Seata server " + index, new ProcessBuilder(buildCommand(workspace, javaHome, jvmOptions, index))
               .directory(workspace.getDirectory().toFile())
               .redirectErrorStream(true)
-              .redirectOutput(workspace.getLogDirectory().resolve(index + ".log").toFile())
-              .start();
+              .redirectOutput(workspace.getLogDirectory().resolve(index + ".log").toFile()));
       workspace.addResource(() -> server.destroyForcibly().onExit().join());
       servers.add(server);
     }
