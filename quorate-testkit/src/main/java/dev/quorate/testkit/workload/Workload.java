@@ -1,6 +1,8 @@
 package dev.quorate.testkit.workload;
 
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated workload with the command-line overrides applied. Every count, rate and threshold is
@@ -8,6 +10,7 @@ import java.util.List;
  * the corresponding list.
  *
  * @param warmupMs the initial part of the load, which only the safety checks cover
+ * @param outcomeRetention replaces the coordinators' setting, unless it is null
  */
 public record Workload(
     String name,
@@ -15,6 +18,7 @@ public record Workload(
     long warmupMs,
     List<Phase> phases,
     int replicasPerGroup,
+    @Nullable Duration outcomeRetention,
     List<Service> services,
     List<Table> tables,
     List<TransactionType> transactionTypes,
@@ -44,6 +48,7 @@ public record Workload(
         newWarmupMs,
         List.of(phase),
         replicasPerGroup,
+        outcomeRetention,
         services,
         tables,
         transactionTypes,
@@ -59,6 +64,7 @@ public record Workload(
         warmupMs,
         phases,
         replicasPerGroup,
+        outcomeRetention,
         services,
         tables,
         transactionTypes,

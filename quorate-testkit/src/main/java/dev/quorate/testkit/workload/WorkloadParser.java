@@ -1,6 +1,7 @@
 package dev.quorate.testkit.workload;
 
 import dev.quorate.client.toml.TomlTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,6 +29,7 @@ final class WorkloadParser {
                 "seed",
                 "duration_s",
                 "warmup_s",
+                "outcome_retention_s",
                 "load",
                 "topology",
                 "keys",
@@ -67,6 +69,9 @@ final class WorkloadParser {
         warmupMs,
         phases,
         replicaCount,
+        root.hasField("outcome_retention_s")
+            ? Duration.ofMillis(RangeFields.drawTimeMs(root, "outcome_retention_s", 1, random))
+            : null,
         schema.getServices(),
         schema.getTables(),
         types,

@@ -1,5 +1,8 @@
 package dev.quorate.testkit.bench.host;
 
+import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.testkit.cluster.ClusterFiles;
 import dev.quorate.testkit.cluster.CoordinatorProcess;
 import dev.quorate.testkit.cluster.Directories;
@@ -12,6 +15,7 @@ import dev.quorate.testkit.workload.Fault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,6 +90,7 @@ final class HostCoordinators {
 
   private CoordinatorProcess createNode(Path configFile, List<String> jvmOptions) {
     try {
+      applyOutcomeRetention(configFile);
       CoordinatorProcess node =
           new CoordinatorProcess(
               configFile,
@@ -96,6 +101,18 @@ final class HostCoordinators {
       return node;
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private void applyOutcomeRetention(Path configFile) throws IOException {
+    if (context.catalog().getWorkload().outcomeRetention() instanceof Duration retention) {
+      NodeConfig config = NodeConfigFile.read(configFile);
+      CoordinatorSettings settings =
+          new CoordinatorSettings(
+              retention,
+              config.coordinator().maxBacklogCount(),
+              config.coordinator().maxOpenTransactionCount());
+      NodeConfigFile.write(config.withCoordinator(settings), configFile);
     }
   }
 
