@@ -160,8 +160,7 @@ final class Leader {
       // This replica cannot serve, or soon will not, and another may be able to.
       transfer.startTransfer(0);
     }
-    long replicatedIndex =
-        replicators.getMinimumValue(log.getDurableIndex(), Replicator::getMatchIndex);
+    long replicatedIndex = computeReplicatedIndex();
     long barrierRound = readBarriers.isEmpty() ? 0 : readBarriers.getLast().round();
     for (Replicator replicator : replicators.getReplicators()) {
       replicator.sendRequests(round, barrierRound, replicatedIndex);
@@ -172,6 +171,15 @@ final class Leader {
     return !transfer.tryComplete();
   }
 
+  /** Ends the round with requests that carry no entries. */
+  void sendHeartbeats() {
+    long replicatedIndex = computeReplicatedIndex();
+    for (Replicator replicator : replicators.getReplicators()) {
+      replicator.sendHeartbeat(round, replicatedIndex);
+    }
+    round++;
+  }
+
   void close() {
     readBarriers.clear();
     replicators.getReplicators().forEach(Replicator::close);
@@ -179,6 +187,10 @@ final class Leader {
       isServing = false;
       stateMachine.stopLeading();
     }
+  }
+
+  private long computeReplicatedIndex() {
+    return replicators.getMinimumValue(log.getDurableIndex(), Replicator::getMatchIndex);
   }
 
   private boolean isDiskStalled() {

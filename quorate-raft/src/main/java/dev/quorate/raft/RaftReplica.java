@@ -103,6 +103,14 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public void sendHeartbeats() {
+    Leader leader = roles.getLeader();
+    if (leader != null) {
+      leader.sendHeartbeats();
+    }
+  }
+
+  @Override
   public boolean isLeading() {
     Leader leader = roles.getLeader();
     return leader != null && leader.isServing();

@@ -59,6 +59,12 @@ public interface Replica {
    */
   boolean flush();
 
+  /**
+   * Sends every member a heartbeat if this replica leads. Call it between the steps of a long turn,
+   * and write the sockets then, so that an overloaded leader is not taken for a failed one.
+   */
+  void sendHeartbeats();
+
   /** Returns whether {@link StateMachine#startLeading} is in effect. */
   boolean isLeading();
 

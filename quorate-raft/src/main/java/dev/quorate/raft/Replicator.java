@@ -189,8 +189,12 @@ final class Replicator {
     }
     if (clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs()
         || (sentRound < barrierRound && isReachable() && isVoter())) {
-      sendRequest(round, List.of(), replicatedIndex);
+      sendHeartbeat(round, replicatedIndex);
     }
+  }
+
+  void sendHeartbeat(long round, long replicatedIndex) {
+    sendRequest(round, List.of(), replicatedIndex);
   }
 
   void close() {

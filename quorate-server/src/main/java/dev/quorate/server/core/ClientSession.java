@@ -40,6 +40,7 @@ public final class ClientSession implements ClientConnection {
     if (isClosed) {
       return;
     }
+    core.sendHeartbeatsIfTurnIsLong();
     HostedGroup group = core.findGroup(groupId);
     isProbe =
         isProbe

@@ -83,15 +83,14 @@ public final class HostedGroup {
     return role == Role.OBSOLETE;
   }
 
-  /** Runs steps 2 to 4 of a {@link Replica}'s turn, and returns whether work remains. */
+  /** Runs steps 3 and 4 of a {@link Replica}'s turn, and returns whether work remains. */
   boolean finishTurn() {
-    boolean hasUnappliedEntries = replica.applyCommittedEntries();
     clients.releaseWaitingSessions();
     if (replica.isLeading()) {
       announceRouteIfDue();
       coordinator.flush();
     }
-    return replica.flush() || hasUnappliedEntries;
+    return replica.flush();
   }
 
   private void announceRouteIfDue() {

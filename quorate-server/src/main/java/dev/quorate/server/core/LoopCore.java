@@ -33,6 +33,9 @@ public final class LoopCore {
   public static final int TICK_INTERVAL_MS = 10;
   private static final int MAINTENANCE_INTERVAL_MS = 250;
 
+  /** A turn that lasts longer sends heartbeats at this interval. See journal/needless-elections.md. */
+  private static final int MAX_SILENT_TURN_MS = 30;
+
   private final NodeConfig config;
   private final DataDirectory dataDirectory;
   private final LoopLayout layout;
@@ -50,6 +53,7 @@ public final class LoopCore {
   private final BitSet deletingGroupIds = new BitSet();
 
   private long nextMaintenanceMs;
+  private long lastFlushMs;
   private boolean isHandingOver;
 
   /** Opens the replicas of this loop that {@code dataDirectory} holds or is meant to found. */
@@ -70,6 +74,7 @@ public final class LoopCore {
     directory = new ClusterDirectory(config, dataDirectory.listStoredNodes());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();
+    lastFlushMs = runtime.getMonotonicTimeMs();
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
       if (ownsGroup(options.groupId())) {
@@ -103,6 +108,7 @@ public final class LoopCore {
 
   /** Handles a message from a peer or another loop, or passes it to the loop that it is for. */
   public void handleMessage(PeerMessage message) {
+    sendHeartbeatsIfTurnIsLong();
     switch (message) {
       case PeerMessage.Raft raft -> {
         if (acceptOrForward(raft.message().groupId(), message)) {
@@ -146,13 +152,17 @@ public final class LoopCore {
     boolean hasWork = false;
     for (int index = groups.size() - 1; index >= 0; index--) {
       HostedGroup group = groups.get(index);
+      hasWork |= group.getReplica().applyCommittedEntries();
+      sendHeartbeatsIfTurnIsLong();
       hasWork |= group.finishTurn();
+      sendHeartbeatsIfTurnIsLong();
       if (group.isObsolete()) {
         deleteGroup(group);
       }
     }
     log.flush();
     router.flushOutboxes();
+    lastFlushMs = runtime.getMonotonicTimeMs();
     return hasWork;
   }
 
@@ -225,6 +235,16 @@ public final class LoopCore {
 
   MessageRouter getRouter() {
     return router;
+  }
+
+  /** In overload a turn can outlast the election timeout, so each of its steps calls this. */
+  void sendHeartbeatsIfTurnIsLong() {
+    long nowMs = runtime.getMonotonicTimeMs();
+    if (nowMs - lastFlushMs >= MAX_SILENT_TURN_MS) {
+      lastFlushMs = nowMs;
+      groups.forEach(group -> group.getReplica().sendHeartbeats());
+      runtime.flushPeerMessages();
+    }
   }
 
   private boolean acceptOrForward(int groupId, PeerMessage message) {

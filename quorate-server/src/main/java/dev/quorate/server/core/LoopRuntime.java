@@ -15,6 +15,9 @@ public interface LoopRuntime extends Executor {
   /** Delivers {@code message} to {@link LoopCore#handleMessage} on any loop of a peer, or not. */
   void sendToNode(NodeEndpoint node, PeerMessage message);
 
+  /** Writes the messages given to {@link #sendToNode} now, instead of at the end of the turn. */
+  void flushPeerMessages();
+
   /**
    * Delivers {@code messages} to {@link LoopCore#handleMessage} on a loop of this node, which may
    * be this one. They may be dropped if that loop has fallen far behind.

@@ -128,6 +128,10 @@ final class EventLoop implements Executor {
     flushQueue.addChannel(channel);
   }
 
+  void flushPeerChannels() {
+    flushQueue.flushPeerChannels();
+  }
+
   private void runTurns() {
     try {
       runGuarded(

@@ -23,10 +23,14 @@ final class FlushQueue {
 
   /** Writes this turn's channels, and returns whether any remain. */
   boolean flushChannels() {
-    flushOldest(peerChannels, peerChannels.size());
+    flushPeerChannels();
     flushOldest(
         clientChannels, Math.max(MIN_CLIENTS_PER_TURN, clientChannels.size() / TURNS_PER_CLIENT));
     return !peerChannels.isEmpty() || !clientChannels.isEmpty();
+  }
+
+  void flushPeerChannels() {
+    flushOldest(peerChannels, peerChannels.size());
   }
 
   void flushAllChannels() {

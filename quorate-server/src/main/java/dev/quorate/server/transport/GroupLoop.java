@@ -86,6 +86,11 @@ final class GroupLoop implements LoopRuntime {
   }
 
   @Override
+  public void flushPeerMessages() {
+    eventLoop.flushPeerChannels();
+  }
+
+  @Override
   public void sendToLoop(int targetLoopIndex, List<PeerMessage> messages) {
     GroupLoop target = loopsByIndex.apply(targetLoopIndex);
     if (target.mailboxBatchCount.get() < MAX_MAILBOX_BATCH_COUNT) {

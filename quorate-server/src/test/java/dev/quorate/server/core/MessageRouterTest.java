@@ -108,6 +108,9 @@ class MessageRouterTest {
     }
 
     @Override
+    public void flushPeerMessages() {}
+
+    @Override
     public void sendToLoop(int loopIndex, List<PeerMessage> messages) {
       messages.forEach(message -> execute(() -> router.handleGossip((PeerMessage.Gossip) message)));
     }

@@ -86,6 +86,13 @@ final class SimulatedLoop implements LoopRuntime {
   }
 
   @Override
+  public void flushPeerMessages() {
+    peerFrames.forEach(
+        (nodeId, messages) -> cluster.sendPeerFrame(process.getHostId(), nodeId, messages));
+    peerFrames.clear();
+  }
+
+  @Override
   public void sendToLoop(int loopIndex, List<PeerMessage> messages) {
     SimulatedLoop target = loopsOfNode.get(loopIndex);
     target.execute(() -> messages.forEach(target.getCore()::handleMessage));
@@ -111,9 +118,7 @@ final class SimulatedLoop implements LoopRuntime {
     if (getCore().finishTurn()) {
       openTurn();
     }
-    peerFrames.forEach(
-        (nodeId, messages) -> cluster.sendPeerFrame(process.getHostId(), nodeId, messages));
-    peerFrames.clear();
+    flushPeerMessages();
     clientWrites.forEach(Runnable::run);
     clientWrites.clear();
     afterTurn.run();
