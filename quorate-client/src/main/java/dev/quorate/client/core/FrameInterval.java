@@ -6,14 +6,14 @@ import dev.quorate.protocol.BatchInterval;
 
 /**
  * The time that a connection leaves between two frames. It grows with the rate of calls, and with
- * the round trip: a reply takes two of those anyway, and between machines a packet costs more than
- * that wait. See journal/network-batching.md.
+ * the round trip: a reply takes up to three of those anyway, and between machines a packet costs
+ * more than that wait. See journal/network-batching.md.
  */
 final class FrameInterval {
   private static final double QUIET_CALLS_PER_S = 800;
   private static final double BUSY_CALLS_PER_S = 3_000;
 
-  private static final int ROUND_TRIPS_PER_FRAME = 2;
+  private static final int ROUND_TRIPS_PER_FRAME = 4;
   private static final long MAX_NETWORK_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
   private static final double NETWORK_QUIET_CALLS_PER_S = 100;
   private static final double NETWORK_BUSY_CALLS_PER_S = 500;

@@ -13,7 +13,7 @@ class FrameIntervalTest {
     // maxBatchDelayUs, callsPerS, roundTripUs, expectedUs
     "2000, 50, 3000, 0",
     "2000, 10000, 30, 2000",
-    "2000, 1000, 3000, 6000",
+    "2000, 1000, 1500, 6000",
     "2000, 1000, 50000, 8000",
     "0, 10000, 3000, 0"
   })

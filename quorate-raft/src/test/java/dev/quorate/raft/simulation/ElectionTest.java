@@ -3,6 +3,7 @@ package dev.quorate.raft.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.raft.RaftSettings;
+import dev.quorate.raft.Replica;
 import dev.quorate.raft.Role;
 import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
@@ -155,6 +156,24 @@ class ElectionTest {
     cluster.getNode(1).losePower();
 
     assertThat(cluster.waitUntil("node 2 leads", cluster.getNode(2)::isLeading)).isLessThan(800);
+  }
+
+  @Property(seed = "13")
+  void heartbeatsWithinTurnsDoNotDisturbCatchUp(@ForAll long seed) {
+    SimulatedCluster cluster = startLoadedGroup(seed);
+    long term = cluster.getNode(1).getStatus().term();
+    cluster.getNetwork().blockLink(1, 3);
+    cluster.runFor(100);
+    cluster.getNetwork().unblockLinks();
+    long missedIndex = cluster.getNode(1).getStatus().lastIndex();
+
+    for (int elapsedMs = 0; elapsedMs < 200; elapsedMs++) {
+      cluster.getNodes().forEach(node -> node.submit(Replica::sendHeartbeats));
+      cluster.runFor(1);
+    }
+
+    assertThat(cluster.getNode(3).getStatus().commitIndex()).isGreaterThan(missedIndex);
+    assertThat(cluster.waitForLeader().getStatus().term()).isEqualTo(term);
   }
 
   private static SimulatedCluster startGroupWithNode3Loading(long seed) {

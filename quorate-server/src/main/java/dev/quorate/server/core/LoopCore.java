@@ -33,7 +33,9 @@ public final class LoopCore {
   public static final int TICK_INTERVAL_MS = 10;
   private static final int MAINTENANCE_INTERVAL_MS = 250;
 
-  /** A turn that lasts longer sends heartbeats at this interval. See journal/needless-elections.md. */
+  /**
+   * A turn that lasts longer sends heartbeats at this interval. See journal/needless-elections.md.
+   */
   private static final int MAX_SILENT_TURN_MS = 30;
 
   private final NodeConfig config;

@@ -142,7 +142,8 @@ final class EventLoop implements Executor {
               if (!isStopping) {
                 hasWork = turnFinisher.getAsBoolean();
                 if (pacer.isAccumulatingInput()) {
-                  flushQueue.flushAllChannels();
+                  pacer.setOutputPending(
+                      flushQueue.flushDueChannels(pacer.getRoundTripNanos(), System.nanoTime()));
                 } else {
                   hasWork |= flushQueue.flushChannels();
                 }

@@ -14,6 +14,10 @@ final class FlushQueue {
   /** Bounds the wait of a client to about this many turns, however many clients there are. */
   private static final int TURNS_PER_CLIENT = 4;
 
+  private static final int ROUND_TRIPS_PER_PEER_WRITE = 3;
+  private static final int ROUND_TRIPS_PER_CLIENT_WRITE = 4;
+  private static final long MAX_ROUND_TRIP_NANOS = 1_500_000;
+
   private final Queue<FramedChannel> peerChannels = new ArrayDeque<>();
   private final Queue<FramedChannel> clientChannels = new ArrayDeque<>();
 
@@ -33,9 +37,25 @@ final class FlushQueue {
     flushOldest(peerChannels, peerChannels.size());
   }
 
-  void flushAllChannels() {
-    flushOldest(peerChannels, peerChannels.size());
-    flushOldest(clientChannels, clientChannels.size());
+  /**
+   * Replaces {@link #flushChannels} between machines, where packets are the limit: it leaves a few
+   * round trips between the writes of each channel whose output is not urgent. Returns whether any
+   * channels remain. See journal/network-batching.md.
+   */
+  boolean flushDueChannels(long roundTripNanos, long nowNanos) {
+    long cappedNanos = Math.min(roundTripNanos, MAX_ROUND_TRIP_NANOS);
+    flushDue(peerChannels, ROUND_TRIPS_PER_PEER_WRITE * cappedNanos, nowNanos);
+    flushDue(clientChannels, ROUND_TRIPS_PER_CLIENT_WRITE * cappedNanos, nowNanos);
+    return !peerChannels.isEmpty() || !clientChannels.isEmpty();
+  }
+
+  private static void flushDue(Queue<FramedChannel> channels, long intervalNanos, long nowNanos) {
+    for (int count = channels.size(); count > 0; count--) {
+      FramedChannel channel = channels.remove();
+      if (!channel.flushOutputIfDue(intervalNanos, nowNanos)) {
+        channels.add(channel);
+      }
+    }
   }
 
   private static void flushOldest(Queue<FramedChannel> channels, int maxCount) {

@@ -54,6 +54,8 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   private long checkedReadCount;
   private long lastReadMs = EventLoop.getMonotonicTimeMs();
   private long lastProgressMs = lastReadMs;
+  private long nextFlushNanos = System.nanoTime();
+  private boolean isOutputUrgent;
   private boolean isPaused;
   private boolean isClosing;
   private boolean isListenerClosed;
@@ -176,7 +178,23 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
     return budget != null;
   }
 
+  /** Makes the frames sent so far leave at the end of this turn. */
+  void markOutputUrgent() {
+    isOutputUrgent = true;
+  }
+
+  /** Writes the output and returns true, unless the interval after the last such write lasts. */
+  boolean flushOutputIfDue(long intervalNanos, long nowNanos) {
+    if (nowNanos - nextFlushNanos < 0 && !isOutputUrgent && channel.isWritable()) {
+      return false;
+    }
+    nextFlushNanos = nowNanos + intervalNanos;
+    flushOutput();
+    return true;
+  }
+
   void flushOutput() {
+    isOutputUrgent = false;
     if (output != null) {
       var _ = channel.writeAndFlush(output, channel.voidPromise());
       output = null;

@@ -82,6 +82,9 @@ final class PeerLink implements FrameListener {
     if (state == State.CONNECTED && channel != null) {
       if (channel.getChannel().isWritable()) {
         channel.sendFrame(sizeBytes, output -> PeerMessageCodec.encode(message, output));
+        if (message instanceof PeerMessage.Raft) {
+          channel.markOutputUrgent();
+        }
         startWaitingForResponse();
       }
       return;

@@ -29,6 +29,7 @@ final class TurnPacer {
   private long turnIntervalNanos;
   private long turnStartNanos = System.nanoTime();
   private boolean isBusy;
+  private boolean isOutputPending;
 
   TurnPacer(ManualIoEventLoop nettyLoop, BooleanSupplier isStopping) {
     this.nettyLoop = nettyLoop;
@@ -39,6 +40,15 @@ final class TurnPacer {
   void recordRoundTrip(long roundTripNanos) {
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     turnIntervalNanos = Math.min(minRoundTripNanos / TURNS_PER_ROUND_TRIP, MAX_TURN_INTERVAL_NANOS);
+  }
+
+  long getRoundTripNanos() {
+    return minRoundTripNanos;
+  }
+
+  /** While output is pending, a turn follows each interval even if no input has accumulated. */
+  void setOutputPending(boolean isPending) {
+    isOutputPending = isPending;
   }
 
   /** Returns whether the loop leaves an interval between its turns. */
@@ -71,7 +81,7 @@ final class TurnPacer {
   private void accumulateInput() {
     LockSupport.parkNanos(turnStartNanos + turnIntervalNanos - System.nanoTime());
     turnStartNanos = System.nanoTime();
-    if (nettyLoop.run(DO_NOT_WAIT) == 0) {
+    if (nettyLoop.run(DO_NOT_WAIT) == 0 && !isOutputPending) {
       awaitInput();
       turnStartNanos = System.nanoTime();
     }

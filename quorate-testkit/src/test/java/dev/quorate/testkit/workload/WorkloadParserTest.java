@@ -66,6 +66,18 @@ class WorkloadParserTest {
   }
 
   @Test
+  void outcomeRetentionIsOptional() {
+    assertThat(
+            WorkloadSource.fromText(readWorkload("soak.toml")).parseWorkload().outcomeRetention())
+        .hasSeconds(30);
+    assertThat(
+            WorkloadSource.fromText(readWorkload("checkout.toml"))
+                .parseWorkload()
+                .outcomeRetention())
+        .isNull();
+  }
+
+  @Test
   void thinkTimePrecedesEveryBranchButTheFirst() {
     List<Branch> branches =
         WorkloadSource.fromText(readWorkload("mixed_faults.toml"))
