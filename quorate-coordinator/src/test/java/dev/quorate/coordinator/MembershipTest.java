@@ -63,6 +63,27 @@ class MembershipTest {
   }
 
   @Test
+  void repeatedSyncIsLoggedOnceAndAnsweredAgain() {
+    long transactionId = cluster.begin();
+    TestGroup home = cluster.getGroup(0);
+    long appliedIndex = home.getAppliedIndex();
+    home.isQuorumLost = true;
+    Call acquire = stock.lock(transactionId, 1);
+    cluster.runFor(600);
+    assertThat(acquire.isAnswered()).isFalse();
+
+    home.isQuorumLost = false;
+    cluster.unreachableGroupIds = Set.of(1);
+    cluster.runUntilIdle();
+    cluster.dropMessages();
+    cluster.unreachableGroupIds = Set.of();
+    cluster.runFor(300);
+
+    assertThat(acquire.getStatus()).isEqualTo(Status.OK);
+    assertThat(home.getAppliedIndex()).isEqualTo(appliedIndex + 1);
+  }
+
+  @Test
   void newLeaderFreesALockWhoseSyncWasLost() {
     long transactionId = cluster.begin();
     cluster.unreachableGroupIds = Set.of(0);

@@ -33,7 +33,9 @@ final class DeliveryAcknowledger implements DeliveryObserver {
     acknowledgement
         .setDeliveryTerm(delivery.getSourceTerm())
         .setDeliverySequence(delivery.getSequence());
-    channels.get(delivery.getSourceGroupId()).getMessage().addAcknowledgements(acknowledgement);
+    channels
+        .get(delivery.getSourceGroupId())
+        .sendAcknowledgement(delivery, acknowledgement.build());
     acknowledgement = Acknowledgement.newBuilder();
   }
 }

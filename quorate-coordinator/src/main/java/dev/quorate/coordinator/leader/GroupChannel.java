@@ -39,6 +39,7 @@ final class GroupChannel {
   private Batch openBatch = new Batch();
   private final ArrayDeque<Sealed> queued = new ArrayDeque<>();
   private final List<Sealed> inFlight = new ArrayList<>();
+  private final RecentDeliveries receivedDeliveries = new RecentDeliveries();
   private GroupMessage.@Nullable Builder message;
   private long nextSequence;
   private long retransmitMs;
@@ -111,6 +112,26 @@ final class GroupChannel {
 
   void scheduleRetransmission() {
     retransmitMs = 0;
+  }
+
+  /**
+   * Returns whether {@code delivery}, which the other group sent, must be appended. Logging its
+   * retransmissions would multiply the load of a leader that is already slow. See
+   * journal/delivery-retransmission.md.
+   */
+  boolean receiveDelivery(Delivery delivery) {
+    RecentDeliveries.Receipt receipt = receivedDeliveries.findReceipt(delivery);
+    if (receipt == null) {
+      receivedDeliveries.recordReceipt(delivery, null);
+    } else if (receipt.acknowledgement() != null) {
+      getMessage().addAcknowledgements(receipt.acknowledgement());
+    }
+    return receipt == null;
+  }
+
+  void sendAcknowledgement(Delivery delivery, Acknowledgement acknowledgement) {
+    receivedDeliveries.recordReceipt(delivery, acknowledgement);
+    getMessage().addAcknowledgements(acknowledgement);
   }
 
   void handleAcknowledgement(Acknowledgement acknowledgement, long nowMs) {

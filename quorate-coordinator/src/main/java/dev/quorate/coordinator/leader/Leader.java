@@ -98,7 +98,9 @@ public final class Leader {
     // The sender repeats what is dropped here.
     if (!context.proposals.isFull()) {
       for (Delivery delivery : message.getDeliveriesList()) {
-        context.proposals.add(delivery.getSerializedSize()).addDeliveries(delivery);
+        if (channel.receiveDelivery(delivery)) {
+          context.proposals.add(delivery.getSerializedSize()).addDeliveries(delivery);
+        }
       }
     }
     resource.handleLockMessages(message);
