@@ -5,6 +5,8 @@ import dev.quorate.client.Resource;
 import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.phasetwo.OutsideCatalogReader;
+import dev.quorate.jdbc.phasetwo.PhaseTwoSession;
 import dev.quorate.jdbc.phasetwo.PhaseTwoWorker;
 import dev.quorate.jdbc.proxy.LogicalConnection;
 import dev.quorate.jdbc.session.SessionSource;
@@ -34,13 +36,14 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
 
   private final DataSource pool;
   private final Participant participant;
-  private final PhaseTwoWorker phaseTwoWorker;
+  private final PhaseTwoSession phaseTwoSession;
   private volatile boolean isClosed;
 
-  private QuorateDataSource(DataSource pool, Participant participant, PhaseTwoWorker worker) {
+  private QuorateDataSource(
+      DataSource pool, Participant participant, PhaseTwoSession phaseTwoSession) {
     this.pool = pool;
     this.participant = participant;
-    this.phaseTwoWorker = worker;
+    this.phaseTwoSession = phaseTwoSession;
   }
 
   /** Wraps {@code pool} with {@link DataSourceOptions#DEFAULTS}. */
@@ -69,14 +72,11 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
             ? setup.sessions()
             : new SessionSource(
                 options.phaseTwoDataSource(), dialect, options.idleTransactionTimeout());
+    PhaseTwoSession phaseTwoSession =
+        new PhaseTwoSession(phaseTwoSessions, options.retainsPhaseTwoConnection());
     PhaseTwoWorker worker =
         new PhaseTwoWorker(
-            phaseTwoSessions,
-            catalog,
-            undoTable,
-            setup.resourceTable(),
-            options.retainsPhaseTwoConnection(),
-            options.phaseTwoExecutor());
+            phaseTwoSession, catalog, undoTable, setup.resourceTable(), options.phaseTwoExecutor());
     try {
       Resource resource = client.openResource(name, worker);
       resource.witnessTerm(setup.storedTerm());
@@ -87,16 +87,16 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               resource,
               setup.sessions(),
               catalog,
-              worker,
+              new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
               new Planner(dialect, catalog),
               undoTable,
               setup.poolDefaults(),
               new Semaphore(options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),
               options.lockWaitTimeout(),
               options.isStrict()),
-          worker);
+          phaseTwoSession);
     } catch (RuntimeException failure) {
-      worker.close();
+      phaseTwoSession.close();
       throw failure;
     }
   }
@@ -120,7 +120,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   public void close() {
     isClosed = true;
     participant.resource().close();
-    phaseTwoWorker.close();
+    phaseTwoSession.close();
   }
 
   @Override
