@@ -76,3 +76,21 @@ real, though: a service that queues for its pool as long as the transaction may 
 
 After the changes above it passed in all three runs with commit share 1 and zero violations, on 24 cores (p99 31, 136 and 463 ms). By then the
 services' pool timeout was 2 s, and the availability probe no longer borrowed a second connection while a branch held one.
+
+## Beginning by SQL
+
+The probe before the write would have made MySQL with Connector/J and an autocommit pool 6. Both extra round trips belong to the
+driver's `setAutoCommit`, so a branch whose first statement is a write now leaves autocommit mode in the statement that runs
+the probe, and the undo insert restores it. That is 4 for both drivers on both servers, and 3 for an autocommit statement on MariaDB.
+
+This is the option that was rejected above, with its two risks removed. It uses `SET autocommit = 0`, not `START TRANSACTION`, so
+an unnoticed rollback cannot let a later write commit alone. And it is used only if the driver cannot replace the session: one
+host, one of the two known connection classes, and no `autoReconnect`. A rollback goes through the driver, which resynchronizes it.
+
+Wrong guess: that MySQL needs no procedure for it. A probe of the form `SET @p = (SELECT ... FOR UPDATE), autocommit = 0` kept its
+metadata lock and failed after DDL as it should. But the later `SET autocommit = 1` returned success and committed nothing, and the row locks
+stayed. The likely cause is that InnoDB joins the transaction while autocommit is still on and is never registered again. Every
+MySQL test with an autocommit pool and a write by key failed. `quorate_begin_branch` runs the two as separate statements.
+
+MySQL with Connector/J and a pool without autocommit went from 4 to 5, which misses the target. It has no begin to merge the
+probe with, and after a merged commit HikariCP would send a rollback unless the driver's `commit` is called, which Connector/J sends by default.

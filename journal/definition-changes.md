@@ -100,5 +100,59 @@ compound statement with the read of the before image, at the head of the one wit
 commit then skips it, unless a rollback to a savepoint may have released the lock. The probe says `FOR UPDATE`, so that the write needs no stronger lock while DDL waits.
 
 MySQL has no compound statement outside a stored program, so its update would take a fifth round trip. A subquery on
-`information_schema.triggers` in the before image costs the 419 µs above and reads the snapshot. Neither was built, and
-`docs/guarantees.md` states the assumption.
+`information_schema.triggers` in the before image costs the 419 µs above and reads the snapshot. Neither was built at first.
+
+## Lock, check, then run
+
+That left four kinds of DDL with a wrong undo, all because the check followed the statement. The order is now the same
+everywhere: take the lock that blocks the DDL, check, run. `CallLog` is gone. `DefinitionLocks` does this for written tables, and
+`CallCheckingStep` for the names that a statement reads or calls. The latter wraps the step, because a preliminary read, a replay
+and a rollback to a savepoint each lose the locks.
+
+| Case | Mechanism |
+|---|---|
+| MySQL: trigger or engine | The probe precedes the write. `journal/database-round-trips.md` has its cost |
+| PostgreSQL: trigger, rule or default | `LOCK TABLE`, a query that fails if the condition is false, and the next statement, in one round trip. One statement would not do: its snapshot would predate the wait for the lock. Under REPEATABLE READ another connection checks between the lock and the write |
+| A view replaces a table | The statement that excluded views at the commit now precedes the read, and locks |
+| MariaDB, MySQL: a view or function changes or appears | `DO (SELECT unknown_column), f(), (SELECT 1 FROM v)` locks every name, even that of a missing function, and fails before it runs anything. A missing relation cannot be locked, so `PREPARE` decides whether the statement needs it |
+| PostgreSQL: a function comes and goes | `pg_stat_get_xact_tuples_*` before and after the statement must not exceed the captured rows |
+
+Wrong guess: that a failed statement keeps its metadata locks, as MySQL's manual says. MySQL 9.6 kept them. MariaDB 10.11
+released them, and those of a successful read of a MyISAM table, until the transaction had opened an InnoDB table. Its locking
+statements therefore open `quorate_resource` first.
+
+Three more gaps turned up, and have tests: a trigger on the child of a cascade was checked only at the commit; a locking read
+applied pending credits without any check; and on PostgreSQL a new table earlier in the search path received the write while
+the before image came from the old one.
+
+| Rejected without building it | Reason |
+|---|---|
+| `SELECT ... FROM view WHERE FALSE` as the lock on MariaDB and MySQL | The optimizer may evaluate a deterministic function |
+| `pg_locks` as the evidence of a write | It cannot show a second write to the statement's own table |
+| Counters of the locked tables only | They include earlier transactions that are not yet reported, so the baseline must cover tables that are not locked yet. Hence the scan of `pg_class` |
+| Counting per transaction | Failed statements count too, so a rollback to a savepoint would cause false refusals |
+| A read-only subtransaction | It forbids `nextval` and cannot cover a write's subquery, and `dblink` ignores it |
+
+The price is paid by reads. The first read of a table in a local transaction takes a round trip more, so a read followed by an
+update of that table went from 5 to 6 on PostgreSQL. A call of a function that needs a lookup takes 4 further round trips there
+instead of 2. One read of the counters took 0.34 ms with 20 tables and 3.1 ms with 2,000 (median of 101, loopback, 8 shared and
+busy cores). Throughput was not measured.
+
+## What no client can close
+
+On PostgreSQL a call takes no lock on its function, and `CREATE OR REPLACE FUNCTION` waits only for the row in `pg_proc`, which
+an ordinary role may not lock. Nothing reserves a name either, against a better overload or an object earlier in the search
+path. The server looks the function up when the statement runs. So whatever a client sends before, DDL can commit after it, and
+the statement runs the new code. Its writes to the database are found afterwards and rolled back. A write through `dblink` is
+committed by another session, and the server's own `ROLLBACK` does not revert it. `ATTACH PARTITION` is similar: the weakest
+lock that blocks it would also make all writers of the table wait for each other.
+
+For a function or a partition the window is the time from the check to the end of the statement. For a relation that takes over a
+name it is the rest of the local transaction.
+
+A function that is created after the first lookup and dropped before the second leaves only its writes as evidence. Those cannot
+be attributed if the statement also runs a trigger or function declared safe, if a later fetch of a streamed result makes
+them, if they go to a foreign table, or if pgJDBC's `autosave` rolls back only a part of the step.
+
+On MariaDB and MySQL one sequence remains: a statement names a relation that does not exist, and a writing view of that name is
+created, dropped and created again, each between two particular round trips of that statement.

@@ -25,6 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement or a batch: what it may use, and what it locks and changes. */
 public final class Capture implements SessionSupplier {
+  /** Stands for the writes of code that is declared safe. No statement writes that many rows. */
+  private static final long UNKNOWN_ROW_COUNT = 1L << 40;
+
+  /** Work on the database. */
+  @FunctionalInterface
+  public interface Action {
+    void runAction() throws SQLException;
+  }
+
   /** The branch that a capture belongs to. */
   public interface BranchState {
     /** Returns the branch's undo record so far, to which a capture appends. */
@@ -42,6 +51,8 @@ public final class Capture implements SessionSupplier {
   private final LockSet locks = new LockSet();
   private @Nullable PendingCredits pendingCredits;
   private @Nullable List<Change> statementChanges;
+  private @Nullable Action previewCheck;
+  private long writtenRowCount;
   private boolean hasWritten;
   private boolean precedesCommit;
 
@@ -79,15 +90,55 @@ public final class Capture implements SessionSupplier {
     hasWritten = true;
   }
 
+  /** Precedes each write to {@code table} and its reads, also one by a foreign-key action. */
+  public void prepareWrite(Table table) throws SQLException {
+    Session session = getSession();
+    session.getWrittenTables().recordWrite(table.getMetadata());
+    if (branch != null) {
+      session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);
+    }
+  }
+
+  /** Returns an upper bound of the rows that the captured writes have made the database write. */
+  public long getWrittenRowCount() {
+    return writtenRowCount;
+  }
+
+  void countWrittenRows(Table table, long rowCount) {
+    boolean runsSafeCode =
+        table.hasTriggers() || !table.getMetadata().writingDefaultFunctions().isEmpty();
+    writtenRowCount += runsSafeCode ? UNKNOWN_ROW_COUNT : rowCount;
+  }
+
+  /** Makes {@code check} precede the first preliminary read, if there is one. */
+  public void setPreviewCheck(Action check) {
+    previewCheck = check;
+  }
+
   /**
-   * Returns the session for a preliminary read. After DDL that can call a function that writes, so
-   * it must not run in autocommit mode. The caller of the plan rolls back what this begins.
+   * Returns the session for a preliminary read. That evaluates the statement's predicate, so it
+   * needs the same locks against DDL. The caller of the plan rolls back what this begins.
    */
   Session beginPreview() throws SQLException {
     Session session = getSession();
     if (session.getDialect().getStoredCode() != null) {
       session.beginRead();
     }
+    Action check = previewCheck;
+    previewCheck = null;
+    if (check != null) {
+      check.runAction();
+    }
+    return session;
+  }
+
+  /** Like {@link #beginPreview}, for a write to {@code table}, which a view may have replaced. */
+  Session beginWritePreview(Table table) throws SQLException {
+    if (!getSession().isInTransaction()) {
+      getSession().getWrittenTables().ensureProbe(table.getMetadata());
+    }
+    Session session = beginPreview();
+    session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);
     return session;
   }
 

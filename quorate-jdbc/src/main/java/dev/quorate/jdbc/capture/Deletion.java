@@ -88,7 +88,7 @@ final class Deletion {
       }
       return;
     }
-    capture.getSession().getWrittenTables().recordWrite(child.getMetadata());
+    capture.prepareWrite(child);
     ColumnList parentColumns = parent.table.createColumnList(foreignKey.parentColumns());
     List<Tuple> images =
         child.readRows(
@@ -100,6 +100,7 @@ final class Deletion {
     if (capture.getPendingCredits().applyCredits(child, images)) {
       images = child.lockRows(capture.getSession(), child.selectKeys(images));
     }
+    capture.countWrittenRows(child, images.size());
     addRows(child, images, isCascade, parents);
   }
 

@@ -48,7 +48,7 @@ final class ModificationPlan implements Plan.Write {
         predictRowLocks(capture, table.createKeyImage(key), parameters);
       }
     } else if (mayRead) {
-      for (Tuple image : selector.previewRows(capture.beginPreview(), parameters)) {
+      for (Tuple image : selector.previewRows(capture.beginWritePreview(table), parameters)) {
         predictRowLocks(capture, image, parameters);
       }
     }

@@ -52,7 +52,9 @@ final class PendingCredits {
         Tuple key = table.getKey().selectValues(image);
         BigDecimal amount = amounts.remove(new Counter(layout, key));
         if (amount != null) {
+          capture.prepareWrite(table);
           Counters.addAmount(capture.getSession(), table, columnIndex, key, amount);
+          capture.countWrittenRows(table, 1);
           capture.markWritten();
           table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
           capture.addChange(new CounterChange(layout, key, amount, false));

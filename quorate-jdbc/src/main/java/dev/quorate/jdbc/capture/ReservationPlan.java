@@ -95,7 +95,7 @@ final class ReservationPlan implements Plan.Write {
     if (amounts != null) {
       List<Tuple> images = computeKeyImages(parameters);
       if (images == null && mayRead) {
-        images = selector.previewRows(capture.beginPreview(), parameters);
+        images = selector.previewRows(capture.beginWritePreview(table), parameters);
       }
       reservation = createReservation(capture, images, amounts);
     }

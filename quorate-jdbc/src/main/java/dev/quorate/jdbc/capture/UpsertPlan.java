@@ -74,7 +74,8 @@ final class UpsertPlan implements Plan.Write {
     for (InsertRow row : statement.rows()) {
       Tuple proposed = rows.computeImage(row, parameters);
       if (mayRead && table.getLockKeyFormat().createRowKey(proposed) == null) {
-        for (Tuple image : findConflicts(capture.beginPreview(), row, parameters, "").images) {
+        for (Tuple image :
+            findConflicts(capture.beginWritePreview(table), row, parameters, "").images) {
           table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
         }
       }
@@ -235,6 +236,6 @@ final class UpsertPlan implements Plan.Write {
       }
     }
     query.appendText(lockingClause);
-    return new Conflicts(session.executeQuery(query, table.getImageFormat()::readImages), isExact);
+    return new Conflicts(session.executeSelect(query, table.getImageFormat()::readImages), isExact);
   }
 }

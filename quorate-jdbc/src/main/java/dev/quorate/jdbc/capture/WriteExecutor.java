@@ -1,11 +1,10 @@
 package dev.quorate.jdbc.capture;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.quorate.jdbc.catalog.ImageFormat;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.ValidityCondition;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
@@ -40,8 +39,7 @@ final class WriteExecutor {
 
   /**
    * Appends the RETURNING clause to {@code sql}, if one is needed, and executes it. The separator
-   * column holds the table's validity condition. Only the write itself can evaluate that in time:
-   * it may wait for DDL that the preceding locking read did not wait for.
+   * column holds the table's validity condition, because the table's lock does not block all DDL.
    */
   static Outcome executeWrite(
       Capture capture,
@@ -52,7 +50,7 @@ final class WriteExecutor {
       Parameters parameters)
       throws SQLException {
     Session session = capture.getSession();
-    String condition = table.getMetadata().validityCondition();
+    ValidityCondition condition = table.getMetadata().validityCondition();
     Outcome outcome;
     if (!returnsImages && returningList.isEmpty() && condition == null) {
       outcome = new Outcome(new WriteResult(session.executeUpdate(sql), null), List.of());
@@ -63,7 +61,9 @@ final class WriteExecutor {
         selections.add(table.getImageFormat().getSelection());
       }
       if (hasSeparator) {
-        selections.add(requireNonNullElse(condition, "1") + " AS " + ImageFormat.SEPARATOR_LABEL);
+        boolean isUnqualified = session.getDefinitionLocks().isUnqualified(table.getMetadata());
+        String separator = condition == null ? "1" : condition.formatSql(isUnqualified);
+        selections.add(separator + " AS " + ImageFormat.SEPARATOR_LABEL);
       }
       sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
       outcome =
@@ -77,6 +77,7 @@ final class WriteExecutor {
                 return readOutcome(capture, rows, table, returnsImages, !returningList.isEmpty());
               });
     }
+    capture.countWrittenRows(table, outcome.result().updateCount());
     if (condition != null && outcome.result().updateCount() > 0) {
       session.getWrittenTables().recordValidity(table.getMetadata());
     }

@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.session.CatalogReader;
+import dev.quorate.jdbc.session.DefinitionLocks.Spelling;
+import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.sql.SqlErrors;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds calls of functions that may write and are not declared safe, also inside views. Functions
- * and views are looked up before every execution, when only the fact that a name denotes a table
- * may be cached, and again before the commit. Function names match in any schema, which errs
- * towards a refusal. Thread-safe.
+ * and views are looked up before every execution. Only the fact that a name denotes a table is
+ * cached, and each transaction confirms it. Function names match in any schema, which errs towards
+ * a refusal. Thread-safe.
  */
 public final class CallInspector {
-  private record Spelling(String namespace, RelationName name) {}
+  /**
+   * The result of an inspection without a refusal.
+   *
+   * @param hasLookedUpFunction whether DDL could make a called name denote a function that writes
+   */
+  public record Findings(
+      boolean hasLookedUpFunction, boolean callsSafeFunction, Set<String> functionVersions) {}
 
   private final Dialect dialect;
   private final Declarations declarations;
@@ -39,64 +45,92 @@ public final class CallInspector {
   }
 
   /**
-   * Refuses a statement of a session in {@code namespace} if it can call such a function.
+   * Returns null if no DDL can make {@code sql} call such a function.
    *
-   * @param writtenTable is skipped, because the commit verifies its whole definition
-   * @return what its transaction must verify; null if nothing
+   * @param writtenTable is skipped, because the write verifies its whole definition
    */
-  public @Nullable UnverifiedCalls checkCalls(
-      CatalogReader reader,
-      String namespace,
-      FunctionCalls calls,
-      @Nullable RelationName writtenTable)
-      throws SQLException {
-    StoredCode storedCode = dialect.getStoredCode();
-    if (storedCode == null) {
+  public @Nullable UsedNames findUsedNames(
+      String namespace, String sql, FunctionCalls calls, @Nullable RelationName writtenTable) {
+    if (dialect.getStoredCode() == null) {
       return null;
     }
-    Inspection inspection = new Inspection(storedCode, reader, namespace, true);
-    Set<Call> candidates = new LinkedHashSet<>(inspection.findCandidates(calls.calls()));
-    Set<RelationName> relations = new LinkedHashSet<>(calls.relations());
+    List<RelationName> relations = new ArrayList<>(calls.relations());
     relations.remove(writtenTable);
-    inspection.checkNames(candidates, relations);
-    UnverifiedCalls unverified =
-        new UnverifiedCalls(candidates, relations, inspection.functionVersions);
-    return unverified.isEmpty() ? null : unverified;
+    return relations.isEmpty() && findCandidates(calls.calls()).isEmpty()
+        ? null
+        : new UsedNames(namespace, sql, calls.calls(), relations);
   }
 
   /**
-   * Fails if the executed statements can have called such a function. Their transaction must be
-   * open, so that it still locks the tables and views that they read.
-   *
-   * @param connection that of the transaction; null if it has left {@code namespace}
+   * Locks the names in the open transaction of {@code session}, and then refuses their statements
+   * if one can call such a function.
    */
-  public void verifyCalls(
-      CatalogReader reader,
-      @Nullable Connection connection,
-      String namespace,
-      UnverifiedCalls unverified)
+  public Findings checkCalls(Session session, CatalogReader reader, List<UsedNames> statements)
       throws SQLException {
-    StoredCode storedCode = requireNonNull(dialect.getStoredCode());
-    List<StoredCode.Name> cachedTables = new ArrayList<>();
-    Collection<RelationName> uncachedNames = new ArrayList<>();
-    for (RelationName name : unverified.relations()) {
-      if (tableSpellings.contains(new Spelling(namespace, name))) {
-        cachedTables.add(new StoredCode.Name(name.schema(), name.name()));
-      } else {
-        uncachedNames.add(name);
+    Inspection inspection = new Inspection(reader, statements.get(0).namespace());
+    List<Spelling> readTables = session.getDefinitionLocks().getReadTables();
+    for (UsedNames names : statements) {
+      List<Spelling> unknown = listUnlockedRelations(session, names);
+      if (!getStoredCode().locksAllNames()) {
+        List<Spelling> unverified = session.getDefinitionLocks().getUnverifiedNames();
+        List<Spelling> spellings = listRelations(names);
+        unverified.removeAll(spellings);
+        unverified.addAll(spellings);
+      }
+      List<Spelling> cached = unknown.stream().filter(tableSpellings::contains).toList();
+      if (!cached.isEmpty() && getStoredCode().lockTables(session, convertNames(cached))) {
+        readTables.addAll(cached);
+        unknown.removeAll(cached);
+      }
+      List<StoredCode.Name> functions =
+          findCandidates(names.calls()).stream()
+              .map(call -> new StoredCode.Name(call.schema(), call.name()))
+              .toList();
+      boolean areLocked =
+          getStoredCode()
+              .lockNames(session, names.namespace(), names.sql(), convertNames(unknown), functions);
+      inspection.checkNames(names.calls(), unknown);
+      if (areLocked) {
+        unknown.stream().filter(inspection.foundTables::contains).forEach(readTables::add);
       }
     }
-    boolean isCacheCurrent =
-        cachedTables.isEmpty()
-            || (connection != null && storedCode.excludesViews(connection, cachedTables));
-    Inspection inspection = new Inspection(storedCode, reader, namespace, false);
-    inspection.checkNames(
-        unverified.calls(), isCacheCurrent ? uncachedNames : unverified.relations());
-    // A version in between may have written.
-    if (!inspection.functionVersions.containsAll(unverified.functionVersions())) {
-      throw SqlErrors.createSerializationFailure(
-          "a function that it called was redefined or dropped before its commit", null);
+    return new Findings(
+        inspection.hasLookedUpFunction, inspection.callsSafeFunction, inspection.functionVersions);
+  }
+
+  /** Fails if a function has changed since {@link #checkCalls} returned {@code findings}. */
+  public void verifyCalls(
+      Session session, CatalogReader reader, List<UsedNames> statements, Findings findings)
+      throws SQLException {
+    Inspection inspection = new Inspection(reader, statements.get(0).namespace());
+    for (UsedNames names : statements) {
+      inspection.checkNames(names.calls(), listUnlockedRelations(session, names));
     }
+    // A version in between may have written.
+    if (!inspection.functionVersions.containsAll(findings.functionVersions)) {
+      throw SqlErrors.createSerializationFailure(
+          "a function that it called was redefined or dropped during the call", null);
+    }
+  }
+
+  /**
+   * Precedes the commit of a session that is now in {@code namespace}. It fails if a view that can
+   * call such a function has taken over a name that was read. That read still locks the view.
+   */
+  public void verifyReadNames(Session session, CatalogReader reader, String namespace)
+      throws SQLException {
+    List<Spelling> names = session.getDefinitionLocks().getUnverifiedNames();
+    List<Spelling> cached =
+        names.stream()
+            .filter(name -> name.namespace().equals(namespace) && tableSpellings.contains(name))
+            .toList();
+    if (!cached.isEmpty() && getStoredCode().lockTables(session, convertNames(cached))) {
+      names.removeAll(cached);
+    }
+    for (Spelling name : names) {
+      new Inspection(reader, name.namespace()).checkNames(List.of(), List.of(name));
+    }
+    names.clear();
   }
 
   static String describeCall(String name, String location) {
@@ -104,42 +138,75 @@ public final class CallInspector {
         .formatted(name, location);
   }
 
+  private static List<Spelling> listRelations(UsedNames names) {
+    return names.relations().stream().map(name -> new Spelling(names.namespace(), name)).toList();
+  }
+
+  private static List<Spelling> listUnlockedRelations(Session session, UsedNames names) {
+    List<Spelling> spellings = new ArrayList<>(listRelations(names));
+    spellings.removeAll(session.getDefinitionLocks().getReadTables());
+    return spellings;
+  }
+
+  private static List<StoredCode.Name> convertNames(List<Spelling> spellings) {
+    return spellings.stream()
+        .map(Spelling::name)
+        .map(name -> new StoredCode.Name(name.schema(), name.name()))
+        .toList();
+  }
+
+  private List<Call> findCandidates(Collection<Call> calls) {
+    return calls.isEmpty() ? List.of() : calls.stream().filter(this::mayBeUnsafe).toList();
+  }
+
+  private boolean mayBeUnsafe(Call call) {
+    String name = foldName(call);
+    return !(call.isPlain() && getStoredCode().isBuiltInFunction(name, call.hasArguments()))
+        && !declarations.isSafeFunction(name);
+  }
+
+  private String foldName(Call call) {
+    return dialect.foldIdentifier(call.name());
+  }
+
+  private StoredCode getStoredCode() {
+    return requireNonNull(dialect.getStoredCode());
+  }
+
   private final class Inspection {
-    private final StoredCode storedCode;
+    private final StoredCode storedCode = getStoredCode();
     private final CatalogReader reader;
     private final String namespace;
-    private final boolean usesCache;
     private final Set<RelationName> visitedNames = new HashSet<>();
+    private final Set<Spelling> foundTables = new HashSet<>();
     private final Set<String> functionVersions = new HashSet<>();
+    private boolean hasLookedUpFunction;
+    private boolean callsSafeFunction;
 
-    Inspection(StoredCode storedCode, CatalogReader reader, String namespace, boolean usesCache) {
-      this.storedCode = storedCode;
+    Inspection(CatalogReader reader, String namespace) {
       this.reader = reader;
       this.namespace = namespace;
-      this.usesCache = usesCache;
     }
 
-    void checkNames(Collection<Call> calls, Collection<RelationName> relations)
-        throws SQLException {
-      String construct = findRefusedConstruct(calls, relations, null);
+    void checkNames(Collection<Call> calls, List<Spelling> relations) throws SQLException {
+      visitedNames.clear(); // An earlier lookup may have preceded the lock.
+      String construct =
+          findRefusedConstruct(calls, relations.stream().map(Spelling::name).toList(), null);
       if (construct != null) {
         throw SqlErrors.createRefusal(construct);
       }
-    }
-
-    List<Call> findCandidates(Collection<Call> calls) {
-      return calls.isEmpty() ? List.of() : calls.stream().filter(this::mayBeUnsafe).toList();
     }
 
     /** The names belong to the query of {@code view}, or to a statement if that is null. */
     private @Nullable String findRefusedConstruct(
         Collection<Call> calls, Collection<RelationName> relations, @Nullable RelationName view)
         throws SQLException {
+      callsSafeFunction |=
+          calls.stream().anyMatch(call -> declarations.isSafeFunction(foldName(call)));
       String construct = inspectFunctions(findCandidates(calls), view);
       for (RelationName name : relations) {
-        if (construct == null
-            && !(usesCache && tableSpellings.contains(new Spelling(namespace, name)))
-            && visitedNames.add(name)) {
+        if (construct == null && visitedNames.add(name)) {
+
           construct = inspectRelation(name, view);
         }
       }
@@ -151,7 +218,9 @@ public final class CallInspector {
       if (candidates.isEmpty()) {
         return null;
       }
-      List<String> names = candidates.stream().map(this::foldName).distinct().toList();
+      hasLookedUpFunction = true;
+      List<String> names =
+          candidates.stream().map(CallInspector.this::foldName).distinct().toList();
       Set<String> foundNames = new HashSet<>();
       for (StoredCode.Function function :
           reader.readCatalog(connection -> storedCode.findFunctions(connection, names))) {
@@ -186,6 +255,7 @@ public final class CallInspector {
             : null;
       } else if (relations.stream().allMatch(relation -> relation.viewQuery() == null)) {
         tableSpellings.add(new Spelling(namespace, name));
+        foundTables.add(new Spelling(namespace, name));
         return null;
       }
       tableSpellings.remove(new Spelling(namespace, name));
@@ -205,16 +275,6 @@ public final class CallInspector {
         }
       }
       return null;
-    }
-
-    private boolean mayBeUnsafe(Call call) {
-      String name = foldName(call);
-      return !(call.isPlain() && storedCode.isBuiltInFunction(name, call.hasArguments()))
-          && !declarations.isSafeFunction(name);
-    }
-
-    private String foldName(Call call) {
-      return dialect.foldIdentifier(call.name());
     }
 
     private boolean mayBeHidden(@Nullable RelationName view) {

@@ -22,7 +22,21 @@ public interface DefinitionProbes {
   /** Creates or replaces the connection's probe with the number {@code probeNumber}. */
   void prepareProbe(Connection connection, int probeNumber, TableName table) throws SQLException;
 
-  void runChecks(Connection connection, Checks checks) throws SQLException;
+  void runChecks(SqlExecutor executor, Checks checks) throws SQLException;
+
+  /**
+   * Returns whether SQL may leave autocommit mode without the driver, and that saves a round trip.
+   */
+  boolean canBeginTransaction(int probeNumber);
+
+  /** Returns a statement that leaves autocommit mode and runs a probe. */
+  String formatBegin(int probeNumber);
+
+  /** Follows a failure of that statement, and returns whether the driver should begin instead. */
+  boolean recordBeginFailure(SQLException failure);
+
+  /** Returns the statement that commits after {@link #formatBegin} and restores autocommit mode. */
+  String getCommitSql();
 
   /** Returns whether a query can carry checks, so that they precede a write at no round trip. */
   boolean canPrecedeQuery();

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.dialect;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up a database's stored functions and views as they are now. Thread-safe. */
@@ -10,11 +11,11 @@ public interface StoredCode {
   /**
    * A stored function. Its name is {@linkplain Dialect#foldIdentifier folded}.
    *
-   * @param version changes with its definition; null if a call locks that until the commit
+   * @param version changes with its definition; null if the database {@link #locksAllNames}
    */
   record Function(String name, boolean mayWrite, @Nullable String version) {}
 
-  /** The name of a table or a view, as written. */
+  /** The name of a table, a view or a function, as written. */
   record Name(@Nullable Identifier schema, Identifier name) {}
 
   /**
@@ -39,10 +40,38 @@ public interface StoredCode {
       throws SQLException;
 
   /**
-   * Returns true only if the session of {@code connection} means no view by any of {@code names}.
-   * It takes one round trip and ignores the snapshot of the open transaction.
+   * Returns true only if no name denotes a view and all are locked against DDL for the rest of the
+   * transaction. It takes one round trip, calls no function and ignores the snapshot.
    */
-  boolean excludesViews(Connection connection, List<Name> names) throws SQLException;
+  boolean lockTables(SqlExecutor executor, List<Name> names) throws SQLException;
+
+  /**
+   * Locks against DDL what the statement {@code sql} means by the names, and what those views use,
+   * as far as the database can. It calls no function.
+   *
+   * @return true only if every relation is locked
+   */
+  boolean lockNames(
+      SqlExecutor executor,
+      String namespace,
+      String sql,
+      List<Name> relations,
+      List<Name> functions)
+      throws SQLException;
+
+  /**
+   * Returns whether the locks fix the meaning of every name. Otherwise DDL can still replace a
+   * function, or create a function or a view that takes precedence.
+   */
+  boolean locksAllNames();
+
+  /**
+   * Returns, by table id, a counter that rises with each row that the open transaction writes.
+   * Called unless the database {@link #locksAllNames}.
+   */
+  default Map<Long, Long> readWriteCounts(Connection connection) throws SQLException {
+    throw new UnsupportedOperationException("The dialect has no write counters");
+  }
 
   /**
    * Returns whether a view can use objects that the account cannot see. Its query then quotes the

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusalReason why no write to the table can be undone, such as "it is a view"
  * @param missingPrivilege why the account may not see all effects of a write, and what to grant
  * @param writingDefaultFunctions the functions that may write and that a column default calls
- * @param validityCondition an SQL condition that is false once the definition has changed; null
- *     unless one is cheap enough for every write to return
+ * @param validityCondition null unless one is cheap enough for every write to return
  * @param version null unless the dialect has {@link DefinitionProbes}
  */
 public record TableMetadata(
@@ -33,5 +32,5 @@ public record TableMetadata(
     @Nullable String refusalReason,
     @Nullable String missingPrivilege,
     List<String> writingDefaultFunctions,
-    @Nullable String validityCondition,
+    @Nullable ValidityCondition validityCondition,
     @Nullable DefinitionVersion version) {}

@@ -107,6 +107,11 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   }
 
   @Override
+  public boolean isStreaming() throws SQLException {
+    return statement != null && statement.getFetchSize() != 0;
+  }
+
+  @Override
   public boolean pinsSession() {
     return results.isReadable() && !log.isRecording();
   }

@@ -39,6 +39,11 @@ record LockingReadStep(
     return isSame;
   }
 
+  @Override
+  public boolean isStreaming() throws SQLException {
+    return query.isStreaming();
+  }
+
   private LockingReadPlan getPlan(Capture capture) throws SQLException {
     return (LockingReadPlan)
         planner.planStatement(capture, capture.getSchema(), namespace, sql).plan();

@@ -4,7 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.catalog.CallInspector;
-import dev.quorate.jdbc.catalog.UnverifiedCalls;
+import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may run in the calling thread's transaction context. */
 final class StatementAdmission {
-  /** {@code calls} is null unless DDL could yet make the statement call a function that writes. */
-  record Admission(PlannedStatement planned, @Nullable UnverifiedCalls calls) {}
+  /** {@code names} is null unless the statement could call a function that writes. */
+  record Admission(PlannedStatement planned, @Nullable UsedNames names) {}
 
   private StatementAdmission() {}
 
@@ -45,8 +45,8 @@ final class StatementAdmission {
       CallInspector inspector = participant.catalog().getSchema().getCallInspector();
       return new Admission(
           planned,
-          inspector.checkCalls(
-              holder, holder.getNamespace(), planned.calls(), planned.findWrittenTable()));
+          inspector.findUsedNames(
+              holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()));
     } catch (SQLException refusal) {
       throw connection.recordRefusal(refusal);
     }

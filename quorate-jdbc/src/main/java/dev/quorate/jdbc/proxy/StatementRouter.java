@@ -5,7 +5,7 @@ import dev.quorate.jdbc.capture.LockingReadPlan;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
-import dev.quorate.jdbc.catalog.UnverifiedCalls;
+import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.proxy.StatementAdmission.Admission;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
@@ -14,9 +14,11 @@ import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SessionUse;
 import dev.quorate.jdbc.sql.SqlFragment;
+import dev.quorate.jdbc.transaction.CallCheckingStep;
 import dev.quorate.jdbc.transaction.LocalTransaction;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
+import dev.quorate.jdbc.transaction.Step;
 import dev.quorate.jdbc.transaction.Step.Access;
 import dev.quorate.jdbc.transaction.WriteStep;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
@@ -49,14 +51,14 @@ record StatementRouter(
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
     List<PlannedStatement> statements = new ArrayList<>(1);
-    List<UnverifiedCalls> unverifiedCalls = new ArrayList<>(0);
+    List<UsedNames> usedNames = new ArrayList<>(0);
     boolean areAllCaptured = true;
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
       Admission admission = StatementAdmission.admitStatement(connection, command.sql());
       PlannedStatement planned = admission.planned();
-      UnverifiedCalls calls = admission.calls();
-      if (calls != null) {
-        unverifiedCalls.add(calls);
+      UsedNames names = admission.names();
+      if (names != null) {
+        usedNames.add(names);
       }
       statements.add(planned);
       // Each statement of a batch that uses the session must see the effect of the one before it.
@@ -82,20 +84,11 @@ record StatementRouter(
           .getLog()
           .discardSteps("it reads the session's last generated key");
     }
-    String namespace = holder.getNamespace();
-    // A statement that fails may have called a function too.
-    for (UnverifiedCalls calls : unverifiedCalls) {
-      connection.getTransaction().getCalls().recordCalls(namespace, calls);
-    }
-    boolean needsVerification = !unverifiedCalls.isEmpty();
     Execution execution =
         areAllCaptured
-            ? executeWrites(commands, needsVerification, isBatch)
-            : executeDirectly(first.plan(), commands, needsVerification, isBatch);
+            ? executeWrites(commands, usedNames, isBatch)
+            : executeDirectly(first.plan(), commands, usedNames, isBatch);
     for (PlannedStatement planned : statements) {
-      if (areAllCaptured && !connection.isAutoCommit()) {
-        connection.getTransaction().getCalls().recordWrite(namespace, planned.findWrittenTable());
-      }
       holder.recordStatementUse(
           planned.calls().sessionUse(),
           planned.statement() instanceof Insert,
@@ -137,7 +130,7 @@ record StatementRouter(
   }
 
   private Execution executeWrites(
-      List<Command> commands, boolean needsVerification, boolean isBatch) throws SQLException {
+      List<Command> commands, List<UsedNames> usedNames, boolean isBatch) throws SQLException {
     WriteStep step =
         new WriteStep(
             connection.getParticipant().planner(),
@@ -145,11 +138,10 @@ record StatementRouter(
             commands,
             keyRequest,
             options.getQueryTimeoutSeconds());
-    // A deferred write would run after the verification.
-    if (connection.isAutoCommit() && !needsVerification) {
+    if (connection.isAutoCommit() && usedNames.isEmpty()) {
       step.markAutoCommit();
     }
-    connection.runStep(step);
+    runStep(step, usedNames);
     if (isBatch && !connection.isAutoCommit()) {
       connection.getTransaction().getLog().countEntries(commands.size());
     }
@@ -162,7 +154,7 @@ record StatementRouter(
   }
 
   private Execution executeDirectly(
-      Plan plan, List<Command> commands, boolean needsVerification, boolean isBatch)
+      Plan plan, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
       throws SQLException {
     Command first = commands.get(0);
     DirectStep step;
@@ -170,18 +162,19 @@ record StatementRouter(
       SqlFragment replacement = lockingRead.getReplacementQuery().orElse(null);
       Command query = replacement == null ? first : bindFragment(replacement, first.parameters());
       step = createDirectStep(List.of(query), false, Access.LOCK, false, true);
-      connection.runStep(
+      runStep(
           new LockingReadStep(
               connection.getParticipant().planner(),
               connection.getHolder().getNamespace(),
               first.sql(),
               first.parameters(),
-              step));
+              step),
+          usedNames);
     } else {
       Direct.Kind kind =
           plan instanceof Plan.Unmodified unmodified ? unmodified.statement().kind() : null;
       boolean isWrite = kind == null || kind == Direct.Kind.ADMINISTRATION;
-      boolean needsTransaction = needsVerification || !connection.isAutoCommit();
+      boolean needsTransaction = !usedNames.isEmpty() || !connection.isAutoCommit();
       step =
           createDirectStep(
               commands,
@@ -189,7 +182,7 @@ record StatementRouter(
               isWrite ? Access.WRITE : Access.READ,
               kind == Direct.Kind.READ,
               needsTransaction);
-      runWithoutLocks(step, kind, needsTransaction);
+      runWithoutLocks(step, usedNames, kind, needsTransaction);
     }
     List<Long> updateCounts = new ArrayList<>(commands.size());
     for (long updateCount : step.getUpdateCounts()) {
@@ -199,7 +192,11 @@ record StatementRouter(
   }
 
   private void runWithoutLocks(
-      DirectStep step, Direct.@Nullable Kind kind, boolean needsTransaction) throws SQLException {
+      DirectStep step,
+      List<UsedNames> usedNames,
+      Direct.@Nullable Kind kind,
+      boolean needsTransaction)
+      throws SQLException {
     Participant participant = connection.getParticipant();
     try {
       if (!needsTransaction) {
@@ -208,7 +205,7 @@ record StatementRouter(
         if (kind == Direct.Kind.ADMINISTRATION) {
           connection.getTransaction().recordSchemaChange();
         }
-        connection.runStep(step);
+        runStep(step, usedNames);
       }
     } catch (SQLException failure) {
       participant.sessions().recordFailure(failure);
@@ -221,6 +218,18 @@ record StatementRouter(
     if (kind == Direct.Kind.SESSION || kind == Direct.Kind.ADMINISTRATION) {
       connection.getHolder().markSessionModified();
     }
+  }
+
+  private void runStep(Step step, List<UsedNames> usedNames) throws SQLException {
+    connection.runStep(
+        usedNames.isEmpty()
+            ? step
+            : new CallCheckingStep(
+                connection.getTransaction(),
+                connection.getHolder(),
+                step,
+                usedNames,
+                options.getQueryTimeoutSeconds()));
   }
 
   private DirectStep createDirectStep(

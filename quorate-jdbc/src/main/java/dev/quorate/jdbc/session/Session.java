@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.SingleWriter;
+import dev.quorate.jdbc.dialect.SqlExecutor;
 import dev.quorate.jdbc.dialect.UndoCommit;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -19,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One borrowed connection and its database transaction. One thread at a time uses it. */
-public final class Session implements AutoCloseable {
+public final class Session implements SqlExecutor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
 
   private enum State {
@@ -45,9 +46,14 @@ public final class Session implements AutoCloseable {
   private final @Nullable SingleWriter singleWriter;
   private final @Nullable StatementCache statementCache;
   private final WrittenTables writtenTables;
+  private final DefinitionLocks definitionLocks;
   private final boolean isPoolAutoCommit;
   private boolean commitsByAutoCommit;
   private boolean isAutoCommit;
+
+  /** Whether SQL has left autocommit mode, which the pool and the driver may still assume. */
+  private boolean hasBegunWithSql;
+
   private State state = State.IDLE;
   private int queryTimeoutSeconds;
   private @Nullable SqlBuilder deferredWrite;
@@ -60,6 +66,7 @@ public final class Session implements AutoCloseable {
     this.singleWriter = dialect.getSingleWriter().orElse(null);
     this.statementCache = statementCache;
     writtenTables = new WrittenTables(this, dialect);
+    definitionLocks = new DefinitionLocks(this, dialect.getDefinitionProbes());
     isPoolAutoCommit = connection.getAutoCommit();
     isAutoCommit = isPoolAutoCommit;
     commitsByAutoCommit = isPoolAutoCommit;
@@ -72,6 +79,10 @@ public final class Session implements AutoCloseable {
   /** Returns the tables that the open transaction has written and not yet verified. */
   public WrittenTables getWrittenTables() {
     return writtenTables;
+  }
+
+  public DefinitionLocks getDefinitionLocks() {
+    return definitionLocks;
   }
 
   /** Returns the connection, in autocommit mode unless a transaction is open. */
@@ -98,6 +109,27 @@ public final class Session implements AutoCloseable {
   /** Stays out of autocommit mode between transactions, which saves MySQL a round trip in each. */
   public void expectManyTransactions() {
     commitsByAutoCommit = false;
+  }
+
+  boolean commitsByAutoCommit() {
+    return commitsByAutoCommit;
+  }
+
+  /** Begins a transaction by {@code sql}, which leaves autocommit mode in the driver's stead. */
+  void beginWithSql(String sql) throws SQLException {
+    setAutoCommit(true);
+    state = State.READING;
+    hasBegunWithSql = true;
+    try {
+      executeSql(sql);
+    } catch (SQLException failure) {
+      try {
+        rollback(); // The server's mode is unknown.
+      } catch (SQLException rollbackFailure) {
+        failure.addSuppressed(rollbackFailure);
+      }
+      throw failure;
+    }
   }
 
   /** Begins a transaction unless one is open. */
@@ -145,10 +177,15 @@ public final class Session implements AutoCloseable {
 
   /** Returns how the undo insert can commit, after which {@link #commit} sends nothing. */
   public UndoCommit getUndoCommit() {
-    if (!dialect.canCommitWithUndo()) {
+    if (!dialect.canCommitWithUndo() && !hasBegunWithSql) {
       return UndoCommit.NONE;
     }
     return commitsByAutoCommit ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
+  }
+
+  /** Follows a successful undo insert, which has committed as {@link #getUndoCommit} says. */
+  public void recordUndoInsert() {
+    hasBegunWithSql = false;
   }
 
   /** Leaves {@code write} to the undo insert, which must be the transaction's next statement. */
@@ -171,6 +208,8 @@ public final class Session implements AutoCloseable {
       return;
     } else if (singleWriter != null) {
       executeUpdate(new SqlBuilder("COMMIT"));
+    } else if (hasBegunWithSql) {
+      executeSql(requireNonNull(dialect.getDefinitionProbes()).getCommitSql());
     } else if (commitsByAutoCommit) {
       // Restoring the pool's mode commits, which saves MySQL a round trip.
       setAutoCommit(true);
@@ -208,6 +247,11 @@ public final class Session implements AutoCloseable {
     queryTimeoutSeconds = seconds;
   }
 
+  @Override
+  public boolean hasQueryTimeout() {
+    return queryTimeoutSeconds > 0;
+  }
+
   /** Publishes the statement that {@link #cancelStatement} cancels. */
   public void setActiveStatement(@Nullable Statement statement) {
     activeStatement = statement;
@@ -225,7 +269,23 @@ public final class Session implements AutoCloseable {
     return executeStatement(sql, false, PreparedStatement::executeUpdate);
   }
 
+  /** Runs a statement that returns rows and may write. */
   public <T extends @Nullable Object> T executeQuery(SqlBuilder sql, ResultReader<T> reader)
+      throws SQLException {
+    return definitionLocks.canPrecedeQuery(/* isWrite= */ true)
+        ? definitionLocks.runCheckedQuery(sql, reader)
+        : readResult(sql, 0, reader);
+  }
+
+  /** Like {@link #executeQuery}, for a SELECT, which can carry more kinds of definition check. */
+  public <T> T executeSelect(SqlBuilder sql, ResultReader<T> reader) throws SQLException {
+    return definitionLocks.canPrecedeQuery(/* isWrite= */ false)
+        ? definitionLocks.runCheckedQuery(sql, reader)
+        : readResult(sql, 0, reader);
+  }
+
+  /** Runs the statements of {@code sql}, and reads the result with {@code resultIndex}. */
+  <T extends @Nullable Object> T readResult(SqlBuilder sql, int resultIndex, ResultReader<T> reader)
       throws SQLException {
     return executeStatement(
         sql,
@@ -233,34 +293,39 @@ public final class Session implements AutoCloseable {
         statement -> {
           // Connector/J's executeQuery rejects a write with RETURNING.
           statement.execute();
+          for (int index = 0; index < resultIndex; index++) {
+            statement.getMoreResults();
+          }
           try (ResultSet rows = statement.getResultSet()) {
             return reader.readResult(rows);
           }
         });
   }
 
-  /** Like {@link #executeQuery}, for a SELECT, which can carry the probe that precedes a write. */
-  public <T> T executeSelect(SqlBuilder sql, ResultReader<T> reader) throws SQLException {
-    // The timeout that a driver sets does not apply inside a compound statement.
-    if (queryTimeoutSeconds > 0) {
-      return executeQuery(sql, reader);
+  @Override
+  public boolean executeSql(String sql, String... parameters) throws SQLException {
+    if (parameters.length > 0) {
+      SqlBuilder bound = new SqlBuilder(sql);
+      for (String parameter : parameters) {
+        bound.addBinding((statement, index) -> statement.setString(index, parameter));
+      }
+      return executeStatement(
+          bound, false, statement -> hasLastRow(statement, statement.execute()));
     }
-    return writtenTables.runWithEarlyCheck(
-        checks ->
-            executeQuery(
-                checks.isEmpty()
-                    ? sql
-                    : new SqlBuilder(
-                            requireNonNull(dialect.getDefinitionProbes())
-                                .formatCheckedQuery(checks, sql.getText()))
-                        .addBindings(sql),
-                reader));
+    // MySQL cannot prepare PREPARE or EXECUTE.
+    try (Statement statement = getConnection().createStatement()) {
+      statement.setQueryTimeout(queryTimeoutSeconds);
+      activeStatement = statement;
+      return hasLastRow(statement, statement.execute(sql));
+    } finally {
+      activeStatement = null;
+    }
   }
 
   /** Runs {@code action}, which must close the results that it opens. */
   public <T extends @Nullable Object> T executeStatement(
       SqlBuilder sql, boolean returnsGeneratedKeys, StatementAction<T> action) throws SQLException {
-    writtenTables.runEarlyCheck();
+    definitionLocks.runScheduledCheck();
     String text = sql.getText();
     boolean isReusable = !returnsGeneratedKeys && queryTimeoutSeconds == 0;
     PreparedStatement statement =
@@ -337,7 +402,9 @@ public final class Session implements AutoCloseable {
       singleWriter.writerPermit().release();
     }
     state = State.IDLE;
+    hasBegunWithSql = false;
     writtenTables.clearEntries();
+    definitionLocks.endTransaction();
     deferredWrite = null;
   }
 
@@ -346,6 +413,17 @@ public final class Session implements AutoCloseable {
       connection.setAutoCommit(isEnabled);
       isAutoCommit = isEnabled;
     }
+  }
+
+  /** Returns whether the last result set of the executed {@code statement} has a row. */
+  private static boolean hasLastRow(Statement statement, boolean hasResultSet) throws SQLException {
+    boolean hasRow = false;
+    for (boolean hasMore = hasResultSet; hasMore; hasMore = statement.getMoreResults()) {
+      try (ResultSet rows = statement.getResultSet()) {
+        hasRow = rows.next();
+      }
+    }
+    return hasRow;
   }
 
   private static void acquireWriterPermit(SingleWriter writer, Duration timeout)

@@ -28,21 +28,10 @@ public final class WrittenTables {
     void runStatement(Checks checks) throws SQLException;
   }
 
-  private static final int MAX_EARLY_CHECK_COUNT = 3;
-
-  /** A query that first runs the checks that it is given. */
-  @FunctionalInterface
-  interface CheckedQuery<T> {
-    T runQuery(Checks checks) throws SQLException;
-  }
-
   private static final class Entry {
     final TableMetadata table;
     boolean affectsChildRows;
     boolean hasReturnedValidity;
-
-    /** Whether its probe has succeeded, and the transaction still holds that metadata lock. */
-    boolean hasPassedProbe;
 
     Entry(TableMetadata table) {
       this.table = table;
@@ -53,7 +42,6 @@ public final class WrittenTables {
   private final Dialect dialect;
   private final @Nullable DefinitionProbes probes;
   private final List<Entry> entries = new ArrayList<>(0);
-  private @Nullable Entry earlyCheckEntry;
 
   WrittenTables(Session session, Dialect dialect) {
     this.session = session;
@@ -68,66 +56,6 @@ public final class WrittenTables {
     }
   }
 
-  /**
-   * Makes the session run the probe of {@code table} before its next statement, if a query can
-   * carry it. No rollback reverts what a new trigger or engine has written to a non-transactional
-   * table.
-   */
-  public void scheduleEarlyCheck(TableMetadata table) {
-    if (probes != null && probes.canPrecedeQuery() && table.version() != null) {
-      Entry entry = getEntry(table);
-      earlyCheckEntry = entry.hasPassedProbe ? null : entry;
-    }
-  }
-
-  /** Leaves the probe to the commit, which runs it before a deferred write. */
-  public void cancelEarlyCheck() {
-    earlyCheckEntry = null;
-  }
-
-  /** Follows a rollback to a savepoint, which can release metadata locks. */
-  public void resetPassedProbes() {
-    entries.forEach(entry -> entry.hasPassedProbe = false);
-  }
-
-  /** Runs the scheduled probe, if any, in a round trip of its own. */
-  void runEarlyCheck() throws SQLException {
-    if (earlyCheckEntry != null) {
-      runWithEarlyCheck(
-          checks -> {
-            requireNonNull(probes).runChecks(session.getConnection(), checks);
-            return true;
-          });
-    }
-  }
-
-  /**
-   * Passes the scheduled probe, if any, to {@code query}, and repeats that if the definition is
-   * unchanged.
-   */
-  <T> T runWithEarlyCheck(CheckedQuery<T> query) throws SQLException {
-    Entry entry = earlyCheckEntry;
-    earlyCheckEntry = null;
-    if (entry == null || probes == null) {
-      return query.runQuery(Checks.NONE);
-    }
-    Probe probe = getProbe(entry.table.name());
-    for (int checkCount = 0; checkCount < MAX_EARLY_CHECK_COUNT; checkCount++) {
-      ensureProbe(entry.table);
-      try {
-        T result = query.runQuery(new Checks(List.of(probe.number), List.of()));
-        entry.hasPassedProbe = true;
-        return result;
-      } catch (SQLException failure) {
-        if (!probes.isCheckFailure(failure)) {
-          throw failure;
-        }
-        probe.signature = null;
-      }
-    }
-    throw new StaleSchemaException(entry.table.name());
-  }
-
   /** Notes a change that would fire the action of a foreign key to {@code table}. */
   public void recordReferencedChange(TableMetadata table) {
     if (table.version() != null) {
@@ -138,6 +66,7 @@ public final class WrittenTables {
   /** Notes that the last write to {@code table} has returned true as its validity condition. */
   public void recordValidity(TableMetadata table) {
     getEntry(table).hasReturnedValidity = true;
+    session.getDefinitionLocks().recordValidTarget();
   }
 
   /** Returns whether checks alone can verify {@code table}, without a query of the catalog. */
@@ -181,7 +110,7 @@ public final class WrittenTables {
           entries.clear();
           return;
         } else if (!checks.isEmpty()) {
-          probes.runChecks(session.getConnection(), checks);
+          probes.runChecks(session, checks);
         }
       } catch (SQLException failure) {
         if (checks.isEmpty() || !probes.isCheckFailure(failure)) {
@@ -202,15 +131,29 @@ public final class WrittenTables {
     entries.clear();
   }
 
+  /** Returns the probe of {@code table}, after renewing it if it is of another definition. */
+  Probe getCurrentProbe(TableMetadata table, @Nullable CatalogReader outsideReader)
+      throws SQLException {
+    if (!hasProbe(table)) {
+      renewProbe(requireNonNull(probes), table, outsideReader);
+    }
+    return getProbe(table.name());
+  }
+
+  void verifyCondition(TableMetadata table, @Nullable CatalogReader outsideReader)
+      throws SQLException {
+    String sql = "SELECT " + requireNonNull(table.validityCondition()).formatSql(false);
+    if (!readCatalog(
+        outsideReader,
+        connection -> Queries.queryRows(connection, sql, row -> row.getBoolean(1)).get(0))) {
+      throw new StaleSchemaException(table.name());
+    }
+  }
+
   private void verifyConditions(@Nullable CatalogReader outsideReader) throws SQLException {
     for (Entry entry : entries) {
       if (outsideReader != null || !entry.hasReturnedValidity) {
-        String sql = "SELECT " + entry.table.validityCondition();
-        if (!readCatalog(
-            outsideReader,
-            connection -> Queries.queryRows(connection, sql, row -> row.getBoolean(1)).get(0))) {
-          throw new StaleSchemaException(entry.table.name());
-        }
+        verifyCondition(entry.table, outsideReader);
       }
     }
   }
@@ -227,7 +170,7 @@ public final class WrittenTables {
         renewProbe(probes, entry.table, outsideReader);
         continue;
       }
-      if (!entry.hasPassedProbe) {
+      if (!session.getDefinitionLocks().isVerified(entry.table)) {
         probeNumbers.add(probe.number);
       }
       if (entry.affectsChildRows && version.referenceCheck() != null) {

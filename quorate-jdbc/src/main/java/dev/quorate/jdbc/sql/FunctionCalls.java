@@ -24,7 +24,8 @@ public record FunctionCalls(
     boolean mentionsDefault,
     SessionUse sessionUse) {
   /** A call {@code isPlain} without quotes, a schema, or a space before its parenthesis. */
-  public record Call(Identifier name, boolean isPlain, boolean hasArguments) {}
+  public record Call(
+      @Nullable Identifier schema, Identifier name, boolean isPlain, boolean hasArguments) {}
 
   /** The name of a table or a view, as written. */
   public record RelationName(@Nullable Identifier schema, Identifier name) {
@@ -94,6 +95,11 @@ public record FunctionCalls(
         !name.isQuoted()
             && !tokens.isSymbol(index - 1, ".")
             && tokens.getToken(index).endOffset() == tokens.getToken(index + 1).startOffset();
-    return new Call(name, isPlain, !tokens.isSymbol(index + 2, ")*"));
+    boolean isQualified = tokens.isSymbol(index - 1, ".") && tokens.isIdentifier(index - 2);
+    return new Call(
+        isQualified ? tokens.getIdentifier(index - 2) : null,
+        name,
+        isPlain,
+        !tokens.isSymbol(index + 2, ")*"));
   }
 }

@@ -16,6 +16,8 @@ import dev.quorate.jdbc.transaction.Step.Access;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,7 @@ public final class LocalTransaction {
   private final Participant participant;
   private final SessionHolder holder;
   private final ReplayLog log = new ReplayLog();
-  private final CallLog calls = new CallLog();
+  private final List<Capture.Action> commitChecks = new ArrayList<>(0);
   private @Nullable GlobalLocks locks;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
@@ -48,8 +50,9 @@ public final class LocalTransaction {
     return log;
   }
 
-  public CallLog getCalls() {
-    return calls;
+  /** Makes the commit depend on {@code check}, even after a replay. */
+  void addCommitCheck(Capture.Action check) {
+    commitChecks.add(check);
   }
 
   /** Returns whether no step has locked or written yet. */
@@ -92,15 +95,18 @@ public final class LocalTransaction {
     }
   }
 
+  /** Rolls back a write that was refused after it ran, and fails the global transaction. */
+  void abortRefusedWrite(SQLException refusal) throws SQLException {
+    try {
+      recordRefusedWrite();
+    } finally {
+      abort(refusal);
+    }
+  }
+
   /** Precedes DDL, which may commit implicitly and may be rolled back. */
   public void recordSchemaChange() throws SQLException {
     checkUsable();
-    try {
-      verifyCalls();
-    } catch (SQLException failure) {
-      abort(failure);
-      throw failure;
-    }
     hasChangedSchema = true;
     log.discardSteps("it ran DDL");
   }
@@ -176,7 +182,7 @@ public final class LocalTransaction {
    * requires one.
    */
   private void prepareCommit() throws SQLException {
-    verifyCalls();
+    runCommitChecks();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
@@ -197,7 +203,7 @@ public final class LocalTransaction {
           throw stale;
         }
         replayTransaction(locks, stale);
-        verifyCalls();
+        runCommitChecks();
       }
     }
   }
@@ -226,15 +232,27 @@ public final class LocalTransaction {
     }
   }
 
-  /** A refusal makes the global transaction roll back, like that of a statement. */
-  private void verifyCalls() throws SQLException {
+  private void runCommitChecks() throws SQLException {
+    Session session = holder.getSession();
     try {
-      calls.verifyCalls(participant, holder);
-    } catch (SQLFeatureNotSupportedException refusal) {
-      if (locks == null) {
+      if (!session.getDefinitionLocks().getUnverifiedNames().isEmpty()) {
+        participant
+            .catalog()
+            .getSchema()
+            .getCallInspector()
+            .verifyReadNames(session, holder, holder.getNamespace());
+      }
+      for (int index = 0; index < commitChecks.size(); index++) {
+        commitChecks.get(index).runAction();
+      }
+    } catch (SQLException failure) {
+      // The server has aborted the transaction, so the driver's commit will roll it back.
+      if ("25P02".equals(failure.getSQLState())) {
+        return;
+      } else if (locks == null && failure instanceof SQLFeatureNotSupportedException) {
         recordRefusedWrite();
       }
-      throw refusal;
+      throw failure;
     }
   }
 

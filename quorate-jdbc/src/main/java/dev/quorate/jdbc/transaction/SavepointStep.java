@@ -92,7 +92,7 @@ public final class SavepointStep implements Step, Savepoint {
       String verb = isRollback ? "ROLLBACK TO " : "RELEASE ";
       capture.getSession().executeUpdate(new SqlBuilder(verb + sql));
       if (isRollback) {
-        capture.getSession().getWrittenTables().resetPassedProbes();
+        capture.getSession().getDefinitionLocks().clearLocks();
       }
       BranchState branch = capture.getBranch();
       if (isRollback && branch != null) {

@@ -93,8 +93,8 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         : query.runQuery(getSession().getConnection());
   }
 
-  /** Returns another reader if the snapshot of the open transaction can hide DDL. */
-  @Nullable CatalogReader findOutsideReader() throws SQLException {
+  @Override
+  public @Nullable CatalogReader findOutsideReader() throws SQLException {
     Session current = getSession();
     boolean isHidden =
         current.isInTransaction()

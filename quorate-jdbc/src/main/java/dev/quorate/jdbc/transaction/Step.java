@@ -26,6 +26,11 @@ public interface Step {
   /** Runs the step. The application sees the result of the last call only. */
   void execute(Capture capture) throws SQLException;
 
+  /** Returns whether the database may still compute rows of the step's result. */
+  default boolean isStreaming() throws SQLException {
+    return false;
+  }
+
   /** Runs the step in a new database transaction; false if the application would see a change. */
   boolean replay(Capture capture) throws SQLException;
 }

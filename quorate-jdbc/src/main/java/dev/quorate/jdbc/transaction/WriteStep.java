@@ -8,8 +8,11 @@ import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
+import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -60,17 +63,27 @@ public final class WriteStep implements Step {
   @Override
   public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
     for (Command command : commands) {
-      getPlan(capture, command).predictLocks(capture, command.parameters, mayRead);
+      getPlan(capture, planCommand(capture, command))
+          .predictLocks(capture, command.parameters, mayRead);
     }
   }
 
   @Override
   public void prepareSession(Capture capture) throws SQLException {
     Session session = capture.getSession();
-    if (session.getDialect().getDefinitionProbes() != null) {
-      session
-          .getWrittenTables()
-          .ensureProbe(getPlan(capture, commands.get(0)).getTable().getMetadata());
+    if (session.getDialect().getDefinitionProbes() == null) {
+      return;
+    }
+    TableMetadata table =
+        getPlan(capture, planCommand(capture, commands.get(0))).getTable().getMetadata();
+    session.getWrittenTables().ensureProbe(table);
+    if (capture.getBranch() != null) {
+      session.setQueryTimeout(queryTimeoutSeconds);
+      try {
+        session.getDefinitionLocks().beginWithProbe(table);
+      } finally {
+        session.setQueryTimeout(0);
+      }
     }
   }
 
@@ -96,26 +109,31 @@ public final class WriteStep implements Step {
     session.setQueryTimeout(queryTimeoutSeconds);
     try {
       for (Command command : commands) {
-        Plan.Write plan = getPlan(capture, command);
+        PlannedStatement planned = planCommand(capture, command);
+        Plan.Write plan = getPlan(capture, planned);
         if (isReplay) {
           plan = plan.createReplayPlan(results.get(newResults.size()));
         }
-        session.getWrittenTables().recordWrite(plan.getTable().getMetadata());
-        if (capture.getBranch() != null) {
-          session.getWrittenTables().scheduleEarlyCheck(plan.getTable().getMetadata());
+        TableMetadata table = plan.getTable().getMetadata();
+        RelationName name = table.validityCondition() == null ? null : planned.findWrittenTable();
+        if (name != null) {
+          session.getDefinitionLocks().setTarget(table, new Spelling(namespace, name));
         }
+        capture.prepareWrite(plan.getTable());
         newResults.add(plan.execute(capture, command.parameters, keyRequest));
       }
     } finally {
-      session.getWrittenTables().cancelEarlyCheck();
+      session.getDefinitionLocks().endStatement();
       session.setQueryTimeout(0);
     }
     return newResults;
   }
 
-  private Plan.Write getPlan(Capture capture, Command command) throws SQLException {
-    PlannedStatement planned =
-        planner.planStatement(capture, capture.getSchema(), namespace, command.sql);
+  private PlannedStatement planCommand(Capture capture, Command command) throws SQLException {
+    return planner.planStatement(capture, capture.getSchema(), namespace, command.sql);
+  }
+
+  private static Plan.Write getPlan(Capture capture, PlannedStatement planned) throws SQLException {
     if (planned.plan() instanceof Plan.Write write
         && (capture.getBranch() == null || planned.findTableRefusal() == null)) {
       return write;

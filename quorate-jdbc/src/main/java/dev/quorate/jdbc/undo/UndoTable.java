@@ -78,6 +78,7 @@ public final class UndoTable {
               .addLong(transactionId)
               .addLong(branchId)
               .addBinding((statement, index) -> statement.setBytes(index, payload)));
+      session.recordUndoInsert();
     } catch (SQLException failure) {
       throw write != null && precedesCommit(failure)
           ? new DeferredWriteException(failure)

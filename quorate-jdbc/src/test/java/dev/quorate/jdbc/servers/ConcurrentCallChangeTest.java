@@ -102,7 +102,10 @@ final class ConcurrentCallChangeTest extends EngineTest {
     runAndRollBack(connection -> assertThat(queryString(connection, READ)).isEqualTo("2"));
   }
 
-  /** Runs the DDL before each call of the driver in turn, up to the one that runs the statement. */
+  /**
+   * Runs the DDL before each call of the driver in turn, up to the one that runs the statement.
+   * MariaDB and MySQL lock the function earlier.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -112,7 +115,8 @@ final class ConcurrentCallChangeTest extends EngineTest {
       })
   void functionRedefinedAfterLookupIsRefused(String sql) throws Exception {
     runAndRollBack(connection -> executeSql(connection, sql));
-    for (int callCount = 0; callCount < 2; callCount++) {
+    int pauseCount = engine.isMysqlFamily() ? 1 : 4;
+    for (int callCount = 0; callCount < pauseCount; callCount++) {
       GlobalTransaction transaction = wrapped.beginTransaction();
       PausePoint pausePoint = wrapped.getInstance().getPausePoint();
       pausePoint.pauseAfter(callCount);
@@ -143,29 +147,35 @@ final class ConcurrentCallChangeTest extends EngineTest {
               connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
               connection.setAutoCommit(false);
               executeSql(connection, "SELECT 1");
-              pausePoint.pauseAfter(1);
+              pausePoint.pauseAfter(2); // The lookup, and the lock or the write counters.
               armed.complete(null);
               executeSql(connection, "SELECT get_number()");
-              assertThat(queryString(connection, "SELECT count(*) FROM ledger")).isEqualTo("1");
-              Throwable timeout =
-                  catchThrowable(
-                      () ->
-                          database.execute(
-                              "DROP FUNCTION get_number", formatReadingFunction("get_number")));
-              assertThat(timeout != null).isEqualTo(engine.isMysqlFamily());
               connection.commit();
             });
     CompletableFuture.anyOf(armed, work).join();
     assertThat(pausePoint.waitUntilPaused(work)).isTrue();
-    database.execute("DROP FUNCTION get_number", formatWritingFunction("get_number"));
+    Throwable timeout =
+        catchThrowable(
+            () ->
+                database.execute("DROP FUNCTION get_number", formatWritingFunction("get_number")));
+    pausePoint.resumeForOneCall();
+    assertThat(pausePoint.waitUntilPaused(work)).isTrue();
+    if (timeout == null) {
+      database.execute("DROP FUNCTION get_number", formatReadingFunction("get_number"));
+    }
     pausePoint.resume();
+
     Throwable failure = catchThrowable(work::join);
     wrapped.rollBack(transaction);
-    assertThat(failure)
-        .cause()
-        .isInstanceOfSatisfying(
-            SQLException.class,
-            cause -> assertThat(cause.getSQLState()).isEqualTo(chooseSql("40001", "0A000")));
+    if (engine.isMysqlFamily()) {
+      assertThat(timeout).hasMessageContaining("Lock wait timeout");
+      assertThat(failure).isNull();
+    } else {
+      assertThat(failure)
+          .cause()
+          .isInstanceOfSatisfying(
+              SQLException.class, cause -> assertThat(cause.getSQLState()).isEqualTo("40001"));
+    }
     assertThat(database.dumpTable("ledger")).isEmpty();
   }
 

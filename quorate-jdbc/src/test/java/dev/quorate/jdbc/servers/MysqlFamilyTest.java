@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.dialect.support.Queries;
@@ -12,6 +13,37 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Features and settings that only MariaDB and MySQL have. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
 class MysqlFamilyTest extends EngineTest {
+  /** The pool and Connector/J do not notice when SQL leaves autocommit mode. */
+  @Test
+  void sessionReturnsToAutoCommitModeAfterEveryKindOfBranch() throws Exception {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          for (String sql :
+              List.of(
+                  "DELETE FROM stock WHERE id = 1",
+                  "DELETE FROM stock WHERE id = 9",
+                  "INSERT INTO stock VALUES (2, 0, 0)")) {
+            Throwable failure = catchThrowable(() -> Queries.executeSql(connection, sql));
+
+            assertThat(failure != null).isEqualTo(sql.startsWith("INSERT"));
+            assertThat(Queries.queryString(connection, "SELECT @@autocommit + 0")).isEqualTo("1");
+          }
+        });
+    wrapped.rollBack(transaction);
+    assertThat(database.dumpTable("stock")).hasSize(3);
+  }
+
+  @Test
+  void branchWorksWithoutBeginProcedure() throws Exception {
+    createStock();
+    database.execute("DROP PROCEDURE IF EXISTS quorate_begin_branch");
+
+    wrapped.assertUndone("stock", "DELETE FROM stock WHERE id = 1", "DELETE FROM stock");
+  }
+
   @Test
   void autoUpdatedTimestampIsRestored() throws Exception {
     database.execute(

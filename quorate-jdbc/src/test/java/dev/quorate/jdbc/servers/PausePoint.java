@@ -53,6 +53,13 @@ final class PausePoint {
     resumed.complete(null);
   }
 
+  /** Lets the paused call pass, and pauses before the next. */
+  void resumeForOneCall() {
+    CompletableFuture<Void> resumption = resumed;
+    pauseAfter(0);
+    resumption.complete(null);
+  }
+
   private <T> T wrapObject(Class<T> type, Object target) {
     return Interceptors.createProxy(
         type,

@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Definitions that change what a write does, added while the wrapper has the table cached. */
 @MethodSource("listEngines")
@@ -74,6 +80,180 @@ final class PostgresqlDefinitionTest extends EngineTest {
     wrapped.assertUndone("stock", insert);
     database.execute(function.formatted("get_number", writingBody));
     wrapped.assertRefused("stock", insert, "get_number in a column default");
+  }
+
+  @Test
+  void newTableEarlierInSearchPathIsUndone() throws Exception {
+    String update = "UPDATE stock SET quantity = 1 WHERE id = 1";
+    try (ScratchDatabase other = new ScratchDatabase(engine)) {
+      String setPath = "SET search_path = " + other.getName() + ", " + database.getName();
+      wrapped.assertUndone("stock", setPath, update);
+      other.execute(
+          "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT, depot INT)",
+          "INSERT INTO stock VALUES (1, 5, 1)");
+
+      wrapped.assertUndone(other.getName() + ".stock", setPath, update);
+    }
+  }
+
+  @Test
+  void newViewEarlierInSearchPathIsRefused() throws Exception {
+    try (ScratchDatabase other = new ScratchDatabase(engine)) {
+      other.execute(
+          "CREATE TABLE ledger (n INT)",
+          "CREATE FUNCTION take_number() RETURNS INT LANGUAGE sql"
+              + " AS 'INSERT INTO ledger VALUES (1); SELECT 1'");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            Queries.executeSql(
+                connection, "SET search_path = " + other.getName() + ", " + database.getName());
+            connection.setAutoCommit(false);
+            Queries.executeSql(connection, "SELECT * FROM stock");
+            other.execute("CREATE VIEW stock AS SELECT take_number()");
+            Queries.executeSql(connection, "SELECT * FROM stock");
+
+            assertThatThrownBy(connection::commit).hasMessageContaining("in the view stock");
+          });
+      wrapped.rollBack(transaction);
+      assertThat(other.dumpTable("ledger")).isEmpty();
+    }
+  }
+
+  /** Creates a better match than the built-in function around each call of the driver in turn. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sqrt(id) FROM stock WHERE id = 1",
+        "UPDATE stock SET depot = 8 + sqrt(id) WHERE id = 1"
+      })
+  void functionThatExistsOnlyDuringStatementIsRefused(String sql) throws Exception {
+    List<String> initialRows = database.dumpTable("stock");
+    PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+    StringBuilder failures = new StringBuilder();
+    boolean isPaused = true;
+    for (int callCount = 0; isPaused; callCount++) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      pausePoint.pauseAfter(callCount);
+      CompletableFuture<Throwable> work =
+          wrapped.executeAsync(transaction, sql).handle((result, failure) -> failure);
+      isPaused = pausePoint.waitUntilPaused(work);
+
+      database.execute(
+          "CREATE FUNCTION sqrt(INT) RETURNS float8 LANGUAGE sql"
+              + " AS 'UPDATE stock SET quantity = 0 WHERE id = 2; SELECT 1'");
+      pausePoint.resumeForOneCall();
+      pausePoint.waitUntilPaused(work);
+      database.execute("DROP FUNCTION sqrt(INT)");
+      pausePoint.resume();
+
+      failures.append(work.join());
+      wrapped.rollBack(transaction);
+      assertThat(database.dumpTable("stock")).isEqualTo(initialRows);
+    }
+    assertThat(failures).contains("a function that has written rows");
+  }
+
+  @Test
+  void writeToTableNewerThanSnapshotIsCounted() throws Exception {
+    database.execute(
+        "CREATE FUNCTION take_number() RETURNS INT LANGUAGE plpgsql"
+            + " AS 'BEGIN INSERT INTO ledger VALUES (1); RETURN 1; END'",
+        "CREATE FUNCTION get_number() RETURNS INT LANGUAGE sql STABLE AS 'SELECT take_number()'");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "SELECT * FROM stock");
+          database.execute("CREATE TABLE ledger (n INT)");
+
+          assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT get_number()"))
+              .hasMessageContaining("a function that has written rows");
+          assertThatThrownBy(connection::commit).hasMessageContaining("is aborted");
+        });
+    wrapped.rollBack(transaction);
+    assertThat(database.dumpTable("ledger")).isEmpty();
+  }
+
+  @Test
+  void capturedWritesAreNotAttributedToFunction() throws Exception {
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY REFERENCES stock ON DELETE CASCADE,"
+            + " spare_id INT REFERENCES stock ON DELETE SET NULL, note TEXT) PARTITION BY HASH (id)",
+        "CREATE TABLE line_0 PARTITION OF line FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+        "INSERT INTO line VALUES (1, 1), (2, 1)");
+
+    wrapped.assertUndone(
+        "line",
+        "UPDATE line SET note = repeat('a', 1000000)",
+        "INSERT INTO line VALUES (2), (3) ON CONFLICT (id) DO UPDATE SET note = lower('B')",
+        "DELETE FROM stock WHERE id = abs(-1)");
+  }
+
+  @Test
+  void functionRedefinedWhileResultIsStreamedIsRefused() throws Exception {
+    String function = "CREATE OR REPLACE FUNCTION get_number(n INT) RETURNS INT LANGUAGE plpgsql ";
+    database.execute(function + "STABLE AS 'BEGIN RETURN n; END'");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          try (Statement statement = connection.createStatement()) {
+            statement.setFetchSize(1);
+            ResultSet rows = statement.executeQuery("SELECT get_number(id) FROM stock");
+            database.execute(function + "AS 'BEGIN DELETE FROM stock; RETURN n; END'");
+            rows.next();
+            assertThat(rows.next()).isTrue();
+          }
+
+          assertThatThrownBy(connection::commit)
+              .hasMessageContaining("get_number, which may write");
+        });
+    wrapped.rollBack(transaction);
+    assertThat(database.dumpTable("stock")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT id / 0 FROM stock", "SELECT abs(id) / 0 FROM stock"})
+  void commitOfAbortedReadSucceedsAsInDriver(String failingSql) throws Exception {
+    WrappedDatabase.ConnectionAction action =
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "SELECT * FROM stock");
+          assertThatThrownBy(() -> Queries.executeSql(connection, failingSql))
+              .hasMessageContaining("division by zero");
+          connection.commit();
+          assertThat(Queries.queryString(connection, "SELECT count(*) FROM stock")).isEqualTo("3");
+        };
+    try (Connection plain = DriverManager.getConnection(database.getUrl())) {
+      action.runAction(plain);
+    }
+    GlobalTransaction transaction = wrapped.beginTransaction();
+
+    wrapped.runInTransaction(transaction, action);
+
+    transaction.commit();
+  }
+
+  @Test
+  void commitOfAbortedWriteFails() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "DELETE FROM stock WHERE id = 1");
+          assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT abs(id) / 0 FROM stock"))
+              .hasMessageContaining("division by zero");
+
+          assertThatThrownBy(connection::commit).hasMessageContaining("aborted");
+        });
+    assertThatThrownBy(transaction::commit).isInstanceOf(QuorateException.class);
+    wrapped.waitUntilSettled();
   }
 
   @Test

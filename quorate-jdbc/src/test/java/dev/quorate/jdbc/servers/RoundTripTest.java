@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.zaxxer.hikari.HikariConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.dialect.support.Queries;
@@ -9,6 +10,7 @@ import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -33,25 +35,16 @@ class RoundTripTest {
   @MethodSource("listCases")
   void singleRowUpdateTakesDocumentedCount(Engine engine, boolean isPoolAutoCommit)
       throws Exception {
-    ScratchDatabase database = new ScratchDatabase(engine);
-    database.execute(
-        "CREATE TABLE stock (id BIGINT PRIMARY KEY, quantity INT, note VARCHAR(20))",
-        "INSERT INTO stock VALUES (1, 1000, 'a')");
-    int port = engine.getServer().getPort();
-    try (RoundTripCounter counter = new RoundTripCounter(port);
+    try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
         WrappedDatabase wrapped =
-            new WrappedDatabase(
-                database,
-                pool -> {
-                  pool.setJdbcUrl(database.getUrl().replace(":" + port, ":" + counter.getPort()));
-                  pool.setAutoCommit(isPoolAutoCommit);
-                },
-                DataSourceOptions.builder().setPhaseTwoDataSource(database.createDataSource("")))) {
-      // Leaving autocommit mode costs a round trip. Only MariaDB's driver notices a merged commit.
+            wrapDatabase(engine, counter, pool -> pool.setAutoCommit(isPoolAutoCommit))) {
+      // Connector/J commits again after a merged commit, unless SQL has begun the transaction.
       int expectedCount =
-          engine.isMysqlFamily()
-              ? 4 + (isPoolAutoCommit ? 1 : 0) - (engine.usesConnectorJ() ? 0 : 1)
-              : 4;
+          switch (engine) {
+            case MARIADB -> isPoolAutoCommit ? 4 : 3;
+            case MYSQL -> isPoolAutoCommit ? 4 : 5;
+            default -> 4;
+          };
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
           .isEqualTo(expectedCount);
       boolean defersWrite = engine.getDialectName().equals("mariadb");
@@ -59,16 +52,65 @@ class RoundTripTest {
           .isEqualTo(expectedCount - (defersWrite ? 1 : 0));
       ConnectionAction read = connection -> Queries.executeSql(connection, READ);
       assertThat(countRoundTrips(wrapped, counter, true, read))
-          .isEqualTo(engine.isMysqlFamily() && isPoolAutoCommit ? 4 : 3);
-      // The verification of the written table covers the read.
+          .isEqualTo(engine.isMysqlFamily() && !isPoolAutoCommit ? 3 : 4);
+      // The read locks its table first, and the driver begins the transaction.
       ConnectionAction readAndUpdate =
           connection -> {
             read.runAction(connection);
             UPDATE.execute(connection);
           };
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
-          .isEqualTo(expectedCount + 1);
+          .isEqualTo(
+              switch (engine) {
+                case POSTGRESQL -> 6;
+                default ->
+                    5
+                        + (isPoolAutoCommit ? 1 : 0)
+                        + (engine.usesConnectorJ() ? 1 : 0)
+                        + (engine.isMysql() ? 1 : 0);
+              });
     }
+  }
+
+  /** Such a driver could move the next statement to a session in autocommit mode. */
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listMysqlFamily")
+  void driverThatCanReconnectBeginsTransactionItself(Engine engine) throws Exception {
+    List<Consumer<HikariConfig>> settings = new ArrayList<>();
+    settings.add(
+        pool ->
+            pool.setJdbcUrl(
+                pool.getJdbcUrl()
+                    .replaceFirst("//([^/]+)", "//$1,$1")
+                    .replace("jdbc:mariadb:", "jdbc:mariadb:sequential:")));
+    if (engine.usesConnectorJ()) {
+      settings.add(pool -> pool.addDataSourceProperty("autoReconnect", "true"));
+    }
+    for (Consumer<HikariConfig> setting : settings) {
+      try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
+          WrappedDatabase wrapped = wrapDatabase(engine, counter, setting)) {
+        assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
+            .isEqualTo(4 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
+      }
+    }
+  }
+
+  private static WrappedDatabase wrapDatabase(
+      Engine engine, RoundTripCounter counter, Consumer<HikariConfig> poolSettings)
+      throws Exception {
+    ScratchDatabase database = new ScratchDatabase(engine);
+    database.execute(
+        "CREATE TABLE stock (id BIGINT PRIMARY KEY, quantity INT, note VARCHAR(20))",
+        "INSERT INTO stock VALUES (1, 1000, 'a')");
+    String url =
+        database.getUrl().replace(":" + engine.getServer().getPort(), ":" + counter.getPort());
+    return new WrappedDatabase(
+        database,
+        pool -> {
+          pool.setJdbcUrl(url);
+          poolSettings.accept(pool);
+        },
+        DataSourceOptions.builder().setPhaseTwoDataSource(database.createDataSource("")));
   }
 
   /** The minimum excludes catalog queries and the pool's validation of an idle connection. */

@@ -41,7 +41,7 @@ final class MysqlDialect implements Dialect {
   private final ServerSettings settings;
   private final SqlSyntax syntax;
   private final MysqlCatalog catalog;
-  private final StoredCode storedCode = new MysqlStoredCode();
+  private final StoredCode storedCode;
   private final DefinitionProbes probes;
   private final String insertUndoPrefix;
 
@@ -49,6 +49,7 @@ final class MysqlDialect implements Dialect {
     this.settings = settings;
     syntax = settings.getSyntax();
     catalog = new MysqlCatalog(settings);
+    storedCode = new MysqlStoredCode(settings);
     probes = new MysqlProbes(settings);
     insertUndoPrefix =
         settings.isMariadb()

@@ -10,12 +10,22 @@ public final class MysqlDialectProvider extends MysqlFamilyProvider {
 
   /**
    * MySQL has no sequences, and an auto-increment value replaces the {@code LAST_INSERT_ID()} that
-   * the application may read next. The procedure restores it within the same round trip, in which
-   * it also runs the probes of the written tables.
+   * the application may read next. The undo procedure restores it within the same round trip, in
+   * which it also runs the probes of the written tables. The other procedure merges a probe with
+   * the start of the transaction.
    */
   @Override
   public List<String> getSchemaStatements() {
     return List.of(
+        """
+        CREATE PROCEDURE IF NOT EXISTS quorate_begin_branch(probe_mask BIGINT)
+        READS SQL DATA SQL SECURITY INVOKER
+        BEGIN
+          SET autocommit = 0;
+          %s
+        END\
+        """
+            .formatted(MysqlProbes.formatMaskDispatch("probe_mask")),
         """
         CREATE PROCEDURE IF NOT EXISTS quorate_insert_undo(
           new_transaction_id BIGINT, new_branch_id BIGINT, new_payload LONGBLOB,

@@ -1,10 +1,12 @@
 package dev.quorate.jdbc.dialect.mysql;
 
 import dev.quorate.jdbc.dialect.DefinitionProbes;
+import dev.quorate.jdbc.dialect.SqlExecutor;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -26,7 +28,11 @@ final class MysqlProbes implements DefinitionProbes {
   /** MySQL's procedure cannot compute a statement's name, so it lists this many. */
   private static final int MASK_PROBE_COUNT = 32;
 
+  /** ER_SP_DOES_NOT_EXIST and ER_PROCACCESS_DENIED_ERROR. */
+  private static final Set<Integer> UNAVAILABLE_PROCEDURE_ERRORS = Set.of(1305, 1370);
+
   private final ServerSettings settings;
+  private volatile boolean hasBeginProcedure = true;
 
   MysqlProbes(ServerSettings settings) {
     this.settings = settings;
@@ -77,8 +83,8 @@ final class MysqlProbes implements DefinitionProbes {
       throws SQLException {
     // A probe that precedes a write takes its metadata lock; an upgrade would deadlock with DDL.
     String probe =
-        "DO '' COLLATE `binary`, (SELECT 1 FROM %s WHERE FALSE%s)"
-            .formatted(MysqlDialect.quoteTableName(table), canPrecedeQuery() ? " FOR UPDATE" : "");
+        "DO '' COLLATE `binary`, (SELECT 1 FROM %s WHERE FALSE FOR UPDATE)"
+            .formatted(MysqlDialect.quoteTableName(table));
     Queries.executeSql(
         connection,
         "SET @quorate_collation = @@collation_connection, collation_connection = 'binary'");
@@ -92,14 +98,49 @@ final class MysqlProbes implements DefinitionProbes {
   }
 
   @Override
-  public void runChecks(Connection connection, Checks checks) throws SQLException {
+  public void runChecks(SqlExecutor executor, Checks checks) throws SQLException {
     if (settings.isMariadb()) {
-      Queries.executeSql(connection, beginCompoundStatement("", checks).append("END").toString());
+      executor.executeSql(beginCompoundStatement("", checks).append("END").toString());
       return;
     }
     for (int number : checks.probeNumbers()) {
-      Queries.executeSql(connection, "EXECUTE " + NAME_PREFIX + number);
+      executor.executeSql("EXECUTE " + NAME_PREFIX + number);
     }
+  }
+
+  /** MariaDB with its own driver would gain nothing for an update. */
+  @Override
+  public boolean canBeginTransaction(int probeNumber) {
+    return settings.keepsServerSession()
+        && (settings.isMariadb()
+            ? !settings.usesMariadbDriver()
+            : hasBeginProcedure && probeNumber < MASK_PROBE_COUNT);
+  }
+
+  /** MySQL never commits a transaction whose SET autocommit statement has also read a table. */
+  @Override
+  public String formatBegin(int probeNumber) {
+    return settings.isMariadb()
+        ? "BEGIN NOT ATOMIC SET autocommit = 0; EXECUTE " + NAME_PREFIX + probeNumber + "; END"
+        : "CALL "
+            + MysqlDialect.quoteName(settings.homeSchema())
+            + ".quorate_begin_branch("
+            + (1L << probeNumber)
+            + ")";
+  }
+
+  @Override
+  public boolean recordBeginFailure(SQLException failure) {
+    if (UNAVAILABLE_PROCEDURE_ERRORS.contains(failure.getErrorCode())) {
+      hasBeginProcedure = false;
+      return true;
+    }
+    return isCheckFailure(failure);
+  }
+
+  @Override
+  public String getCommitSql() {
+    return "SET autocommit = 1";
   }
 
   /** MySQL has no compound statement outside a stored program. */

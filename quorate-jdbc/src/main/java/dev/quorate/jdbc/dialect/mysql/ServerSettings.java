@@ -21,7 +21,8 @@ record ServerSettings(
     boolean hasCaseSensitiveTableNames,
     long maxPacketBytes,
     boolean rollsBackOnLockTimeout,
-    boolean usesMariadbDriver) {
+    boolean usesMariadbDriver,
+    boolean keepsServerSession) {
 
   /** They change the grammar, or keep a stored value from matching itself. */
   private static final List<String> UNSUPPORTED_SQL_MODES =
@@ -30,6 +31,7 @@ record ServerSettings(
   static ServerSettings readSettings(ServerProduct product, Connection connection)
       throws SQLException {
     boolean usesMariadbDriver = connection.getMetaData().getDriverName().contains("MariaDB");
+    boolean keepsServerSession = Drivers.keepsServerSession(connection);
     ServerSettings settings =
         Queries.queryRows(
                 connection,
@@ -44,7 +46,8 @@ record ServerSettings(
                         row.getInt(3) == 0,
                         row.getLong(4),
                         row.getBoolean(5),
-                        usesMariadbDriver))
+                        usesMariadbDriver,
+                        keepsServerSession))
             .get(0);
     if (settings.homeSchema.isEmpty()) {
       throw new SQLException(

@@ -171,7 +171,7 @@ final class PostgresqlCatalog {
     }
     String oid = relations.get(0).oid();
     // Read first, so that DDL during the other queries makes the condition false.
-    ValidityCondition validity = ValidityCondition.readCondition(connection, oid);
+    PostgresqlValidity validity = PostgresqlValidity.readCondition(connection, oid);
     Map<String, Column> columns = new LinkedHashMap<>();
     readAttributes(connection, oid).forEach(column -> columns.put(column.name(), column));
     List<String> primaryKey = List.of();
@@ -196,7 +196,7 @@ final class PostgresqlCatalog {
             relations.get(0).refusalReason(),
             null,
             validity.writingDefaultFunctions(),
-            validity.sql(),
+            validity,
             null));
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.ValidityCondition;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,11 +10,21 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An SQL condition that is false once DDL has changed what a write to a table does.
+ * A fingerprint of a table's rows in {@code pg_catalog}.
  *
+ * @param tableSql the table's quoted and qualified name
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  */
-record ValidityCondition(String sql, List<String> writingDefaultFunctions) {
+record PostgresqlValidity(
+    String oid,
+    String tableSql,
+    String sql,
+    boolean isProtectedByLock,
+    List<String> writingDefaultFunctions)
+    implements ValidityCondition {
+  /** SQL has no statement that raises an error, so the check casts this text to a number. */
+  private static final String FAILURE_TEXT = "quorate_definition_has_changed";
+
   /** A foreign key counts by the internal triggers on both of its tables. */
   private static final String FINGERPRINT_SQL =
       """
@@ -53,16 +64,21 @@ record ValidityCondition(String sql, List<String> writingDefaultFunctions) {
 
   private record Dependency(String condition, @Nullable String writingFunction) {}
 
-  static ValidityCondition readCondition(Connection connection, String oid) throws SQLException {
+  static PostgresqlValidity readCondition(Connection connection, String oid) throws SQLException {
     List<String> partitionOids =
         Queries.queryStrings(
             connection, "SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid))", oid);
-    String nameLiteral =
-        Queries.queryString(
+    List<String> names =
+        Queries.queryStrings(
             connection,
-            "SELECT quote_literal(format('%s.%I', CAST(relnamespace AS regnamespace), relname))"
-                + " FROM pg_class WHERE oid = CAST(? AS oid)",
+            """
+            SELECT unnest(ARRAY[name, quote_literal(name)])
+            FROM pg_class, format('%s.%I', CAST(relnamespace AS regnamespace), relname) AS name
+            WHERE oid = CAST(? AS oid)
+            """,
             oid);
+    String tableSql = names.get(0);
+    String nameLiteral = names.get(1);
     String fingerprint =
         (FINGERPRINT_SQL + (partitionOids.isEmpty() ? "" : PARTITION_FINGERPRINT_SQL))
             .formatted(
@@ -80,8 +96,34 @@ record ValidityCondition(String sql, List<String> writingDefaultFunctions) {
                     row.getString(4)),
             oid,
             oid);
-    return new ValidityCondition(
+    return new PostgresqlValidity(
+        oid,
+        tableSql,
         condition + dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
+        dependencies.isEmpty() && partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList());
+  }
+
+  @Override
+  public String formatSql(boolean isUnqualified) {
+    return isUnqualified ? sql + " AND (SELECT pg_catalog.pg_table_is_visible(" + oid + "))" : sql;
+  }
+
+  /** As a separate statement, the query takes its snapshot after the wait for the lock. */
+  @Override
+  public List<String> formatCheckStatements(boolean isUnqualified) {
+    return List.of(
+        "LOCK TABLE " + tableSql + " IN ROW EXCLUSIVE MODE",
+        "SELECT CAST(CASE WHEN "
+            + formatSql(isUnqualified)
+            + " THEN '1' ELSE '"
+            + FAILURE_TEXT
+            + "' END AS integer)");
+  }
+
+  @Override
+  public boolean isCheckFailure(SQLException failure) {
+    return "22P02".equals(failure.getSQLState())
+        && String.valueOf(failure.getMessage()).contains(FAILURE_TEXT);
   }
 }

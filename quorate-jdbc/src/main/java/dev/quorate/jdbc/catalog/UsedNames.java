@@ -1,0 +1,13 @@
+package dev.quorate.jdbc.catalog;
+
+import dev.quorate.jdbc.sql.FunctionCalls.Call;
+import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
+import java.util.List;
+
+/**
+ * The names through which the statement {@code sql} can reach a stored function.
+ *
+ * @param relations the tables and views that it reads, except for the table that it writes
+ */
+public record UsedNames(
+    String namespace, String sql, List<Call> calls, List<RelationName> relations) {}

@@ -1,0 +1,230 @@
+package dev.quorate.jdbc.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.dialect.DefinitionProbes;
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.dialect.ValidityCondition;
+import dev.quorate.jdbc.session.PreparedProbes.Probe;
+import dev.quorate.jdbc.session.Session.ResultReader;
+import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks a table against DDL and verifies its cached definition before a branch writes to it,
+ * because no rollback reverts what a new trigger does outside the transaction. The check travels
+ * with the session's next statement where possible. See journal/definition-changes.md.
+ */
+@SuppressWarnings("ReferenceEquality") // Two generations of one table's definition are distinct.
+public final class DefinitionLocks {
+  private static final int MAX_PROBE_ATTEMPT_COUNT = 3;
+
+  /** A name as a statement in {@code namespace} has written it. */
+  public record Spelling(String namespace, RelationName name) {}
+
+  /** {@code outsideReader} is null unless the transaction's snapshot can hide DDL. */
+  private record ScheduledCheck(TableMetadata table, @Nullable CatalogReader outsideReader) {}
+
+  private record Target(TableMetadata table, Spelling spelling) {}
+
+  /** Sends {@code checks}, alone or ahead of a query. */
+  @FunctionalInterface
+  private interface CheckSender<C, T extends @Nullable Object> {
+    T sendChecks(C checks) throws SQLException;
+  }
+
+  private final Session session;
+  private final @Nullable DefinitionProbes probes;
+  private final List<TableMetadata> verifiedTables = new ArrayList<>(0);
+  private final List<Spelling> readTables = new ArrayList<>(0);
+  private final List<Spelling> unverifiedNames = new ArrayList<>(0);
+  private @Nullable ScheduledCheck scheduledCheck;
+  private @Nullable Target unqualifiedTarget;
+
+  DefinitionLocks(Session session, @Nullable DefinitionProbes probes) {
+    this.session = session;
+    this.probes = probes;
+  }
+
+  /** Returns the modifiable list of names that are locked and known to denote no view. */
+  public List<Spelling> getReadTables() {
+    return readTables;
+  }
+
+  /** Returns the modifiable list of names that were read and that a new view could take over. */
+  public List<Spelling> getUnverifiedNames() {
+    return unverifiedNames;
+  }
+
+  /** Makes the session check {@code table} before its next statement, unless that is redundant. */
+  public void scheduleCheck(TableMetadata table, SessionSupplier sessions) throws SQLException {
+    ValidityCondition condition = table.validityCondition();
+    boolean isDue =
+        condition == null
+            ? table.version() != null && !isVerified(table)
+            : !condition.isProtectedByLock() || !isVerified(table);
+    scheduledCheck = isDue ? new ScheduledCheck(table, sessions.findOutsideReader()) : null;
+  }
+
+  /** Notes the table that the current statement writes, and its name there. */
+  public void setTarget(TableMetadata table, Spelling spelling) {
+    unqualifiedTarget = spelling.name.schema() == null ? new Target(table, spelling) : null;
+  }
+
+  /** Returns whether a new table in another schema could receive the current write. */
+  public boolean isUnqualified(TableMetadata table) {
+    return unqualifiedTarget != null && unqualifiedTarget.table == table;
+  }
+
+  /** Notes that the current write has confirmed the meaning of its table's name. */
+  void recordValidTarget() {
+    if (unqualifiedTarget != null) {
+      unverifiedNames.remove(unqualifiedTarget.spelling);
+    }
+  }
+
+  /** Leaves a check that has not run to the commit, which runs it before a deferred write. */
+  public void endStatement() {
+    scheduledCheck = null;
+    unqualifiedTarget = null;
+  }
+
+  /** Begins the transaction by the probe of {@code table}, if that saves a round trip. */
+  public void beginWithProbe(TableMetadata table) throws SQLException {
+    if (probes == null || !session.commitsByAutoCommit()) {
+      return;
+    }
+    Probe probe = session.getWrittenTables().getCurrentProbe(table, null);
+    if (!probes.canBeginTransaction(probe.number)) {
+      return;
+    }
+    try {
+      session.beginWithSql(probes.formatBegin(probe.number));
+      verifiedTables.add(table);
+    } catch (SQLException failure) {
+      if (!probes.recordBeginFailure(failure)) {
+        throw failure;
+      }
+      probe.signature = null;
+      session.getWrittenTables().ensureProbe(table);
+    }
+  }
+
+  /** Follows a rollback to a savepoint, which can release locks. */
+  public void clearLocks() {
+    verifiedTables.clear();
+    readTables.clear();
+    endStatement();
+  }
+
+  void endTransaction() {
+    clearLocks();
+    unverifiedNames.clear();
+  }
+
+  boolean isVerified(TableMetadata table) {
+    for (TableMetadata verified : verifiedTables) {
+      if (verified == table) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a check is scheduled and {@link #runCheckedQuery} can send it. */
+  boolean canPrecedeQuery(boolean isWrite) {
+    if (scheduledCheck == null) {
+      return false;
+    } else if (probes == null) {
+      return !isWrite || scheduledCheck.outsideReader == null;
+    }
+    // The timeout that a driver sets does not apply inside a compound statement.
+    return probes.canPrecedeQuery() && !isWrite && !session.hasQueryTimeout();
+  }
+
+  /** Runs the scheduled check and {@code sql} in one round trip. */
+  <T extends @Nullable Object> T runCheckedQuery(SqlBuilder sql, ResultReader<T> reader)
+      throws SQLException {
+    if (probes == null) {
+      return checkCondition(
+          statements -> {
+            String text = String.join("; ", statements) + "; " + sql.getText();
+            return session.readResult(
+                new SqlBuilder(text).addBindings(sql), statements.size(), reader);
+          });
+    }
+    return checkProbe(
+        probes,
+        checks -> {
+          String text = probes.formatCheckedQuery(checks, sql.getText());
+          return session.readResult(new SqlBuilder(text).addBindings(sql), 0, reader);
+        });
+  }
+
+  /** Runs the scheduled check, if any, in a round trip of its own. */
+  void runScheduledCheck() throws SQLException {
+    if (scheduledCheck == null) {
+      return;
+    }
+    if (probes == null) {
+      checkCondition(statements -> session.executeSql(String.join("; ", statements)));
+    } else {
+      checkProbe(
+          probes,
+          checks -> {
+            probes.runChecks(session, checks);
+            return true;
+          });
+    }
+  }
+
+  private <T extends @Nullable Object> T checkCondition(CheckSender<List<String>, T> sender)
+      throws SQLException {
+    ScheduledCheck check = takeScheduledCheck();
+    ValidityCondition condition = requireNonNull(check.table.validityCondition());
+    try {
+      T result = sender.sendChecks(condition.formatCheckStatements(isUnqualified(check.table)));
+      if (check.outsideReader != null) {
+        session.getWrittenTables().verifyCondition(check.table, check.outsideReader);
+      }
+      if (condition.isProtectedByLock()) {
+        verifiedTables.add(check.table);
+      }
+      return result;
+    } catch (SQLException failure) {
+      throw condition.isCheckFailure(failure)
+          ? new StaleSchemaException(check.table.name())
+          : failure;
+    }
+  }
+
+  /** Sends the probe again if it has failed although the definition is unchanged. */
+  private <T extends @Nullable Object> T checkProbe(
+      DefinitionProbes probes, CheckSender<Checks, T> sender) throws SQLException {
+    ScheduledCheck check = takeScheduledCheck();
+    for (int attemptCount = 0; attemptCount < MAX_PROBE_ATTEMPT_COUNT; attemptCount++) {
+      Probe probe = session.getWrittenTables().getCurrentProbe(check.table, check.outsideReader);
+      try {
+        T result = sender.sendChecks(new Checks(List.of(probe.number), List.of()));
+        verifiedTables.add(check.table);
+        return result;
+      } catch (SQLException failure) {
+        if (!probes.isCheckFailure(failure)) {
+          throw failure;
+        }
+        probe.signature = null;
+      }
+    }
+    throw new StaleSchemaException(check.table.name());
+  }
+
+  private ScheduledCheck takeScheduledCheck() {
+    ScheduledCheck check = requireNonNull(scheduledCheck);
+    scheduledCheck = null;
+    return check;
+  }
+}
