@@ -40,6 +40,6 @@ A search for repeated lines found almost nothing. The real duplicates did the sa
 | Job | Copies | Decision |
 |---|---|---|
 | Typed TOML fields | Client, test kit | Merged into `TomlTable`. The workload's ranges, its second job, moved to `RangeFields`. All 15 workload files parse to the same values |
-| TOML as records | Server | Retained. It also writes files, and the server must not depend on the client. Sharing it would need a new module |
+| TOML as records | Server | Retained. It also writes files, and the server must not depend on the client. Parsing and its errors were later merged into `TomlReader`, in the protocol module |
 | TLS credentials | Client, server | Retained. The client uses Netty's builder and ships no Bouncy Castle; the server needs the chain for roles, expiry and its own authority |
 | Parsing `host:port` | Client, server | Merged into `AddressSyntax`. The two grammars differed: only the server accepted a hyphen in an IPv6 zone |

@@ -1,13 +1,8 @@
 package dev.quorate.client.toml;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
+import dev.quorate.protocol.toml.TomlReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,8 +17,6 @@ import java.util.function.Function;
  * full path of the field.
  */
 public final class TomlTable {
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
-
   private final JsonNode node;
   private final String path;
 
@@ -34,37 +27,12 @@ public final class TomlTable {
 
   /** Returns what {@code parser} makes of the root table of {@code file}. Errors name the file. */
   public static <T> T readFile(Path file, Function<TomlTable, T> parser) {
-    String toml = readText(file);
-    try {
-      return parser.apply(parseDocument(toml));
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
-    }
-  }
-
-  /** Returns the content of {@code file} without parsing it. Errors name the file. */
-  public static String readText(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (NoSuchFileException e) {
-      throw new IllegalArgumentException(file + ": the file does not exist", e);
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException(file + ": the file is not UTF-8 text", e);
-    } catch (IOException e) {
-      throw new IllegalArgumentException(file + ": the file is not readable: " + e, e);
-    }
+    return TomlReader.readFile(file, root -> parser.apply(new TomlTable(root, "")));
   }
 
   /** Parses a TOML document and returns its root table. */
   public static TomlTable parseDocument(String toml) {
-    try {
-      String text = toml.startsWith(BYTE_ORDER_MARK) ? toml.substring(1) : toml;
-      return new TomlTable(new TomlMapper().readTree(text), "");
-    } catch (JsonProcessingException e) {
-      String position = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-      throw new IllegalArgumentException(
-          "invalid TOML" + position + ": " + e.getOriginalMessage(), e);
-    }
+    return new TomlTable(TomlReader.parseDocument(toml), "");
   }
 
   /** Returns the spelling of {@code constant} in files and reports. */

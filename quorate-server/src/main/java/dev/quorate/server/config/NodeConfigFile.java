@@ -14,7 +14,7 @@ import java.util.Map;
 public final class NodeConfigFile {
   /** The tables whose fields are all optional. */
   private static final ObjectNode DEFAULT_TABLES =
-      StrictToml.convertToTable(
+      TomlRecords.convertToTable(
           Map.of(
               "runtime",
               RuntimeConfig.DEFAULTS,
@@ -29,13 +29,13 @@ public final class NodeConfigFile {
 
   /** Reads {@code file}. Relative paths in it are relative to the directory that contains it. */
   public static NodeConfig read(Path file) throws ConfigException {
-    return StrictToml.read(file, DEFAULT_TABLES, NodeConfig.class)
+    return TomlRecords.read(file, DEFAULT_TABLES, NodeConfig.class)
         .resolveAgainst(file.toAbsolutePath().resolveSibling(""));
   }
 
   /** Writes {@code config} without the settings that are at their defaults. */
   public static void write(NodeConfig config, Path file) throws IOException {
-    ObjectNode table = StrictToml.convertToTable(config);
+    ObjectNode table = TomlRecords.convertToTable(config);
     for (Map.Entry<String, JsonNode> defaults : DEFAULT_TABLES.properties()) {
       ObjectNode settings = table.withObjectProperty(defaults.getKey());
       settings
@@ -43,6 +43,6 @@ public final class NodeConfigFile {
           .removeIf(
               setting -> setting.getValue().equals(defaults.getValue().get(setting.getKey())));
     }
-    Files.writeString(file, StrictToml.format(table));
+    Files.writeString(file, TomlRecords.format(table));
   }
 }

@@ -1,6 +1,6 @@
 package dev.quorate.testkit.workload;
 
-import dev.quorate.client.toml.TomlTable;
+import dev.quorate.protocol.toml.TomlReader;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ public record WorkloadSource(
 
   /** Returns the text of {@code file}, or throws {@link IllegalArgumentException}. */
   public static String readText(Path file) {
-    return TomlTable.readText(file);
+    return TomlReader.readText(file);
   }
 
   /** Parses, validates and scales the workload, or throws {@link IllegalArgumentException}. */

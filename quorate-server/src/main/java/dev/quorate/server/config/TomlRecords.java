@@ -13,13 +13,10 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import java.io.IOException;
+import dev.quorate.protocol.toml.TomlReader;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -32,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Maps TOML to records with snake_case field names. An unknown field is an error, and so is a
  * missing one unless it has a default or its component is {@link Nullable}.
  */
-final class StrictToml {
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
+final class TomlRecords {
   private static final PropertyNamingStrategies.SnakeCaseStrategy SNAKE_CASE =
       new PropertyNamingStrategies.SnakeCaseStrategy();
   private static final TomlMapper MAPPER =
@@ -49,7 +45,7 @@ final class StrictToml {
                   .addDeserializer(Duration.class, new DurationText.Deserializer()))
           .build();
 
-  private StrictToml() {}
+  private TomlRecords() {}
 
   static ObjectNode convertToTable(Object value) {
     return MAPPER.valueToTree(value);
@@ -59,14 +55,9 @@ final class StrictToml {
   static <T extends Record> T read(Path file, ObjectNode defaults, Class<T> type)
       throws ConfigException {
     try {
-      String text = Files.readString(file);
-      ObjectNode table =
-          (ObjectNode) MAPPER.readTree(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
-      addDefaults(table, defaults);
-      checkFields(table, type, "");
-      return MAPPER.treeToValue(table, type);
-    } catch (IOException | IllegalArgumentException failure) {
-      throw new ConfigException(file + ": " + describeFailure(failure), failure);
+      return TomlReader.readFile(file, table -> convertToRecord(table, defaults, type));
+    } catch (IllegalArgumentException failure) {
+      throw new ConfigException(String.valueOf(failure.getMessage()), failure);
     }
   }
 
@@ -75,6 +66,16 @@ final class StrictToml {
     StringBuilder text = new StringBuilder();
     appendTable(text, table, "");
     return text.toString();
+  }
+
+  private static <T> T convertToRecord(ObjectNode table, ObjectNode defaults, Class<T> type) {
+    addDefaults(table, defaults);
+    checkFields(table, type, "");
+    try {
+      return MAPPER.treeToValue(table, type);
+    } catch (JsonProcessingException failure) {
+      throw new IllegalArgumentException(describeFailure(failure), failure);
+    }
   }
 
   private static void appendTable(StringBuilder text, JsonNode table, String prefix) {
@@ -130,18 +131,13 @@ final class StrictToml {
     }
   }
 
-  private static String describeFailure(Exception failure) {
+  private static String describeFailure(JsonProcessingException failure) {
     return switch (failure) {
-      case NoSuchFileException _ -> "the file does not exist";
-      case CharacterCodingException _ -> "the file is not UTF-8 text";
       case MismatchedInputException mismatch ->
           describePath(mismatch) + "expected " + describeType(mismatch.getTargetType());
       case JsonMappingException invalid when invalid.getCause() != null ->
           describePath(invalid) + renameFields(invalid);
-      case JsonProcessingException syntax when syntax.getLocation() != null ->
-          "line " + syntax.getLocation().getLineNr() + ": " + syntax.getOriginalMessage();
-      case IllegalArgumentException invalid -> String.valueOf(invalid.getMessage());
-      default -> failure.toString();
+      default -> failure.getOriginalMessage();
     };
   }
 
