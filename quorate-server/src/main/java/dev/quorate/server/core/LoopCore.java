@@ -122,6 +122,7 @@ public final class LoopCore {
           handleMessageToLeader(toLeader);
         }
       }
+      case PeerMessage.Relay relay -> router.forwardToLeader(relay.message());
       case PeerMessage.Gossip gossip -> router.handleGossip(gossip);
     }
   }

@@ -18,6 +18,9 @@ public interface LoopRuntime extends Executor {
   /** Writes the messages given to {@link #sendToNode} now, instead of at the end of the turn. */
   void flushPeerMessages();
 
+  /** Returns whether recent messages from this loop to {@code nodeId} seem to be lost. */
+  boolean isLinkFailing(int nodeId);
+
   /**
    * Delivers {@code messages} to {@link LoopCore#handleMessage} on a loop of this node, which may
    * be this one. They may be dropped if that loop has fallen far behind.

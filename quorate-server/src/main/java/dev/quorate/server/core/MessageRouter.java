@@ -52,9 +52,28 @@ final class MessageRouter {
     }
   }
 
-  /** Drops the message if no leader is known; the sender retransmits when one is announced. */
+  /**
+   * Drops the message if no leader is known; the sender retransmits when one is announced. Two
+   * leaders with a failed link between them both keep their quorums, so a third node relays a copy.
+   */
   void sendToLeader(int groupId, byte[] payload) {
-    PeerMessage message = new PeerMessage.ToLeader(nodeId, groupId, payload);
+    PeerMessage.ToLeader message = new PeerMessage.ToLeader(nodeId, groupId, payload);
+    forwardToLeader(message);
+    RouteRecord route = directory.getRoute(groupId);
+    if (runtime.isLinkFailing(route.getLeaderNodeId())) {
+      route.getMemberNodeIdsList().stream()
+          .filter(memberId -> memberId != nodeId && !runtime.isLinkFailing(memberId))
+          .findFirst()
+          .ifPresent(memberId -> sendToNode(memberId, new PeerMessage.Relay(message)));
+    }
+  }
+
+  /** Uses the direct link only, so a message is relayed at most once. */
+  void forwardToLeader(PeerMessage.ToLeader message) {
+    int groupId = message.groupId();
+    if (!layout.containsGroup(groupId)) {
+      return;
+    }
     int leaderNodeId = directory.getRoute(groupId).getLeaderNodeId();
     if (leaderNodeId == nodeId) {
       sendToOwningLoop(groupId, message);

@@ -25,6 +25,14 @@ public sealed interface PeerMessage {
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies the payload, or compares messages.
   record ToLeader(int senderNodeId, int groupId, byte[] payload) implements PeerMessage {}
 
+  /** Asks the recipient to forward {@code message} to a leader that its sender cannot reach. */
+  record Relay(ToLeader message) implements PeerMessage {
+    @Override
+    public int senderNodeId() {
+      return message.senderNodeId();
+    }
+  }
+
   /** Addresses and leaders, for every loop of the recipient. */
   record Gossip(int senderNodeId, Directory directory) implements PeerMessage {}
 }

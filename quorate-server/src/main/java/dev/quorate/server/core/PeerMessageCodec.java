@@ -14,6 +14,7 @@ public final class PeerMessageCodec {
   private static final byte RAFT = 1;
   private static final byte TO_LEADER = 2;
   private static final byte GOSSIP = 3;
+  private static final byte RELAY = 4;
 
   private PeerMessageCodec() {}
 
@@ -22,6 +23,7 @@ public final class PeerMessageCodec {
         + switch (message) {
           case PeerMessage.Raft raft -> MessageCodec.getEncodedSize(raft.message());
           case PeerMessage.ToLeader toLeader -> Integer.BYTES + toLeader.payload().length;
+          case PeerMessage.Relay relay -> Integer.BYTES + relay.message().payload().length;
           case PeerMessage.Gossip gossip -> gossip.directory().getSerializedSize();
         };
   }
@@ -32,6 +34,8 @@ public final class PeerMessageCodec {
       case PeerMessage.Raft raft -> MessageCodec.encode(raft.message(), output.put(RAFT));
       case PeerMessage.ToLeader toLeader ->
           output.put(TO_LEADER).putInt(toLeader.groupId()).put(toLeader.payload());
+      case PeerMessage.Relay relay ->
+          output.put(RELAY).putInt(relay.message().groupId()).put(relay.message().payload());
       case PeerMessage.Gossip gossip -> output.put(GOSSIP).put(gossip.directory().toByteArray());
     }
   }
@@ -43,6 +47,9 @@ public final class PeerMessageCodec {
       return switch (type) {
         case RAFT -> decodeRaftMessage(senderNodeId, frame);
         case TO_LEADER -> new PeerMessage.ToLeader(senderNodeId, frame.getInt(), readRest(frame));
+        case RELAY ->
+            new PeerMessage.Relay(
+                new PeerMessage.ToLeader(senderNodeId, frame.getInt(), readRest(frame)));
         case GOSSIP -> new PeerMessage.Gossip(senderNodeId, Directory.parseFrom(frame));
         default -> throw new IOException("Peer message has the unknown type " + type);
       };

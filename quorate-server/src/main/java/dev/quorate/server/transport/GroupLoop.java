@@ -91,6 +91,12 @@ final class GroupLoop implements LoopRuntime {
   }
 
   @Override
+  public boolean isLinkFailing(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link != null && link.isFailing();
+  }
+
+  @Override
   public void sendToLoop(int targetLoopIndex, List<PeerMessage> messages) {
     GroupLoop target = loopsByIndex.apply(targetLoopIndex);
     if (target.mailboxBatchCount.get() < MAX_MAILBOX_BATCH_COUNT) {

@@ -31,6 +31,12 @@ import org.slf4j.LoggerFactory;
 final class PeerLink implements FrameListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final long RESPONSE_TIMEOUT_MS = 2_000;
+
+  /**
+   * The peer acknowledges at each of its timeout checks, so this is two missed acknowledgements.
+   */
+  private static final long SUSPICION_TIMEOUT_MS = 2 * EventLoop.TIMEOUT_CHECK_INTERVAL_MS;
+
   private static final long RECONNECT_DELAY_MS = 50;
   private static final long REFUSED_RECONNECT_DELAY_MS = 1_000;
   private static final int MAX_QUEUED_BYTES = 1 << 20;
@@ -57,6 +63,7 @@ final class PeerLink implements FrameListener {
   private long waitingSinceMs = NOT_WAITING;
   private long lastResponseMs;
   private long reconnectDelayMs;
+  private boolean hasConnectionFailed;
   private String reportedFailure = "";
 
   /** {@code disconnectionHandler} runs when an established connection ends unexpectedly. */
@@ -75,6 +82,12 @@ final class PeerLink implements FrameListener {
 
   NodeEndpoint getPeer() {
     return peer;
+  }
+
+  /** Returns whether the last connection failed, or the peer's acknowledgement is overdue. */
+  boolean isFailing() {
+    return hasConnectionFailed
+        || waitingSinceMs < EventLoop.getMonotonicTimeMs() - SUSPICION_TIMEOUT_MS;
   }
 
   void sendMessage(PeerMessage message) {
@@ -113,6 +126,7 @@ final class PeerLink implements FrameListener {
       verifyWelcome(Welcome.parseFrom(frame), channel.readIdentity());
       reconnectDelayMs = 0;
       state = State.CONNECTED;
+      hasConnectionFailed = false;
       reportedFailure = "";
       queuedMessages.forEach(this::sendMessage);
       clearQueue();
@@ -231,6 +245,7 @@ final class PeerLink implements FrameListener {
   }
 
   private void handleFailure(String reason) {
+    hasConnectionFailed = true;
     // Every loop has a link to the peer, and one report is enough.
     if (loopIndex == 0 && !reason.equals(reportedFailure)) {
       reportedFailure = reason;

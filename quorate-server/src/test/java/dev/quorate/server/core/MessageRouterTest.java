@@ -111,6 +111,11 @@ class MessageRouterTest {
     public void flushPeerMessages() {}
 
     @Override
+    public boolean isLinkFailing(int nodeId) {
+      return false;
+    }
+
+    @Override
     public void sendToLoop(int loopIndex, List<PeerMessage> messages) {
       messages.forEach(message -> execute(() -> router.handleGossip((PeerMessage.Gossip) message)));
     }

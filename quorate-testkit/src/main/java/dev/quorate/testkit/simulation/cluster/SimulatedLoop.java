@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedLoop implements LoopRuntime {
   private static final long MAX_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+  private static final double LINK_SUSPICION_PROBABILITY = 0.05;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -83,6 +84,12 @@ final class SimulatedLoop implements LoopRuntime {
   @Override
   public void sendToNode(NodeEndpoint node, PeerMessage message) {
     peerFrames.computeIfAbsent(node.id(), absent -> new ArrayList<>()).add(message);
+  }
+
+  /** The answer is only a hint, so it is random, which also relays copies on healthy links. */
+  @Override
+  public boolean isLinkFailing(int nodeId) {
+    return scheduler.drawChance(LINK_SUSPICION_PROBABILITY);
   }
 
   @Override
