@@ -102,7 +102,7 @@ public record ClientConfig(
     private String clientName = "client";
     private @Nullable Tls tls;
     private Duration connectTimeout = Duration.ofSeconds(10);
-    private Duration beginTimeout = Duration.ofMillis(750);
+    private Duration beginTimeout = Duration.ofMillis(700);
     private Duration requestTimeout = Duration.ofSeconds(5);
     private Duration lockWait = Duration.ofSeconds(2);
     private Duration maxBatchDelay = Duration.ofMillis(3);

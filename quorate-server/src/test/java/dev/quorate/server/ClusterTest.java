@@ -16,6 +16,7 @@ import dev.quorate.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,24 @@ class ClusterTest {
       driver.assertAllSettledAsCommitted();
       assertThat(cluster.waitUntil(ClusterTest::hasBalancedLeaders).nodes())
           .allSatisfy(node -> assertThat(node.replicas()).hasSize(3));
+    }
+  }
+
+  @Test
+  void restartedClusterDoesNotMoveLeadersWhileClientsReconnect() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 6)) {
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.killNode(nodeId);
+      }
+      cluster.startNode(1);
+      cluster.startNode(2);
+      cluster.waitUntil(ClusterStatus::isAvailable);
+      long startNanos = System.nanoTime();
+      cluster.startNode(3);
+      cluster.waitUntil(ClusterTest::hasBalancedLeaders);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(5));
     }
   }
 

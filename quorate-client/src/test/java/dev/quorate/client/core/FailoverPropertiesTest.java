@@ -4,6 +4,7 @@ import static dev.quorate.client.core.ClientFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
@@ -76,6 +77,36 @@ class FailoverPropertiesTest {
 
     assertThat(cluster.connections.stream().map(link -> link.hello.getGroupId()).distinct())
         .hasSizeBetween(1, 3);
+  }
+
+  @Property(tries = 50, seed = "6")
+  void clientWaitsInItsPreferredGroupWhileAllNodesAreDown(@ForAll long seed) {
+    beginAndFailLeader(seed, true);
+    cluster.crashNode(2);
+    cluster.crashNode(3);
+
+    assertThat(listGroupsOfRepeatedBegins()).containsOnly(0);
+  }
+
+  @Property(tries = 50, seed = "7")
+  void minorityClientTriesOnlyGroupsThatItsNodeMayLead(@ForAll long seed) {
+    beginAndFailLeader(seed, false);
+    cluster.pauseNode(3);
+    cluster.setLeader(1, 0);
+    cluster.setLeader(4, 0);
+
+    assertThat(listGroupsOfRepeatedBegins()).containsOnly(0);
+  }
+
+  /** Returns the group of each connection that is opened after the first refusal. */
+  private List<Integer> listGroupsOfRepeatedBegins() {
+    for (int attempt = 0; attempt < 8; attempt++) {
+      assertThat(cluster.runUntilDone(client.beginAsync(TIMEOUT))).isCompletedExceptionally();
+      if (attempt == 0) {
+        cluster.connections.clear();
+      }
+    }
+    return cluster.connections.stream().map(link -> link.hello.getGroupId()).toList();
   }
 
   private GlobalTransaction beginAndFailLeader(long seed, boolean isCrash) {
