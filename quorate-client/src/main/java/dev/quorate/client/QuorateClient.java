@@ -9,9 +9,9 @@ import java.util.concurrent.Executor;
 /**
  * A service instance's connection to a cluster. It is thread-safe, and one per process is enough.
  *
- * <p>Every future of this API completes on the client's event loop, so its callbacks must not
- * block. A future fails with the {@link QuorateException} that the blocking form throws. A blocking
- * method called on the event loop throws {@link IllegalStateException}.
+ * <p>Every future of this API has failed already or completes on the client's event loop, so its
+ * callbacks must not block. A future fails with the {@link QuorateException} that the blocking form
+ * throws. A blocking method called on the event loop throws {@link IllegalStateException}.
  */
 public interface QuorateClient extends AutoCloseable {
   /**

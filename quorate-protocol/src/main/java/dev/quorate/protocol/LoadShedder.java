@@ -27,6 +27,9 @@ public final class LoadShedder {
 
   private static final double IDLE_STEP = 0.03;
 
+  /** Longer than a turn of an overloaded loop or a collection pause, which do not end the load. */
+  private static final long IDLE_RESET_MS = 900;
+
   private static final double MAX_STEP = 0.5;
   private static final double MIN_SHARE = 0.02;
 
@@ -40,6 +43,7 @@ public final class LoadShedder {
 
   private final double minRatePerS;
   private long baseDelayMs = INITIAL_BASE_DELAY_MS;
+  private long exemptDelayMs;
   private long windowMinDelayMs;
   private long previousMinDelayMs;
   private long windowEndMs = Long.MIN_VALUE;
@@ -67,11 +71,17 @@ public final class LoadShedder {
     baseDelayMs = Math.min(baseDelayMs, delayMs);
   }
 
+  /** Raises the target by a delay that may have another cause than load. The default is 0. */
+  public void setExemptDelayMs(long exemptDelayMs) {
+    this.exemptDelayMs = exemptDelayMs;
+  }
+
   /** Returns whether a new transaction may start now. */
   public boolean tryAdmit(long nowMs) {
-    if (nowMs - lastAdmissionCheckMs > ONSET_WINDOW_COUNT * WINDOW_MS) {
+    if (nowMs - lastAdmissionCheckMs > IDLE_RESET_MS) {
       // The load that the share was fitted to has ended.
       admittedShare = 1;
+      congestedWindowCount = 0;
     }
     double minRateCredit = Math.max(0, nowMs - lastAdmissionCheckMs) * minRatePerS / 1_000;
     lastAdmissionCheckMs = nowMs;
@@ -84,10 +94,11 @@ public final class LoadShedder {
   }
 
   private void adjustShare() {
-    long targetMs =
+    long queueTargetMs =
         Math.max(
             MIN_TARGET_DELAY_MS,
             Math.min(TARGET_PER_BASE_DELAY * baseDelayMs, MAX_TARGET_DELAY_MS));
+    long targetMs = queueTargetMs + exemptDelayMs;
     long queueDelayMs = windowMinDelayMs - baseDelayMs;
     long growthMs = windowMinDelayMs - previousMinDelayMs;
     previousMinDelayMs = windowMinDelayMs;
@@ -99,7 +110,12 @@ public final class LoadShedder {
     // The longer the queue stays empty, the faster the share returns.
     idleWindowCount = queueDelayMs < targetMs / 2 ? idleWindowCount + 1 : 0;
     double expectedDelayMs = queueDelayMs + (double) PREDICTION_WINDOW_COUNT * growthMs;
-    double step = GAIN_PER_MS * (targetMs - expectedDelayMs) + IDLE_STEP * idleWindowCount;
+    double headroomMs = targetMs - expectedDelayMs;
+    if (headroomMs > 0) {
+      // A raised target must not make the share grow faster.
+      headroomMs *= (double) queueTargetMs / targetMs;
+    }
+    double step = GAIN_PER_MS * headroomMs + IDLE_STEP * idleWindowCount;
     admittedShare *= 1 + Math.max(-MAX_STEP, Math.min(MAX_STEP, step));
     admittedShare = Math.max(MIN_SHARE, Math.min(1, admittedShare));
 

@@ -71,6 +71,14 @@ class LoadShedderTest {
   }
 
   @Test
+  void longTurnDoesNotEndTheShedding() {
+    countAdmissions(2_000, 400);
+    nowMs += 500;
+
+    assertThat(countAdmissions(200, 900)).isLessThan(100);
+  }
+
+  @Test
   void delayThatSheddingDoesNotLowerBecomesTheBase() {
     countAdmissions(100, 1);
     countAdmissions(20_000, 200);

@@ -7,6 +7,7 @@ import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A begin. Any group can serve it; a repetition may leave an empty transaction that times out. */
@@ -28,15 +29,18 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     submitNanos = dispatcher.getEnvironment().getTimeNanos();
   }
 
+  /** Hands the call to the event loop, or refuses it in the calling thread. */
+  CompletableFuture<GlobalTransaction> submitIfAdmitted() {
+    return dispatcher.getBeginAdmission().tryAdmit(submitNanos)
+        ? submitTo(dispatcher)
+        : CompletableFuture.failedFuture(
+            new QuorateException(
+                ErrorCode.OVERLOADED, "Recent begins queued in this client or its home group"));
+  }
+
   @Override
   void routeToGroup(Dispatcher dispatcher, long nowNanos) {
-    if (dispatcher.tryAdmitTransaction(nowNanos)) {
-      moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
-    } else {
-      handleFailure(
-          new QuorateException(
-              ErrorCode.OVERLOADED, "Recent begins queued in this client or its home group"));
-    }
+    moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
   }
 
   void moveTo(GroupSession session, long nowNanos) {
@@ -61,7 +65,9 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     if (reply.getStatus() != Status.OK) {
       throw WireConversions.convertRefusal("Begin in group " + currentGroupId, reply);
     }
-    dispatcher.recordBeginReply(submitNanos);
+    dispatcher
+        .getBeginAdmission()
+        .recordReply(submitNanos, dispatcher.getEnvironment().getTimeNanos());
     return new TransactionHandle(dispatcher, reply.getTransactionId());
   }
 }

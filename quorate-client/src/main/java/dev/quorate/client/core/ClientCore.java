@@ -57,14 +57,14 @@ public final class ClientCore implements QuorateClient {
   public GlobalTransaction begin(Duration timeout) {
     BeginCall call = createBeginCall(timeout);
     TransactionHandle transaction =
-        (TransactionHandle) dispatcher.awaitResult(() -> call.submitTo(dispatcher));
+        (TransactionHandle) dispatcher.awaitResult(call::submitIfAdmitted);
     transaction.bindToThread();
     return transaction;
   }
 
   @Override
   public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
-    return createBeginCall(timeout).submitTo(dispatcher);
+    return createBeginCall(timeout).submitIfAdmitted();
   }
 
   @Override

@@ -1,13 +1,11 @@
 package dev.quorate.client.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
-import dev.quorate.protocol.LoadShedder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,15 +31,7 @@ final class Dispatcher {
   /** Keeps a producer that outruns the loop from starving its sockets. */
   private static final int MAX_TASKS_PER_TURN = 4_096;
 
-  private static final double MIN_BEGINS_PER_S = 50;
-
-  /**
-   * A new leader may run in a cold JVM, which is slow at any load. Shedding then only starves some
-   * of the callers that retry. See journal/restart-time.md.
-   */
-  private static final long FAILOVER_GRACE_NANOS = SECONDS.toNanos(10);
-
-  private final LoadShedder shedder = new LoadShedder(MIN_BEGINS_PER_S);
+  private final BeginAdmission beginAdmission = new BeginAdmission();
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
@@ -60,7 +50,6 @@ final class Dispatcher {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   private volatile boolean isClosed;
-  private long graceEndNanos = Long.MIN_VALUE;
   private long disconnectionCount;
   private long closeDeadlineNanos = Call.NO_TIMEOUT;
 
@@ -154,18 +143,8 @@ final class Dispatcher {
     environment.execute(this::finishClosing);
   }
 
-  /** Returns whether begins are answered quickly enough for the client to send another. */
-  boolean tryAdmitTransaction(long nowNanos) {
-    return nowNanos < graceEndNanos || shedder.tryAdmit(NANOSECONDS.toMillis(nowNanos));
-  }
-
-  /** Records the reply to a begin, whose delay covers this event loop and the home group's. */
-  void recordBeginReply(long submitNanos) {
-    long nowNanos = environment.getTimeNanos();
-    if (nowNanos >= graceEndNanos) {
-      shedder.recordDelay(
-          NANOSECONDS.toMillis(nowNanos - submitNanos), NANOSECONDS.toMillis(nowNanos));
-    }
+  BeginAdmission getBeginAdmission() {
+    return beginAdmission;
   }
 
   HomeGroupSelector getHomeGroupSelector() {
@@ -238,7 +217,7 @@ final class Dispatcher {
     }
     if (latestDisconnectionCount != disconnectionCount) {
       disconnectionCount = latestDisconnectionCount;
-      graceEndNanos = nowNanos + FAILOVER_GRACE_NANOS;
+      beginAdmission.recordFailover(nowNanos);
     }
     if (closeDeadlineNanos != Call.NO_TIMEOUT) {
       terminateIfDrained(nowNanos);

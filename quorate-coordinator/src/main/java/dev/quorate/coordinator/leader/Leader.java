@@ -115,7 +115,7 @@ public final class Leader {
     context.updateTime();
     resource.flush();
     home.flush();
-    context.proposals.flush();
+    context.proposals.finishTurn(context.nowMs);
     context.channels.flush(context.nowMs);
     sessions.flush();
   }

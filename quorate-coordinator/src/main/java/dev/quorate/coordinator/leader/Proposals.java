@@ -23,9 +23,13 @@ final class Proposals {
 
   private static final double MIN_BEGINS_PER_S = 250;
 
+  /** Shedding does not speed up a slow disk or network. A longer wait for them is a queue. */
+  private static final long EXEMPT_DELAY_MS = 200;
+
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final LoadShedder shedder = new LoadShedder(MIN_BEGINS_PER_S);
+  private final LoopSaturation loopSaturation = new LoopSaturation();
   private final WordWriter acquires = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private int estimatedBytes;
@@ -58,7 +62,13 @@ final class Proposals {
     return estimatedBytes == 0;
   }
 
-  void flush() {
+  /** Appends the turn's commands. */
+  void finishTurn(long nowMs) {
+    loopSaturation.recordTurnEnd(nowMs);
+    flush();
+  }
+
+  private void flush() {
     if (isEmpty()) {
       return;
     }
@@ -81,6 +91,7 @@ final class Proposals {
       throw new IllegalStateException("This leader did not append entry " + index + " next");
     }
     unappliedBytes -= entry.sizeBytes();
+    shedder.setExemptDelayMs(loopSaturation.isSaturated() ? 0 : EXEMPT_DELAY_MS);
     shedder.recordDelay(nowMs - entry.appendMs(), nowMs);
     return entry.commands();
   }
