@@ -1,7 +1,10 @@
 package dev.quorate.testkit.load;
 
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.HistoryClock;
@@ -19,10 +22,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Collects the evidence that only a drained cluster gives: final outcomes and free locks. */
 record ClusterProber(
     List<QuorateClient> clients, BranchRouter router, Path historyDirectory, String workerName) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterProber.class);
   private static final int QUERY_BATCH_SIZE = 8_192;
   private static final long RETRY_DELAY_NS = 200_000_000;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(20);
@@ -93,9 +99,7 @@ record ClusterProber(
   }
 
   private CompletableFuture<ProbeRecord> probeRow(BranchWrite write) {
-    return clients
-        .getFirst()
-        .beginAsync(PROBE_TIMEOUT)
+    return beginProbe(HistoryClock.getTimeUs() + TimeUnit.MICROSECONDS.convert(PROBE_TIMEOUT))
         .thenCompose(
             transaction -> {
               CompletableFuture<BranchResult> result = new CompletableFuture<>();
@@ -106,7 +110,26 @@ record ClusterProber(
               return result.thenCompose(
                   branchResult -> transaction.rollbackAsync().thenApply(_ -> branchResult));
             })
-        .exceptionally(_ -> BranchResult.FAILED)
+        .exceptionally(
+            failure -> {
+              LOGGER.warn("The probe of {} failed: {}", write, failure.toString());
+              return BranchResult.FAILED;
+            })
         .thenApply(result -> new ProbeRecord(write.tableIndex(), write.rows().getLong(0), result));
+  }
+
+  /** Repeats a refused begin: shedding can outlast the load, and says nothing about a lock. */
+  private CompletableFuture<GlobalTransaction> beginProbe(long deadlineUs) {
+    return clients
+        .getFirst()
+        .beginAsync(PROBE_TIMEOUT)
+        .exceptionallyComposeAsync(
+            failure ->
+                failure instanceof QuorateException refusal
+                        && refusal.getCode() == ErrorCode.OVERLOADED
+                        && HistoryClock.getTimeUs() < deadlineUs
+                    ? beginProbe(deadlineUs)
+                    : CompletableFuture.failedFuture(failure),
+            CompletableFuture.delayedExecutor(RETRY_DELAY_NS, TimeUnit.NANOSECONDS));
   }
 }
