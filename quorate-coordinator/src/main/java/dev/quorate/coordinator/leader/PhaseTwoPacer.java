@@ -6,8 +6,10 @@ import java.util.random.RandomGenerator;
  * Congestion control for one database's phase two.
  *
  * <p>A batch may cover what arrived since the last one, so phase two keeps up, plus a credit for
- * the backlog. The credit starts small and grows while it adds little to the latency of a batch.
- * After a failure a single small batch probes the database, with jittered exponential backoff.
+ * the backlog. The credit starts small and grows while it adds little to the latency of a batch. A
+ * backlog usually follows a failover or an outage, when the services have other work to catch up
+ * on, so its first batches are also far apart. After a failure a single small batch probes the
+ * database, with jittered exponential backoff.
  */
 final class PhaseTwoPacer {
   /** Batch sizes are in units of one record deletion. An undo or a confirm costs this many. */
@@ -16,7 +18,16 @@ final class PhaseTwoPacer {
   private static final int MIN_CREDIT = 128;
   private static final int MAX_CREDIT = 8_192;
   private static final int MAX_IN_FLIGHT_COUNT = 2;
-  private static final long TARGET_LATENCY_MS = 20;
+
+  /** The latency that the credit may add. It is higher on a slow network, which has more jitter. */
+  private static final long MIN_TARGET_LATENCY_MS = 10;
+
+  private static final long MAX_TARGET_LATENCY_MS = 20;
+
+  /** The pauses of a slow start add up to 2.5 s. */
+  private static final long SLOW_START_PAUSE_MS = 100;
+
+  private static final long SLOW_START_STEP_MS = 2;
   private static final long MIN_BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 800;
   private static final long MIN_TIMEOUT_MS = 1_000;
@@ -30,6 +41,7 @@ final class PhaseTwoPacer {
    */
   private long baseLatencyMs;
 
+  private long slowStartPauseMs = SLOW_START_PAUSE_MS;
   private long arrivedCost;
   private long backoffMs;
   private long resumeMs;
@@ -73,17 +85,21 @@ final class PhaseTwoPacer {
     boolean usedCredit = wasFull && credit > MIN_CREDIT;
     baseLatencyMs = usedCredit ? Math.min(baseLatencyMs, latencyMs) : latencyMs;
     if (wasFull) {
+      long targetMs = Math.clamp(baseLatencyMs, MIN_TARGET_LATENCY_MS, MAX_TARGET_LATENCY_MS);
       long addedLatencyMs = latencyMs - baseLatencyMs;
-      int growth = addedLatencyMs <= TARGET_LATENCY_MS / 2 ? credit : credit / 8;
-      int change = addedLatencyMs <= TARGET_LATENCY_MS ? growth : -credit / 4;
+      int growth = addedLatencyMs <= targetMs / 8 ? credit : credit / 16;
+      int change = addedLatencyMs <= targetMs ? growth : -credit / 8;
       credit = Math.clamp(credit + change, MIN_CREDIT, MAX_CREDIT);
       // A backlog leaves the database a third of its time for new branches.
-      resumeMs = nowMs + Math.min(latencyMs / 2, TARGET_LATENCY_MS);
+      long pauseMs = Math.min(latencyMs / 2, MAX_TARGET_LATENCY_MS);
+      resumeMs = nowMs + Math.max(pauseMs, slowStartPauseMs);
+      slowStartPauseMs = Math.max(0, slowStartPauseMs - SLOW_START_STEP_MS);
     }
   }
 
   void recordFailure(long nowMs) {
     credit = MIN_CREDIT;
+    slowStartPauseMs = SLOW_START_PAUSE_MS;
     arrivedCost = 0;
     backoffMs = Math.clamp(2 * backoffMs, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
     resumeMs = nowMs + random.nextLong(backoffMs / 2, backoffMs + 1);
