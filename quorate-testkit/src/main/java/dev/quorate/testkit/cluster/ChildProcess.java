@@ -59,6 +59,9 @@ public final class ChildProcess<C> {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON_JVM_OPTIONS);
+    if (!System.getProperty("os.name").equals("Linux")) {
+      command.add("-XX:+IgnoreUnrecognizedVMOptions"); // For UseTransparentHugePages.
+    }
     command.add("-XX:ErrorFile=" + logFile + ".crash");
     command.addAll(jvmOptions);
     // The name only identifies the process in a process listing.

@@ -36,6 +36,7 @@ public record HostContext(
           // First touches of memory stall threads, so the heap grows only for live data.
           "-XX:GCTimeRatio=2",
           "-XX:NewSize=256m",
+          "-XX:MaxTenuringThreshold=1",
           "-Dio.netty.leakDetection.level=disabled");
 
   public OutputDirectory getOutput() {

@@ -68,9 +68,7 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
         "-XX:NewSize=" + 128 * threadCount + "m",
         "-XX:MaxNewSize=" + 192 * threadCount + "m",
         "-XX:G1HeapRegionSize=4m",
-        "-XX:MaxTenuringThreshold=1",
         "-XX:+AlwaysPreTouch",
-        "-XX:+IgnoreUnrecognizedVMOptions", // The next one exists only on Linux.
         "-XX:+UseTransparentHugePages");
   }
 
