@@ -5,17 +5,20 @@ import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.Ending;
 import dev.quorate.testkit.history.History;
+import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.history.OutcomeRecord;
 import dev.quorate.testkit.history.ProbeRecord;
 import dev.quorate.testkit.history.RecordWriter;
 import dev.quorate.testkit.history.TransactionRecord;
 import dev.quorate.testkit.history.TransactionResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what the initiators' records show by themselves, and partitions their branches into one
@@ -27,7 +30,7 @@ final class InitiatorCheck {
   private final Catalog catalog;
   private final History history;
   private final Findings findings = new Findings("initiators");
-  private final Long2ObjectOpenHashMap<TransactionResult> queriedOutcomes =
+  private final Long2ObjectOpenHashMap<OutcomeRecord> queriedOutcomes =
       new Long2ObjectOpenHashMap<>();
   private final Map<Long, AtomicLongArray> issuedIdPages = new ConcurrentHashMap<>();
   private final AtomicBoolean hasWrites = new AtomicBoolean();
@@ -46,7 +49,7 @@ final class InitiatorCheck {
     history
         .streamRecords(OutcomeRecord.FORMAT)
         .sequential()
-        .forEach(record -> queriedOutcomes.put(record.transactionId(), record.result()));
+        .forEach(record -> queriedOutcomes.put(record.transactionId(), record));
     List<RecordWriter<BranchEvidence>> writers =
         catalog.listDatabases().stream()
             .map(
@@ -76,7 +79,7 @@ final class InitiatorCheck {
     if (!markIssued(id)) {
       findings.addViolation(SafetyCheck.ATOMICITY, id, "was returned by two begin requests");
     }
-    TransactionResult queried = queriedOutcomes.get(id);
+    TransactionResult queried = findQueriedResult(transaction);
     TransactionResult outcome =
         transaction.result().isDecided() || queried == null ? transaction.result() : queried;
     if (queried != null && queried != outcome) {
@@ -110,6 +113,20 @@ final class InitiatorCheck {
       }
     }
     return isCommitted;
+  }
+
+  /** Returns null without a query, or if a known outcome expired after the workload's retention. */
+  private @Nullable TransactionResult findQueriedResult(TransactionRecord transaction) {
+    OutcomeRecord query = queriedOutcomes.get(transaction.transactionId());
+    if (query == null) {
+      return null;
+    }
+    boolean isValidExpiry =
+        query.expiredReplyTimeUs() != HistoryClock.NEVER
+            && catalog.getWorkload().outcomeRetention() instanceof Duration retention
+            && query.expiredReplyTimeUs() - transaction.arrivalTimeUs()
+                >= retention.toMillis() * 1_000;
+    return isValidExpiry && transaction.result().isDecided() ? null : query.result();
   }
 
   private void partitionBranches(

@@ -90,7 +90,9 @@ record ClusterProber(
           case COMMITTED -> writer.writeRecord(new OutcomeRecord(id, TransactionResult.COMMITTED));
           case ROLLED_BACK ->
               writer.writeRecord(new OutcomeRecord(id, TransactionResult.ROLLED_BACK));
-          case EXPIRED -> writer.writeRecord(new OutcomeRecord(id, TransactionResult.UNKNOWN));
+          case EXPIRED ->
+              writer.writeRecord(
+                  new OutcomeRecord(id, TransactionResult.UNKNOWN, HistoryClock.getTimeUs()));
           case UNDECIDED -> undecidedIds.add(id);
         }
       }

@@ -34,6 +34,7 @@ final class HistoryFixture {
                   seed = 1
                   duration_s = 1
                   warmup_s = 0
+                  outcome_retention_s = 30
                   [load]
                   phases = [{ duration_s = 1, rate_per_s = 1 }]
                   [topology]

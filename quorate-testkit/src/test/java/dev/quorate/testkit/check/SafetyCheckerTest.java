@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The checks that need no audit trail. */
@@ -108,6 +109,26 @@ class SafetyCheckerTest {
   void contradictingRepliesViolateAtomicity() {
     history.addCheckout(1, Ending.COMMIT, TransactionResult.ROLLED_BACK);
     history.outcomes.add(new OutcomeRecord(1, TransactionResult.COMMITTED));
+    assertViolations(SafetyCheck.ATOMICITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROLLED_BACK, 31, true", "ROLLED_BACK, 29, false", "UNKNOWN, 31, false"})
+  void onlyAKnownOutcomeMayExpireAndOnlyAfterTheRetention(
+      TransactionResult result, long replyTimeS, boolean isValid) {
+    history.addCheckout(1, Ending.COMMIT, result);
+    history.outcomes.add(new OutcomeRecord(1, TransactionResult.UNKNOWN, replyTimeS * 1_000_000));
+    if (isValid) {
+      assertViolations();
+    } else {
+      assertViolations(SafetyCheck.ATOMICITY);
+    }
+  }
+
+  @Test
+  void unansweredQueryOfAKnownOutcomeViolatesAtomicity() {
+    history.addCheckout(1, Ending.COMMIT, TransactionResult.ROLLED_BACK);
+    history.outcomes.add(new OutcomeRecord(1, TransactionResult.UNKNOWN));
     assertViolations(SafetyCheck.ATOMICITY);
   }
 
