@@ -18,7 +18,8 @@ leader failure, and yet be refused within 1 s in a minority.
 - **Begin does not wait for an election.** It moves to a group whose leader is on another node: under 50 ms after a
   crash and under 320 ms after a pause, in 200 seeded cases. One call cannot both outlast any election and fail within a
   second, so it gives up after 900 ms without a leader, and the 2 s promise is for a caller that repeats it. Moves are at
-  least 60 ms apart, so that a minority node does not get a connection storm.
+  least 60 ms apart, so that a minority node does not get a connection storm. Neither figure held with 400 TLS
+  clients: see `reconnection.md`.
 - **A failed acquire waits up to 250 ms for its rollback to be logged.** Otherwise a service that swallows the exception
   and drops the response header could race a commit past the rollback.
 

@@ -138,7 +138,7 @@ The counts are the recorders'. The 400 clients' outcomes, 951,959 in run 4, agre
 
 ### Findings
 
-**4. After a power loss of all nodes, 400 TLS clients delay every begin beyond 2 s. Not fixed.** Times count from the moment that two
+**4. After a power loss of all nodes, 400 TLS clients delay every begin beyond 2 s.** `reconnection.md` has the fix. Times count from the moment that two
 nodes listened. In run 3, without those clients, the worst waits were 0.56 s for a client and 0.83 s for a group.
 
 | Restart | First and last group has a leader (s) | The 400 clients (s) | Recorders' clients (s) | Probed groups (s) |
@@ -153,17 +153,17 @@ the plain restart took 1.0 s, so the amount of replayed log may matter. The one 
 
 The 400 clients' slow refusals occurred during splits too, and took up to 2.0 s in run 5. In the one split examined, their machines were 2 to 9% idle.
 
-**5. A client's shedder can hold retrying callers for 4 s. Not fixed.** In run 3 one recorder had 1,944 late begins, nearly all in two episodes
+**5. A client's shedder can hold retrying callers for 4 s.** `overload.md` has the fix. In run 3 one recorder had 1,944 late begins, nearly all in two episodes
 of a few seconds, and at least 193 gave up after 2.5 s. The first had no fault on its links. Its begins slowed to 100 to 200 ms, it shed them, and the
 retries grew to 15,000/s. Each refusal is a task on the event loop that is already behind, so a refusal took 26 to 56 ms and an admitted begin up to 1.8 s. Probes
 from the same process, which bypass the library, took 10 ms, and 52 ms at most. In the second episode the recorder's own arrivals were also up to 2.3 s late.
 
 That machine lost about 5% of its time to the hypervisor, and the recorder that lost 0.2% never shed. So the assumption about the CPU is
-doubtful here, but the retries amplify the delay. Refusing in the caller's thread is untried.
+doubtful here, but the retries amplify the delay. Refusing in the caller's thread was untried.
 
 **6. One blocked link between two nodes stops most commits of some clients.** For those 7 s, two of three recorders committed under 30%
 of their usual rate, while begins took under 0.8 s. No promise covers this. The likely cause is that a home leader and a resource leader
-on the two ends both keep their majorities, and cannot reach each other.
+on the two ends both keep their majorities, and cannot reach each other. `reconnection.md` confirms and fixes that.
 
 Schema changes, PostgreSQL and MariaDB are outside this check, so it says nothing about the verification of definitions at commit beyond
 an unchanged SQLite table.

@@ -56,3 +56,42 @@ as when the near follower dies. The guarantee allows 40 ms, so that is the small
 At 40 ms the property test found a limit cycle again, driven by the fast return after an empty queue. A search over the model
 gave the present constants: six windows ahead, 0.15% per millisecond, and 3% more per idle window. Without lag the server is
 fully used at 42 ms. With 100 ms of lag it is 90% used, and the worst delay over all overload factors is 458 ms.
+
+## Slow is not overloaded
+
+**Problem.** Both shedders took any standing delay above about 40 ms for load (`independent-check.md`, finding 5). In the setup of `reconnection.md`,
+40 ms of delay on each node's packets, an 80 ms commit, stopped nearly all commits, and over 40,000 callers gave up after retrying for 2.5 s. Sixteen busy
+processes beside a recorder made it refuse 2,900 attempts, with waits of up to 1.1 s; the check's 3.9 s did not recur.
+
+**Result.** Neither fault sheds a begin now. The longest took 0.2 s with the delay, and 0.64 s beside 16 to 32 busy processes.
+
+**The price of a higher target** was measured with cold 30 s runs of `checkout.toml --participants memory`, everything on one 8-core virtual machine,
+fsync on. The figures are thousands of commits/s in the last 15 s at 50,000/s offered, on six machines that each ran every variant.
+
+| Variant | Mean | Worst |
+|---|---|---|
+| Before (28c1a6b), in three rounds | 37, 41, 34 | 16 |
+| The client ignores 300 ms, and a leader the time that an entry spent in short turns, up to 250 ms | 26 | 0 |
+| The same with 200 and 120 ms | 33 | 28 |
+| Both ignore 200 ms, a leader only while its loop is not saturated | 31 | 12 |
+| The same, with the old reset after 300 ms | 14 | 0, in four of six |
+| **The 200 ms raise the target instead of being subtracted** | 35 | 20 |
+| The same with 100 ms in the client | 36 | 24 |
+| The same with 0 ms in the client | 40 | 27 |
+
+- A flat target of 150 or 250 ms in the leader committed nothing in five of six runs at 30,000/s. A leader needs evidence, and the length of its turns is
+  that: they stay short while it waits for a disk. Judging each entry alone failed, probably because the shedder watches the luckiest one.
+- Subtracting the exempt delay hides the queue's growth until it is long. Raising the target keeps that signal.
+- **A bug:** the share returned to 100% whenever no begin was checked for 300 ms, which is an ordinary turn in a bad overload. It is now 900 ms. The
+  client's 10 s without shedding after a lost leader had the same effect, because overload causes elections; it is now a target of 1 s. At 60,000/s offered,
+  the old code committed nothing in three alternating runs, and the new code 20,000 to 28,000/s. A cold start at 100,000/s on that machine still commits
+  nothing within its 30 s.
+- The client's 200 ms cost about an eighth of the goodput in this test, in which the clients are as starved as the nodes. I chose the promise over that.
+  Without any client shedding, two runs at 30,000/s were no worse, but then nothing bounds a client's own queue.
+- A client now refuses in the caller's thread, so retries cost its loop nothing. This was not measured apart.
+- Deferring begins in a queue, and a window of outstanding begins, were only considered. A queue makes nobody start sooner at a share of 2%, and a window
+  needs several cold round trips to pass the backlog of a restart.
+
+After a collapse, the old code's runs sometimes reported up to 209 violations of check 5. In the two reports that I read, the listed lock probes had ended as FAILED and not as
+LOCK_REFUSED. A probe does not retry its begin, and the reset kept the count of congested windows, so I infer that they were shed. The reset now clears that count, and no run
+has reported one since.

@@ -55,7 +55,7 @@ still do. With that, 21 runs of 21 passed, each on a machine of its own, and the
 
 | Option | Why not |
 |---|---|
-| Peers before clients | A peer is unknown until its handshake ends, and recognizing its address fails on loopback and behind address translation. Four loops made the queue short enough |
+| Peers before clients | A peer is unknown until its handshake ends, and recognizing its address fails on loopback and behind address translation. Four loops seemed to make the queue short enough. That was wrong: see `reconnection.md` |
 | Session resumption | Ticket keys would have to survive the restart, on disk |
 | An ahead-of-time cache | It would shorten the 2.2 s of class loading before the node listens, but needs a training run for each JDK. It is the next step for the total downtime |
 | An immediate first election | The election timer now expires during start-up anyway |
