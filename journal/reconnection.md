@@ -22,6 +22,7 @@ reported, after a split heals. Each cell is the worst of one run, in seconds. Th
 | The same, with 4 cores for each node and each 200 clients | 2, 2 | 0.95 | 1.52 | 1.36 | 4.9 | 0.89 | 0.95 |
 | Those clients, and nodes of 8 cores without BoringSSL | 1, 0 | 0.71 | 1.41 | 1.26 | 5.0 | 0.79 | |
 | 3a945a5: refusal after 700 ms | 6, 3 | 0.84 | 1.22 | 1.11 | 4.0 to 5.2 | 0.83 | 0.77 |
+| The same at 18,000/s per 200 clients, of which a tenth was sampled | 2, 1 | 0.58 | 1.20 | 1.18 | 4.4 | 0.77 | 0.81 |
 
 The restart with a wiped disk counts from the moment that both intact nodes listened. No change postpones listening. The last run's 949,000
 recorded transactions passed every safety check. The changes of the second row were not measured apart, so each cause gives its evidence instead.
