@@ -22,8 +22,8 @@ a turn. Long turns sustain themselves, since each collects the input of the next
 | **Heartbeats between the steps of a turn that has lasted 30 ms** | Chosen. It costs a clock reading per frame, and no timeout changes |
 
 **Result.** A leader's silence is now 30 ms plus its longest single step or collection. With this change and the write intervals
-of `network-batching.md`, three coordinators had no election in any run, including 20 s at 150,000/s. That is weak evidence by
-itself: the old code had one in only one of its seven runs that reached 115,000/s. `LongTurnTest` checks the mechanism.
+of `network-batching.md`, three coordinators had no election in nine runs that reached 115,000/s or more. That is weak evidence by
+itself: the old code had them in two of six such runs. `LongTurnTest` checks the mechanism.
 
 It was not enough for twelve coordinators after a tenfold step in load. They had over 100 elections while their heaps filled; that had
 another cause, in `delivery-retransmission.md`.

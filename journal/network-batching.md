@@ -90,3 +90,73 @@ The lost machine is the test kit's power loss of one coordinator, whose connecti
 after the loss. That run had the 20 ms shedding target and was not repeated.
 
 The batching has a cost here: an earlier run at a quarter of this load, on other machines and without it, committed 14/s on the exclusive row.
+
+## Second round: replies and messages between leaders
+
+These are other machines of the same kind, with a better network: an idle TCP echo takes 2.4 ms, and the kernel's minimum is about 1 ms. The
+host took 0 to 13% of single coordinators, and the slowest one sets a run's result. "Old" is 28c1a6b.
+
+**Where 220 ms went at 40,000/s.** A `memory` checkout is about 17 round trips: 2 for the begin, 3 per branch, and 2 to 3 for the commit. That is 41 ms on the
+idle network, and 46 to 49 ms were measured at 1,000/s. But the tunnel's thread was at 85% from 15,000/s on, and the kernel's smoothed round trip at 7 to 12 ms.
+Of a coordinator's 120,000 packets/s, 99,000 were its clients': 43,000 requests, 38,000 replies and 18,000 pure acknowledgements. The waits followed the
+minimum round trip, so they were half of what the first round had chosen, and replies had no wait at all. With 12 nodes, each loop also wrote to 11 peers in every turn.
+
+A build with waits that changed every 5 or 6 s within one run gave these p50, p99 in ms. Two values are two passes.
+
+| 3 coordinators: between requests, turns, replies (ms) | 40,000/s, run 1 | 40,000/s, run 2: p50 | 90,000/s |
+|---|---|---|---|
+| Old: about 4, 0.4, 0 | 247, 514 | 231 and 214 | 340, 600 |
+| 8, 1, 0 | 179, 343 | | 219, 346 |
+| 4, 1, 4 | 212, 509 | | 255, 447 |
+| 6, 1, 6 | 162, 235 | 166 and 161 | 221, 362 |
+| 6, 0.5, 6 | | 153 and 148 | |
+| 6, 0.25, 6 | | 168 and 152 | |
+| 8, 0.5, 8 | 146, 211 | | 213, 340 |
+| 8, 2, 8 | 167, 247 | | 220, 337 |
+| 12, 1, 12 | 165, 236 | | 206, 320 |
+
+| 12 coordinators: requests, turns, replies, messages between leaders | 200,000/s | 300,000/s |
+|---|---|---|
+| Old | 269, 577 | 324, 786 |
+| 8, 1, 0, 0 | 223, 387 | 264, 542 |
+| 8, 2, 4, 0 | 209, 346 | 258, 492 |
+| 8, 2, 4, 4 | 196, 325 | 234, 445 |
+| 8, 1, 4, 4 | 203, 355 | 225, 438 |
+| 8, 2, 8, 8 | 206, 350 | 233, 445 |
+| 8, 4, 4, 0 | 249, 421 | 273, 528 |
+
+**Decision.** Requests wait four round trips instead of two, which is most of the gain. Replies wait four, up to 6 ms, and a peer connection without a Raft
+message three, up to 4.5 ms. The optimum is flat: beyond it the waits cost what the shorter queue saves. Waits of 6 and 3 ms in the server cost 3 ms of p50 at 1,000/s and 4 ms at
+10,000/s; with requests always 6 ms apart too, 14 ms at 10,000/s.
+
+| Tried without a gain | Result |
+|---|---|
+| 1 or 2 ms between Raft writes | p50 164 and 154 against 168 and 152 with three nodes; 161 against 169 with twelve |
+| Turns 1 or 2 ms apart, or twice their own duration apart, at 350,000/s | p50 340 to 441 against 381 to 391, in three passes |
+| One connection for both directions | Not built: peers' pure acknowledgements were 4% of the packets of three nodes |
+
+### Alternating runs
+
+Phases of 20 s, seeds 1 to 3. "New" is 9917946, which also has `needless-elections.md`, `delivery-retransmission.md` and a shedder that tolerates 200 ms more.
+"Large heap" adds `-Xms1500m -XX:NewSize=900m -XX:+AlwaysPreTouch`.
+
+| 3 coordinators, 12 groups | p50; p99 at 40,000/s | Share at 100,000/s | At 115,000/s | Elections |
+|---|---|---|---|---|
+| Old | 243, 227, 180; 439, 451, 403 | 0.907, 0.997, 0.998 | 0.860, 0.865, 0.768 | 0, 0, 3 |
+| New | 163, 163, 183; 255, 259, 279 | 0.999, 0.999, 0.998 | 0.998, 0.913, 0.997 | 0 |
+| New, large heap | 176, 194, 180; 277, 305, 283 | 0.999 each | 0.998, 0.998, 0.999 | 0 |
+
+| 12 coordinators, 48 groups | p99 at 200,000/s | Share at 350,000/s | At 400,000/s |
+|---|---|---|---|
+| Old | 531, 612, 592 | 0.992, 0.992, 0.988 | 0.982, 0.987, 0.961 |
+| Old, 24 groups, one run | 443 | 0.993 | 0.976 |
+| New | 432, 409, 433 | 0.993, 0.994, 0.992 | 0.885, 0.990, 0.869 |
+| New, large heap | 419, 410, 387 | 0.993, 0.994, 0.994 | 0.991, 0.992, 0.990 |
+
+- **Most of the step from 200,000/s is not the code.** The old code holds 300,000/s here, with either group count. The network and
+  `--load-threads 4` differ from the first round, and I did not separate them.
+- An earlier pair on three coordinators, before the shedder changed, went the other way: at 100,000/s the new code committed 0.895 with 13% steal on one node, and the old 0.997 with 10%.
+- **Past the limit the new code loses more** at 400,000/s. In those two runs the p99 reached 2.8 s and the heaps grew. I suspect the later shedding, and did not isolate it.
+- The limit is the CPU of the slowest coordinator, of which the tunnel takes 1.3 cores. The large heap cuts the collections' pauses from 2.3 to 3.0 s per run to 0.9 s. It is not the default,
+  because every node would touch 1.5 GiB at each start.
+- Below the limit the share falls smoothly, from 0.997 at 200,000/s to 0.991 at 400,000/s. That is probably contention, since the hottest rows are locked for a whole checkout; I did not break it down.
