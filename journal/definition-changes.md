@@ -138,6 +138,21 @@ update of that table went from 5 to 6 on PostgreSQL. A call of a function that n
 instead of 2. One read of the counters took 0.34 ms with 20 tables and 3.1 ms with 2,000 (median of 101, loopback, 8 shared and
 busy cores). Throughput was not measured.
 
+## Independent review
+
+| Finding | Fix |
+|---|---|
+| PostgreSQL: constraints, policies, operators and casts called writing functions unnoticed | [implicit-calls.md](implicit-calls.md) |
+| All servers accepted an insert from an account without `DELETE`, and a delete from one without `INSERT`, whose undo that account cannot run | Refused, from privileges cached with the definition |
+| PostgreSQL: `LOCK TABLE` failed with `GRANT UPDATE (column)` | `EXPLAIN UPDATE` takes the lock for such an account. `PREPARE` would too, but leaves session state after a cancellation |
+| PostgreSQL: of 600 `INSERT ... VALUES (lower(...)) ON CONFLICT DO NOTHING`, four at a time on one key, 33 were refused as calls of a writing function. The loser of the race inserts and deletes a speculative row, and both count | After an upsert, a table's inserts and deletes cancel out; then 0 of 600. A function that does equally many of both is missed there |
+| PostgreSQL under REPEATABLE READ: `pg_get_viewdef` on the other connection queued behind a migration that waited for the reader, whose statement failed with a lock timeout | The names are taken from the stored parse tree, which needs no lock. Its format is internal, so run `IndirectCallTest` against a new server series |
+| A write during a later fetch of a streamed result was committed | The counters are compared again at the commit. A failed statement in between suspends that, or a loop that catches duplicate keys would be refused |
+| With `autosave`, a failed update left what its predicate had written during the read of the before image | It aborts the transaction if a counter has moved. A plain insert is one query and still may fail |
+
+Wrong guesses: that locking a built-in function's name as `schema.name()` would need `EXECUTE` on MariaDB and MySQL, and
+that their view lookups would queue behind a migration. The tests for both passed without a fix.
+
 ## What no client can close
 
 On PostgreSQL a call takes no lock on its function, and `CREATE OR REPLACE FUNCTION` waits only for the row in `pg_proc`, which
@@ -151,8 +166,7 @@ For a function or a partition the window is the time from the check to the end o
 name it is the rest of the local transaction.
 
 A function that is created after the first lookup and dropped before the second leaves only its writes as evidence. Those cannot
-be attributed if the statement also runs a trigger or function declared safe, if a later fetch of a streamed result makes
-them, if they go to a foreign table, or if pgJDBC's `autosave` rolls back only a part of the step.
+be attributed if the statement also runs a trigger or function declared safe, or if they go to a foreign table.
 
 On MariaDB and MySQL one sequence remains: a statement names a relation that does not exist, and a writing view of that name is
 created, dropped and created again, each between two particular round trips of that statement.

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.session.SqlBuilder;
+import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.undo.Change;
 import dev.quorate.jdbc.undo.Change.Layout;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement or a batch: what it may use, and what it locks and changes. */
 public final class Capture implements SessionSupplier {
-  /** Stands for the writes of code that is declared safe. No statement writes that many rows. */
-  private static final long UNKNOWN_ROW_COUNT = 1L << 40;
-
   /** Work on the database. */
   @FunctionalInterface
   public interface Action {
@@ -52,7 +50,6 @@ public final class Capture implements SessionSupplier {
   private @Nullable PendingCredits pendingCredits;
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
-  private long writtenRowCount;
   private boolean hasWritten;
   private boolean precedesCommit;
 
@@ -99,15 +96,14 @@ public final class Capture implements SessionSupplier {
     }
   }
 
-  /** Returns an upper bound of the rows that the captured writes have made the database write. */
-  public long getWrittenRowCount() {
-    return writtenRowCount;
-  }
-
-  void countWrittenRows(Table table, long rowCount) {
+  void countWrittenRows(Table table, long rowCount) throws SQLException {
     boolean runsSafeCode =
-        table.hasTriggers() || !table.getMetadata().writingDefaultFunctions().isEmpty();
-    writtenRowCount += runsSafeCode ? UNKNOWN_ROW_COUNT : rowCount;
+        table.hasTriggers()
+            || !table.getMetadata().writingDefaultFunctions().isEmpty()
+            || !table.getMetadata().listImplicitCalls().isEmpty();
+    getSession()
+        .getWrittenTables()
+        .addExpectedRows(runsSafeCode ? WrittenTables.UNKNOWN_ROW_COUNT : rowCount);
   }
 
   /** Makes {@code check} precede the first preliminary read, if there is one. */

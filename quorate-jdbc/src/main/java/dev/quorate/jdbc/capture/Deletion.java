@@ -5,6 +5,7 @@ import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that a statement may delete, and the rows that foreign-key actions then change. */
 final class Deletion {
@@ -83,8 +85,7 @@ final class Deletion {
     }
     if (child == null || reason != null) {
       if (capture.getBranch() != null) {
-        throw SqlErrors.createRefusal(
-            "a DELETE that cascades to " + foreignKey.childTable() + ", because " + reason);
+        throw createRefusal(foreignKey, reason);
       }
       return;
     }
@@ -97,11 +98,20 @@ final class Deletion {
             parentColumns,
             parent.images.stream().map(parentColumns::selectValues).toList(),
             capture.getSession().getDialect().getLockingClause(null));
+    reason = child.findMissingUndoPrivilege(isCascade ? WriteKind.DELETE : WriteKind.UPDATE);
+    if (reason != null && !images.isEmpty() && capture.getBranch() != null) {
+      throw createRefusal(foreignKey, reason);
+    }
     if (capture.getPendingCredits().applyCredits(child, images)) {
       images = child.lockRows(capture.getSession(), child.selectKeys(images));
     }
     capture.countWrittenRows(child, images.size());
     addRows(child, images, isCascade, parents);
+  }
+
+  private static SQLException createRefusal(ForeignKey foreignKey, @Nullable String reason) {
+    return SqlErrors.createRefusal(
+        "a DELETE that cascades to " + foreignKey.childTable() + ", because " + reason);
   }
 
   private void addRows(Table table, List<Tuple> images, boolean isDeleted, Deque<Rows> parents) {

@@ -7,6 +7,7 @@ import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
@@ -36,9 +37,19 @@ public final class Planner {
   private static final long MAX_CACHED_CHARACTER_COUNT = 1_000_000;
   private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 200;
 
-  /** A statement with its plan for one namespace and one generation of the schema. */
+  /**
+   * A statement with its plan for one namespace and one generation of the schema.
+   *
+   * @param writeRefusal why a global transaction refuses this write although its table allows
+   *     others
+   */
   public record PlannedStatement(
-      ParsedStatement statement, FunctionCalls calls, String namespace, Schema schema, Plan plan) {
+      ParsedStatement statement,
+      FunctionCalls calls,
+      String namespace,
+      Schema schema,
+      Plan plan,
+      @Nullable String writeRefusal) {
     /** Returns the name of the table of a captured write, unless it has several candidates. */
     public @Nullable RelationName findWrittenTable() {
       if (!(plan instanceof Plan.Write)) {
@@ -62,6 +73,8 @@ public final class Planner {
       String missingPrivilege = table.getMetadata().missingPrivilege();
       if (missingPrivilege != null) {
         return "a write to " + table + ", because " + missingPrivilege;
+      } else if (writeRefusal != null) {
+        return writeRefusal;
       }
       boolean mayUseDefault = statement instanceof Insert || calls.mentionsDefault();
       return mayUseDefault ? table.getPolicy().defaultRefusal() : null;
@@ -107,12 +120,29 @@ public final class Planner {
     Resolver resolver = new Resolver(sessions, schema, namespace);
     FunctionCalls calls =
         entry != null ? entry.calls : FunctionCalls.findCalls(sql, dialect.getSyntax());
+    Plan plan = resolver.createPlan(statement);
+    String writeRefusal =
+        plan instanceof Plan.Write write
+            ? findWriteRefusal(schema, write.getTable(), statement, sql)
+            : null;
     PlannedStatement planned =
-        new PlannedStatement(statement, calls, namespace, schema, resolver.createPlan(statement));
+        new PlannedStatement(statement, calls, namespace, schema, plan, writeRefusal);
     if (!resolver.hasMissingTable) {
       entries.put(sql, planned);
     }
     return planned;
+  }
+
+  private static @Nullable String findWriteRefusal(
+      Schema schema, Table table, ParsedStatement statement, String sql) {
+    String reason =
+        table.findMissingUndoPrivilege(
+            statement instanceof Modification modification
+                ? modification.kind()
+                : WriteKind.INSERT);
+    return reason == null
+        ? schema.getCallInspector().findImplicitCallRefusal(table, sql)
+        : "a write to " + table + ", because " + reason;
   }
 
   /** Binds one statement to its tables. */

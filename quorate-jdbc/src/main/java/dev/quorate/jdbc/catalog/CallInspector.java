@@ -3,7 +3,9 @@ package dev.quorate.jdbc.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.ImplicitCall;
 import dev.quorate.jdbc.dialect.StoredCode;
+import dev.quorate.jdbc.dialect.ValidityCondition;
 import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.session.Session;
@@ -56,9 +58,32 @@ public final class CallInspector {
     }
     List<RelationName> relations = new ArrayList<>(calls.relations());
     relations.remove(writtenTable);
-    return relations.isEmpty() && findCandidates(calls.calls()).isEmpty()
+    UsedNames names = new UsedNames(namespace, sql, calls.calls(), relations, writtenTable != null);
+    boolean needsCheck =
+        hasLookup(names)
+            || needsImplicitCallLookup(names)
+            // The write counters must account for what it writes.
+            || (!getStoredCode().locksAllNames() && callsSafeFunction(names));
+    return needsCheck ? names : null;
+  }
+
+  /** Returns why the text {@code sql} of a write to {@code table} is refused, or null. */
+  public @Nullable String findImplicitCallRefusal(Table table, String sql) {
+    ValidityCondition condition = table.getMetadata().validityCondition();
+    return condition == null
         ? null
-        : new UsedNames(namespace, sql, calls.calls(), relations);
+        : describeUnsafeCall(
+            selectCalls(condition.getImplicitCalls(), sql, List.of()), declarations);
+  }
+
+  /** Refuses {@code statements} if one has a known implicit call. It takes no round trip. */
+  public void checkImplicitCalls(Collection<UsedNames> statements) throws SQLException {
+    for (UsedNames names : statements) {
+      String construct = describeUnsafeCall(listImplicitCalls(names), declarations);
+      if (construct != null) {
+        throw SqlErrors.createRefusal(construct);
+      }
+    }
   }
 
   /**
@@ -93,7 +118,12 @@ public final class CallInspector {
       if (areLocked) {
         unknown.stream().filter(inspection.foundTables::contains).forEach(readTables::add);
       }
+      if (needsImplicitCallLookup(names)) {
+        reader.readCatalog(getStoredCode()::findImplicitCalls);
+      }
+      inspection.callsSafeFunction |= callsSafeFunction(names);
     }
+    checkImplicitCalls(statements);
     return new Findings(
         inspection.hasLookedUpFunction, inspection.callsSafeFunction, inspection.functionVersions);
   }
@@ -136,6 +166,52 @@ public final class CallInspector {
   static String describeCall(String name, String location) {
     return "a call of the function %s%s, which may write and is not declared safe"
         .formatted(name, location);
+  }
+
+  /** Describes the first of {@code calls} that is not declared safe, if there is one. */
+  static @Nullable String describeUnsafeCall(List<ImplicitCall> calls, Declarations declarations) {
+    for (ImplicitCall call : calls) {
+      if (!declarations.isSafeFunction(call.functionName())
+          && !call.writerNames().stream().allMatch(declarations::isSafeFunction)) {
+        return describeCall(call.functionName(), " through the " + call.objectDescription());
+      }
+    }
+    return null;
+  }
+
+  private boolean hasLookup(UsedNames names) {
+    return !names.relations().isEmpty() || !findCandidates(names.calls()).isEmpty();
+  }
+
+  private boolean needsImplicitCallLookup(UsedNames names) {
+    return !names.isWrite() && !hasLookup(names) && getStoredCode().mayCallImplicitly(names.sql());
+  }
+
+  /** An implicit call that is not refused is one of a safe function. */
+  private boolean callsSafeFunction(UsedNames names) {
+    return !listImplicitCalls(names).isEmpty()
+        || names.calls().stream().anyMatch(call -> declarations.isSafeFunction(foldName(call)));
+  }
+
+  private List<ImplicitCall> listImplicitCalls(UsedNames names) {
+    return selectCalls(getStoredCode().getImplicitCalls(), names.sql(), names.relations());
+  }
+
+  private List<ImplicitCall> selectCalls(
+      List<ImplicitCall> calls, String sql, List<RelationName> relations) {
+    if (calls.isEmpty()) {
+      return calls;
+    }
+    Set<ImplicitCall.Cause> reads = new HashSet<>();
+    relations.forEach(
+        name -> reads.add(new ImplicitCall.Read(dialect.foldIdentifier(name.name()))));
+    return calls.stream()
+        .filter(
+            call ->
+                call.cause() instanceof ImplicitCall.Text text
+                    ? text.pattern().matcher(sql).find()
+                    : reads.contains(call.cause()))
+        .toList();
   }
 
   private static List<Spelling> listRelations(UsedNames names) {
@@ -206,7 +282,6 @@ public final class CallInspector {
       String construct = inspectFunctions(findCandidates(calls), view);
       for (RelationName name : relations) {
         if (construct == null && visitedNames.add(name)) {
-
           construct = inspectRelation(name, view);
         }
       }

@@ -9,6 +9,7 @@ import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.ValueCodec;
+import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
@@ -90,6 +91,20 @@ public final class Table {
 
   public TablePolicy getPolicy() {
     return policy;
+  }
+
+  /** Returns what to grant so that the account can undo a write of {@code kind}, or null. */
+  public @Nullable String findMissingUndoPrivilege(WriteKind kind) {
+    List<String> missing = new ArrayList<>(metadata.deniedPrivileges());
+    missing.retainAll(
+        switch (kind) {
+          case INSERT, UPSERT -> List.of("UPDATE", "DELETE");
+          case UPDATE -> List.of("UPDATE");
+          case DELETE -> List.of("INSERT", "UPDATE");
+        });
+    return missing.isEmpty()
+        ? null
+        : "its undo needs GRANT " + String.join(", ", missing) + " ON " + this;
   }
 
   public ImageFormat getImageFormat() {

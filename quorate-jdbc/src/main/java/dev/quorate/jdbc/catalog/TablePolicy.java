@@ -46,6 +46,9 @@ public record TablePolicy(
         && !table.triggerNames().isEmpty()
         && !Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name())) {
       refusalReason = "its triggers " + table.triggerNames() + " are not declared safe";
+    } else if (refusalReason == null) {
+      String call = CallInspector.describeUnsafeCall(table.listImplicitCalls(), declarations);
+      refusalReason = call == null ? null : "of " + call;
     }
     Set<String> immutableColumns = new HashSet<>(keyColumns);
     for (ForeignKey foreignKey : table.foreignKeys()) {

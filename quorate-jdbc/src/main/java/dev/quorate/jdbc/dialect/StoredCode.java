@@ -21,9 +21,15 @@ public interface StoredCode {
   /**
    * A table or a view.
    *
-   * @param viewQuery null for a table or a system view; empty if the account may not read it
+   * @param viewQuery a query with the names that the view uses; null for a table or a system view;
+   *     empty if the account may not read it
    */
   record Relation(@Nullable String viewQuery) {}
+
+  /** The rows that a session has written to one table, including those that were rolled back. */
+  record WriteCounts(long insertCount, long updateCount, long deleteCount) {
+    public static final WriteCounts ZERO = new WriteCounts(0, 0, 0);
+  }
 
   /**
    * Returns whether no stored function can be meant by the folded {@code name}, written without
@@ -38,6 +44,24 @@ public interface StoredCode {
   List<Relation> findRelations(
       Connection connection, String namespace, @Nullable Identifier schema, Identifier name)
       throws SQLException;
+
+  /**
+   * Returns the implicit calls without a round trip. They are at least as recent as the last lookup
+   * of a function or a relation, and as the last {@link #lockTables} that returned true.
+   */
+  default List<ImplicitCall> getImplicitCalls() {
+    return List.of();
+  }
+
+  /** Like {@link #getImplicitCalls}, for a statement that needs neither a lookup nor a lock. */
+  default List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
+    return List.of();
+  }
+
+  /** Returns whether the query {@code sql}, which names no relation, can have an implicit call. */
+  default boolean mayCallImplicitly(String sql) {
+    return false;
+  }
 
   /**
    * Returns true only if no name denotes a view and all are locked against DDL for the rest of the
@@ -66,10 +90,10 @@ public interface StoredCode {
   boolean locksAllNames();
 
   /**
-   * Returns, by table id, a counter that rises with each row that the open transaction writes.
-   * Called unless the database {@link #locksAllNames}.
+   * Returns, by table id, counters that rise with each row that the open transaction writes. Called
+   * unless the database {@link #locksAllNames}.
    */
-  default Map<Long, Long> readWriteCounts(Connection connection) throws SQLException {
+  default Map<Long, WriteCounts> readWriteCounts(Connection connection) throws SQLException {
     throw new UnsupportedOperationException("The dialect has no write counters");
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param triggerNames the application's triggers on the table
  * @param refusalReason why no write to the table can be undone, such as "it is a view"
  * @param missingPrivilege why the account may not see all effects of a write, and what to grant
+ * @param deniedPrivileges those of INSERT, UPDATE and DELETE that the account lacks for an undo
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  * @param validityCondition null unless one is cheap enough for every write to return
  * @param version null unless the dialect has {@link DefinitionProbes}
@@ -31,6 +32,18 @@ public record TableMetadata(
     List<String> triggerNames,
     @Nullable String refusalReason,
     @Nullable String missingPrivilege,
+    List<String> deniedPrivileges,
     List<String> writingDefaultFunctions,
     @Nullable ValidityCondition validityCondition,
-    @Nullable DefinitionVersion version) {}
+    @Nullable DefinitionVersion version) {
+  /** Returns the implicit calls of any write to the table, such as those of its constraints. */
+  public List<ImplicitCall> listImplicitCalls() {
+    if (validityCondition == null || validityCondition.getImplicitCalls().isEmpty()) {
+      return List.of();
+    }
+    ImplicitCall.Cause cause = new ImplicitCall.Write(name);
+    return validityCondition.getImplicitCalls().stream()
+        .filter(call -> call.cause().equals(cause))
+        .toList();
+  }
+}

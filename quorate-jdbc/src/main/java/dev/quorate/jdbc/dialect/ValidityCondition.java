@@ -18,4 +18,7 @@ public interface ValidityCondition {
 
   /** Returns whether that lock blocks all DDL that would make a write run other code. */
   boolean isProtectedByLock();
+
+  /** Returns all implicit calls that the database has while the condition holds. */
+  List<ImplicitCall> getImplicitCalls();
 }

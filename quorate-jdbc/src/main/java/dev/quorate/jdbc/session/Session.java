@@ -403,7 +403,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
     state = State.IDLE;
     hasBegunWithSql = false;
-    writtenTables.clearEntries();
+    writtenTables.endTransaction();
     definitionLocks.endTransaction();
     deferredWrite = null;
   }

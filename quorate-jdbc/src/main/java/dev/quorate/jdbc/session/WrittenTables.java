@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * every write. See journal/definition-changes.md.
  */
 public final class WrittenTables {
+  /** Stands for the writes of a failed statement or of safe code. Neither writes that many rows. */
+  public static final long UNKNOWN_ROW_COUNT = 1L << 32;
+
   /** A statement that first runs the checks that it is given. */
   @FunctionalInterface
   public interface CheckedStatement {
@@ -42,6 +45,8 @@ public final class WrittenTables {
   private final Dialect dialect;
   private final @Nullable DefinitionProbes probes;
   private final List<Entry> entries = new ArrayList<>(0);
+  private long expectedRowCount;
+  private long upsertCount;
 
   WrittenTables(Session session, Dialect dialect) {
     this.session = session;
@@ -54,6 +59,24 @@ public final class WrittenTables {
     if (table.version() != null || table.validityCondition() != null) {
       getEntry(table).hasReturnedValidity = false;
     }
+  }
+
+  /** Returns an upper bound of the rows that the session has written, unless a function has too. */
+  public long getExpectedRowCount() {
+    return expectedRowCount;
+  }
+
+  public void addExpectedRows(long rowCount) {
+    expectedRowCount += rowCount;
+  }
+
+  /** Returns how many inserts with a conflict clause the session has run. */
+  public long getUpsertCount() {
+    return upsertCount;
+  }
+
+  public void recordUpsert() {
+    upsertCount++;
   }
 
   /** Notes a change that would fire the action of a foreign key to {@code table}. */
@@ -127,8 +150,9 @@ public final class WrittenTables {
     }
   }
 
-  void clearEntries() {
+  void endTransaction() {
     entries.clear();
+    addExpectedRows(UNKNOWN_ROW_COUNT); // The server may now reset its write counters.
   }
 
   /** Returns the probe of {@code table}, after renewing it if it is of another definition. */

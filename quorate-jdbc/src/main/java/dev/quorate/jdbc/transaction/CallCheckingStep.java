@@ -7,7 +7,9 @@ import dev.quorate.jdbc.catalog.CallInspector;
 import dev.quorate.jdbc.catalog.CallInspector.Findings;
 import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.dialect.StoredCode;
+import dev.quorate.jdbc.dialect.StoredCode.WriteCounts;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -23,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallCheckingStep implements Step {
   /** What preceded an attempt that calls unlocked functions. */
-  private record Baseline(Findings findings, Map<Long, Long> writeCounts, long capturedRowCount) {}
+  private record Baseline(
+      Findings findings,
+      Session session,
+      Map<Long, WriteCounts> writeCounts,
+      long expectedRowCount,
+      long upsertCount) {}
 
   private final LocalTransaction transaction;
   private final SessionHolder holder;
@@ -66,6 +73,9 @@ public final class CallCheckingStep implements Step {
   public void execute(Capture capture) throws SQLException {
     checkCalls(capture);
     runAndVerify(capture, () -> step.execute(capture));
+    if (!getStoredCode().locksAllNames()) {
+      transaction.recordUsedNames(names);
+    }
   }
 
   @Override
@@ -82,7 +92,16 @@ public final class CallCheckingStep implements Step {
     try {
       Findings findings = capture.getSchema().getCallInspector().checkCalls(session, holder, names);
       if (findings.hasLookedUpFunction() && !getStoredCode().locksAllNames()) {
-        baseline = new Baseline(findings, readWriteCounts(), capture.getWrittenRowCount());
+        baseline =
+            new Baseline(
+                findings,
+                session,
+                readWriteCounts(),
+                session.getWrittenTables().getExpectedRowCount(),
+                session.getWrittenTables().getUpsertCount());
+      }
+      if (findings.callsSafeFunction()) {
+        session.getWrittenTables().addExpectedRows(WrittenTables.UNKNOWN_ROW_COUNT);
       }
     } catch (SQLFeatureNotSupportedException refusal) {
       transaction.recordRefusedWrite();
@@ -100,6 +119,11 @@ public final class CallCheckingStep implements Step {
         // Unlike an error of the server, one of the wrapper leaves the attempt's queries in effect.
         verifyAttempt(capture);
         throw rejection;
+      } catch (SQLException failure) {
+        if (baseline != null && !step.isAtomic() && mayHaveLeftWrites(baseline)) {
+          capture.markWritten();
+        }
+        throw failure;
       }
       verifyAttempt(capture);
       if (baseline != null && !step.isStreaming()) {
@@ -110,8 +134,7 @@ public final class CallCheckingStep implements Step {
       baseline = null;
       if (unfinished != null) {
         CallInspector inspector = capture.getSchema().getCallInspector();
-        transaction.addCommitCheck(
-            () -> inspector.verifyCalls(holder.getSession(), holder, names, unfinished.findings));
+        transaction.addCommitCheck(() -> verifyCalls(inspector, unfinished));
       }
     }
   }
@@ -123,31 +146,52 @@ public final class CallCheckingStep implements Step {
       return;
     }
     try {
-      capture
-          .getSchema()
-          .getCallInspector()
-          .verifyCalls(holder.getSession(), holder, names, before.findings);
-      // Neither lookup sees a function that was created and dropped between them.
-      if (!before.findings.callsSafeFunction()
-          && countWritesSince(before) > capture.getWrittenRowCount() - before.capturedRowCount) {
-        throw SqlErrors.createRefusal(
-            "a call of a function that has written rows and is not declared safe");
-      }
+      verifyCalls(capture.getSchema().getCallInspector(), before);
     } catch (SQLException failure) {
       transaction.abortRefusedWrite(failure);
       throw failure;
     }
   }
 
-  private long countWritesSince(Baseline before) throws SQLException {
-    return readWriteCounts().entrySet().stream()
-        .mapToLong(
-            count ->
-                Math.abs(count.getValue() - before.writeCounts.getOrDefault(count.getKey(), 0L)))
-        .sum();
+  private void verifyCalls(CallInspector inspector, Baseline before) throws SQLException {
+    Session session = holder.getSession();
+    inspector.verifyCalls(session, holder, names, before.findings);
+    // Neither lookup sees a function that was created and dropped between them.
+    long expectedRowCount =
+        session.getWrittenTables().getExpectedRowCount() - before.expectedRowCount;
+    if (session.equals(before.session)
+        && expectedRowCount < WrittenTables.UNKNOWN_ROW_COUNT
+        && countWritesSince(before) > expectedRowCount) {
+      throw SqlErrors.createRefusal(
+          "a call of a function that has written rows and is not declared safe");
+    }
   }
 
-  private Map<Long, Long> readWriteCounts() throws SQLException {
+  /** With pgJDBC's autosave, an error reverts only the last query of the attempt. */
+  private boolean mayHaveLeftWrites(Baseline before) {
+    try {
+      return countWritesSince(before) > 0;
+    } catch (SQLException failure) {
+      return !"25P02".equals(failure.getSQLState()); // The server has aborted the transaction.
+    }
+  }
+
+  private long countWritesSince(Baseline before) throws SQLException {
+    boolean hasUpsert = before.session.getWrittenTables().getUpsertCount() != before.upsertCount;
+    long rowCount = 0;
+    for (Map.Entry<Long, WriteCounts> entry : readWriteCounts().entrySet()) {
+      WriteCounts start = before.writeCounts.getOrDefault(entry.getKey(), WriteCounts.ZERO);
+      WriteCounts end = entry.getValue();
+      long insertCount = Math.abs(end.insertCount() - start.insertCount());
+      long deleteCount = Math.abs(end.deleteCount() - start.deleteCount());
+      // An upsert that conflicts with a concurrent insert deletes its own speculative row.
+      rowCount += hasUpsert ? Math.abs(insertCount - deleteCount) : insertCount + deleteCount;
+      rowCount += Math.abs(end.updateCount() - start.updateCount());
+    }
+    return rowCount;
+  }
+
+  private Map<Long, WriteCounts> readWriteCounts() throws SQLException {
     return getStoredCode().readWriteCounts(holder.getSession().getConnection());
   }
 

@@ -4,6 +4,7 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Capture;
+import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.UndoCommit;
@@ -17,7 +18,9 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ public final class LocalTransaction {
   private final SessionHolder holder;
   private final ReplayLog log = new ReplayLog();
   private final List<Capture.Action> commitChecks = new ArrayList<>(0);
+  private final Set<UsedNames> usedNames = new HashSet<>();
   private @Nullable GlobalLocks locks;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
@@ -53,6 +57,11 @@ public final class LocalTransaction {
   /** Makes the commit depend on {@code check}, even after a replay. */
   void addCommitCheck(Capture.Action check) {
     commitChecks.add(check);
+  }
+
+  /** Makes the commit fail if DDL has meanwhile given one of the statements an implicit call. */
+  void recordUsedNames(List<UsedNames> statements) {
+    usedNames.addAll(statements);
   }
 
   /** Returns whether no step has locked or written yet. */
@@ -114,6 +123,10 @@ public final class LocalTransaction {
   /** Accounts for a database error of a statement or a result of this transaction. */
   public void handleFailure(SQLException failure) {
     log.discardSteps("one of its statements failed");
+    Session session = holder.findSession();
+    if (session != null) {
+      session.getWrittenTables().addExpectedRows(WrittenTables.UNKNOWN_ROW_COUNT);
+    }
     FailureKind kind = participant.sessions().recordFailure(failure);
     if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
       abort(failure);
@@ -241,6 +254,9 @@ public final class LocalTransaction {
             .getSchema()
             .getCallInspector()
             .verifyReadNames(session, holder, holder.getNamespace());
+      }
+      if (!usedNames.isEmpty()) {
+        participant.catalog().getSchema().getCallInspector().checkImplicitCalls(usedNames);
       }
       for (int index = 0; index < commitChecks.size(); index++) {
         commitChecks.get(index).runAction();

@@ -13,6 +13,8 @@ import dev.quorate.jdbc.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
+import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ public final class WriteStep implements Step {
   private final int queryTimeoutSeconds;
   private List<WriteResult> results = List.of();
   private boolean mayDeferWrite;
+  private boolean isAtomic;
 
   public WriteStep(
       Planner planner,
@@ -103,6 +106,11 @@ public final class WriteStep implements Step {
         .allMatch(index -> results.get(index).hasSameValues(replayed.get(index)));
   }
 
+  @Override
+  public boolean isAtomic() {
+    return isAtomic;
+  }
+
   private List<WriteResult> runCommands(Capture capture, boolean isReplay) throws SQLException {
     Session session = capture.getSession();
     List<WriteResult> newResults = new ArrayList<>(commands.size());
@@ -111,6 +119,12 @@ public final class WriteStep implements Step {
       for (Command command : commands) {
         PlannedStatement planned = planCommand(capture, command);
         Plan.Write plan = getPlan(capture, planned);
+        if (planned.statement() instanceof Insert insert) {
+          isAtomic = commands.size() == 1 && insert.conflictAction() != ConflictAction.UPDATE;
+          if (insert.conflictAction() != ConflictAction.FAIL) {
+            session.getWrittenTables().recordUpsert();
+          }
+        }
         if (isReplay) {
           plan = plan.createReplayPlan(results.get(newResults.size()));
         }

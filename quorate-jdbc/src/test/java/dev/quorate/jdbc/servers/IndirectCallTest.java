@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -72,6 +74,37 @@ final class IndirectCallTest extends EngineTest {
         });
     wrapped.rollBack(transaction);
     assertThat(database.queryRows("SELECT sum(quantity) FROM stock")).containsExactly("60");
+  }
+
+  /** Another connection looks the view up, and must not queue behind the migration. */
+  @Test
+  void migrationThatWaitsForReaderOfViewDoesNotBlockIt() throws Exception {
+    createStock();
+    database.execute("CREATE VIEW depot_view AS SELECT sign(depot) AS n FROM stock");
+    String waitersSql =
+        chooseSql(
+            "SELECT 1 FROM pg_locks WHERE NOT granted",
+            "SELECT 1 FROM information_schema.processlist WHERE state LIKE '%metadata lock'");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection migration = DriverManager.getConnection(database.getUrl())) {
+      FutureTask<Boolean> ddl =
+          new FutureTask<>(
+              () -> migration.createStatement().execute("ALTER TABLE stock ADD note INT"));
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            connection.setAutoCommit(false);
+            Queries.executeSql(connection, "SELECT n FROM depot_view");
+            new Thread(ddl).start();
+            WrappedDatabase.createWait().until(() -> !database.queryRows(waitersSql).isEmpty());
+
+            Queries.executeSql(connection, "SELECT n FROM depot_view");
+            connection.commit();
+          });
+      ddl.get();
+    }
+    transaction.commit();
   }
 
   private String formatWritingFunction(String name) {

@@ -134,7 +134,6 @@ final class NonTransactionalWriteTest extends EngineTest {
   /** A rollback to a savepoint at the start of the transaction releases its metadata locks. */
   @Test
   void triggerCreatedAfterRollbackToSavepointDoesNotFire() throws SQLException {
-
     GlobalTransaction transaction = wrapped.beginTransaction();
     assertThatThrownBy(
             () ->
@@ -255,6 +254,7 @@ final class NonTransactionalWriteTest extends EngineTest {
   @ValueSource(
       strings = {
         "SELECT get_number()",
+        "SELECT get_number() FROM stock WHERE id = 1 FOR UPDATE",
         "SELECT n FROM rate",
         "UPDATE stock SET depot = 8 WHERE depot = 9 * get_number()"
       })

@@ -193,6 +193,29 @@ final class PostgresqlDefinitionTest extends EngineTest {
         "DELETE FROM stock WHERE id = abs(-1)");
   }
 
+  /** An index expression pauses the upsert between its check for a conflict and its index entry. */
+  @Test
+  void speculativeRowOfUpsertIsNotAttributedToFunction() throws Exception {
+    database.execute(
+        "CREATE FUNCTION wait_for_lock(n INT) RETURNS INT LANGUAGE plpgsql IMMUTABLE"
+            + " AS 'BEGIN PERFORM pg_advisory_xact_lock(n); RETURN n; END'",
+        "CREATE INDEX ON stock (wait_for_lock(id))",
+        "ALTER TABLE stock ADD UNIQUE (quantity)",
+        "SELECT pg_advisory_lock(4)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    CompletableFuture<Void> upsert =
+        wrapped.executeAsync(
+            transaction, "INSERT INTO stock VALUES (4, abs(40)) ON CONFLICT DO NOTHING");
+    createWait()
+        .until(() -> !database.queryRows("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+
+    database.execute("INSERT INTO stock VALUES (5, 40)", "SELECT pg_advisory_unlock(4)");
+
+    upsert.join();
+    assertThat(database.queryRows("SELECT id FROM stock WHERE id > 3")).containsExactly("5");
+    wrapped.rollBack(transaction);
+  }
+
   @Test
   void functionRedefinedWhileResultIsStreamedIsRefused() throws Exception {
     String function = "CREATE OR REPLACE FUNCTION get_number(n INT) RETURNS INT LANGUAGE plpgsql ";

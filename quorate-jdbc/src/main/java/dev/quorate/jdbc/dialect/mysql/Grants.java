@@ -7,12 +7,13 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The privileges of a session's account and active roles. A doubt counts as a missing one. */
+/** The privileges of a session's account and active roles. */
 final class Grants {
   private static final String NAME = "(\\*|`(?:[^`]|``)+`|\"(?:[^\"]|\"\")+\"|[\\w$]+)";
   private static final Pattern LINE =
@@ -20,8 +21,9 @@ final class Grants {
 
   /** A null schema or table stands for all. A schema without a table is a LIKE pattern. */
   private record Grant(
-      boolean isRevoked, List<String> privileges, @Nullable String schema, @Nullable String table) {
+      boolean isRevoked, String text, @Nullable String schema, @Nullable String table) {
     boolean includesPrivilege(String privilege) {
+      List<String> privileges = List.of(text.replaceAll("\\(.*\\)", "()").split(", ", -1));
       return privileges.contains(privilege) || privileges.contains("ALL PRIVILEGES");
     }
   }
@@ -36,7 +38,7 @@ final class Grants {
         grants.add(
             new Grant(
                 matcher.group(1).equals("REVOKE"),
-                List.of(matcher.group(2).replaceAll("\\(.*\\)", "()").split(", ", -1)),
+                matcher.group(2),
                 unquoteName(matcher.group(3)),
                 unquoteName(matcher.group(4))));
       }
@@ -54,6 +56,7 @@ final class Grants {
         && relevant.stream().noneMatch(Grant::isRevoked);
   }
 
+  /** A doubt counts as a missing privilege. */
   boolean hasTablePrivilege(String privilege, TableName table) {
     boolean isGranted = false;
     Map<String, Boolean> patterns = new HashMap<>();
@@ -73,6 +76,20 @@ final class Grants {
     }
     // The server applies only one of the patterns that match.
     return isGranted || (!patterns.isEmpty() && !patterns.containsValue(false));
+  }
+
+  /** Returns those of INSERT and DELETE that no grant can give on {@code table}. */
+  List<String> listDeniedWritePrivileges(TableName table) {
+    List<String> denied = new ArrayList<>(List.of("INSERT", "DELETE"));
+    String schema = table.schema().toLowerCase(Locale.ROOT);
+    for (Grant grant : grants) {
+      if (!grant.isRevoked
+          && (grant.schema == null || matchesPattern(grant.schema.toLowerCase(Locale.ROOT), schema))
+          && (grant.table == null || grant.table.equalsIgnoreCase(table.name()))) {
+        denied.removeIf(name -> grant.includesPrivilege(name) || grant.text.contains(name));
+      }
+    }
+    return denied;
   }
 
   private static boolean matchesPattern(String pattern, String schema) {

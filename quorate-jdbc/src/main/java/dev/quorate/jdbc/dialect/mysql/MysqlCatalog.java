@@ -126,6 +126,7 @@ final class MysqlCatalog {
                 .toString(),
             referenceCheck,
             collectColumnNames(allIndexParts));
+    Grants grants = Grants.readGrants(connection);
     return Optional.of(
         new TableMetadata(
             name,
@@ -139,7 +140,8 @@ final class MysqlCatalog {
             triggerNames,
             refusalReason,
             findMissingPrivilege(
-                connection, name, cascades != null && cascades.isExplainedBy(constraints)),
+                grants, name, cascades != null && cascades.isExplainedBy(constraints)),
+            grants.listDeniedWritePrivileges(name),
             List.of(),
             null,
             version));
@@ -147,11 +149,7 @@ final class MysqlCatalog {
 
   /** With {@code seesAllCascades}, no table that is hidden from the account has an action. */
   private @Nullable String findMissingPrivilege(
-      Connection connection, TableName table, boolean seesAllCascades) throws SQLException {
-    if (seesAllCascades && settings.showsTriggersToWriters()) {
-      return null;
-    }
-    Grants grants = Grants.readGrants(connection);
+      Grants grants, TableName table, boolean seesAllCascades) {
     List<String> problems = new ArrayList<>();
     if (!settings.showsTriggersToWriters() && !grants.hasTablePrivilege("TRIGGER", table)) {
       problems.add(

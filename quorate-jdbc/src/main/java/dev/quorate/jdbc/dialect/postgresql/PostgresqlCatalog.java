@@ -124,6 +124,17 @@ final class PostgresqlCatalog {
       ORDER BY tgname
       """;
 
+  /** The undo of a delete inserts every stored column. A row lock needs UPDATE on any column. */
+  private static final String DENIED_PRIVILEGES_SQL =
+      """
+      SELECT privilege FROM CAST(? AS oid) AS id, LATERAL (VALUES
+          ('INSERT', (SELECT bool_and(has_column_privilege(id, attnum, 'INSERT')) FROM pg_attribute
+            WHERE attrelid = id AND attnum > 0 AND attgenerated = '')),
+          ('UPDATE', has_any_column_privilege(id, 'UPDATE')),
+          ('DELETE', has_table_privilege(id, 'DELETE'))) AS account (privilege, is_granted)
+      WHERE NOT is_granted
+      """;
+
   private static final ValueCodec PREDICATE_CODEC =
       IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE);
 
@@ -138,9 +149,11 @@ final class PostgresqlCatalog {
       String expression) {}
 
   private final PostgresqlCodecs codecs;
+  private final PostgresqlStoredCode storedCode;
 
-  PostgresqlCatalog(PostgresqlCodecs codecs) {
+  PostgresqlCatalog(PostgresqlStoredCode storedCode, PostgresqlCodecs codecs) {
     this.codecs = codecs;
+    this.storedCode = storedCode;
   }
 
   /** Resolves {@code tableSql}, a quoted name, through the session's search path. */
@@ -171,7 +184,8 @@ final class PostgresqlCatalog {
     }
     String oid = relations.get(0).oid();
     // Read first, so that DDL during the other queries makes the condition false.
-    PostgresqlValidity validity = PostgresqlValidity.readCondition(connection, oid);
+    PostgresqlValidity validity =
+        PostgresqlValidity.readCondition(connection, oid, storedCode.readImplicitCalls(connection));
     Map<String, Column> columns = new LinkedHashMap<>();
     readAttributes(connection, oid).forEach(column -> columns.put(column.name(), column));
     List<String> primaryKey = List.of();
@@ -195,6 +209,7 @@ final class PostgresqlCatalog {
             Queries.queryStrings(connection, TRIGGERS_SQL, oid, oid),
             relations.get(0).refusalReason(),
             null,
+            Queries.queryStrings(connection, DENIED_PRIVILEGES_SQL, oid),
             validity.writingDefaultFunctions(),
             validity,
             null));

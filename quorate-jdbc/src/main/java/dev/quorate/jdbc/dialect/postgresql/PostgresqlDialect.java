@@ -41,7 +41,7 @@ final class PostgresqlDialect implements Dialect {
   private final String undoTable;
   private final SqlSyntax syntax;
   private final PostgresqlCatalog catalog;
-  private final StoredCode storedCode = new PostgresqlStoredCode(this);
+  private final PostgresqlStoredCode storedCode = new PostgresqlStoredCode(this);
 
   PostgresqlDialect(String homeSchema, boolean hasBackslashEscapes) {
     this.homeSchema = homeSchema;
@@ -58,6 +58,7 @@ final class PostgresqlDialect implements Dialect {
     syntax = new SqlSyntax(features);
     catalog =
         new PostgresqlCatalog(
+            storedCode,
             new PostgresqlCodecs(quoteTable(new TableName(homeSchema, "quorate_format_value"))));
   }
 

@@ -2,15 +2,20 @@ package dev.quorate.jdbc.dialect.postgresql;
 
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.ImplicitCall;
 import dev.quorate.jdbc.dialect.SqlExecutor;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +54,7 @@ final class PostgresqlStoredCode implements StoredCode {
    */
   private static final String WRITE_COUNTS_SQL =
       """
-      SELECT CAST(oid AS bigint), row_count FROM (
+      SELECT CAST(oid AS bigint), counter.* FROM (
           SELECT oid FROM pg_catalog.pg_class
           WHERE relkind = 'r' AND (oid >= 16384 OR oid = 'pg_catalog.pg_class'::regclass)
           UNION ALL
@@ -57,13 +62,25 @@ final class PostgresqlStoredCode implements StoredCode {
           WHERE current_setting('transaction_isolation') <> 'read committed'
             AND pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
             AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation)
-        ) AS written, LATERAL (SELECT pg_stat_get_xact_tuples_inserted(oid)
-          + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)
-        ) AS counter (row_count)
-      WHERE row_count > 0
+        ) AS written, LATERAL (SELECT pg_stat_get_xact_tuples_inserted(oid),
+          pg_stat_get_xact_tuples_updated(oid), pg_stat_get_xact_tuples_deleted(oid)
+        ) AS counter (insert_count, update_count, delete_count)
+      WHERE insert_count + update_count + delete_count > 0
       """;
 
+  private static final String IS_READ_COMMITTED_SQL =
+      "(current_setting('transaction_isolation') = 'read committed')";
+
+  /** Such as {@code SELECT 1}, {@code SELECT now()} and {@code SET}. */
+  private static final Pattern WITHOUT_OPERATOR_OR_CAST =
+      Pattern.compile("(?is)\\s*((SET|RESET|SHOW)\\s.*|SELECT\\s+\\w+(\\(\\))?[\\s;]*)");
+
+  /** Bounds the age of what the condition of the implicit calls omits, such as a new callee. */
+  private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Dialect dialect;
+  private final AtomicReference<PostgresqlImplicitCalls> implicitCalls =
+      new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), "false", System.nanoTime()));
 
   PostgresqlStoredCode(Dialect dialect) {
     this.dialect = dialect;
@@ -77,7 +94,7 @@ final class PostgresqlStoredCode implements StoredCode {
   @Override
   public List<Function> findFunctions(Connection connection, List<String> names)
       throws SQLException {
-    return Queries.queryRows(
+    return runLookup(
         connection,
         """
         SELECT proname, %s, concat(oid, ':', xmin) FROM pg_catalog.pg_proc routine
@@ -93,23 +110,39 @@ final class PostgresqlStoredCode implements StoredCode {
   public List<Relation> findRelations(
       Connection connection, String namespace, @Nullable Identifier schema, Identifier name)
       throws SQLException {
-    return Queries.queryRows(
+    return runLookup(
         connection,
         """
         SELECT CASE WHEN relkind = 'v' AND nspname NOT IN ('pg_catalog', 'information_schema')
-          THEN pg_get_viewdef(c.oid) END
+          THEN (SELECT %s FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND ev_type = '1') END
         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
         WHERE relname = CAST(? AS name) AND CAST(? AS name) IN ('', 'pg_temp', nspname)
-        """,
+        """
+            .formatted(formatUsedNames("ev_action")),
         row -> new Relation(row.getString(1)),
         dialect.foldIdentifier(name),
         schema == null ? "" : dialect.foldIdentifier(schema));
   }
 
+  @Override
+  public List<ImplicitCall> getImplicitCalls() {
+    return getCachedCalls().calls();
+  }
+
+  @Override
+  public List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
+    return readImplicitCalls(connection).calls();
+  }
+
+  @Override
+  public boolean mayCallImplicitly(String sql) {
+    return !WITHOUT_OPERATOR_OR_CAST.matcher(sql).matches();
+  }
+
   /**
    * These functions read the catalog cache, not the snapshot. An error would abort the transaction:
    * {@code to_regclass} raises one for a schema that the role may not use, and LOCK TABLE for a
-   * name that denotes no table or view.
+   * name that denotes no table or view. A snapshot can hide a new row-security policy.
    */
   @Override
   public boolean lockTables(SqlExecutor executor, List<Name> names) throws SQLException {
@@ -134,9 +167,10 @@ final class PostgresqlStoredCode implements StoredCode {
         SELECT query_to_xml('SELECT FROM ' || relation_name || ' WHERE false', false, true, '') %1$s
         WHERE id IS NOT NULL AND (object.type IN ('index', 'composite type')) IS NOT TRUE
           AND has_any_column_privilege(id, 'SELECT') IS NOT FALSE;
-        SELECT 1 %1$s WHERE coalesce(object.type, 'view') = 'view'
+        SELECT 1 %1$s WHERE coalesce(object.type, 'view') = 'view' OR NOT (%2$s)
+          OR (row_security_active(id) AND NOT %3$s)
         """
-            .formatted(relations),
+            .formatted(relations, getCachedCalls().conditionSql(), IS_READ_COMMITTED_SQL),
         parameters.toArray(String[]::new));
   }
 
@@ -157,9 +191,14 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
-  public Map<Long, Long> readWriteCounts(Connection connection) throws SQLException {
+  public Map<Long, WriteCounts> readWriteCounts(Connection connection) throws SQLException {
     return Queries.queryRows(
-            connection, WRITE_COUNTS_SQL, row -> Map.entry(row.getLong(1), row.getLong(2)))
+            connection,
+            WRITE_COUNTS_SQL,
+            row ->
+                Map.entry(
+                    row.getLong(1),
+                    new WriteCounts(row.getLong(2), row.getLong(3), row.getLong(4))))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
@@ -167,6 +206,75 @@ final class PostgresqlStoredCode implements StoredCode {
   @Override
   public boolean hidesObjects() {
     return false;
+  }
+
+  /**
+   * Returns an expression for a query with the calls and relations of the parse tree {@code
+   * treeSql}. {@code pg_get_viewdef} would lock those relations, and so could queue behind DDL that
+   * waits for the caller's other connection.
+   */
+  static String formatUsedNames(String treeSql) {
+    return """
+    concat('SELECT ', (SELECT string_agg(DISTINCT quote_ident(
+          (SELECT proname FROM pg_catalog.pg_proc WHERE oid = CAST(concat(id[1], id[2]) AS oid))
+        ) || '()', ', ') FROM regexp_matches(CAST(%1$s AS text),
+          ':funcid ([0-9]+) [^{]*:funcformat 0|:(?:agg|win)fnoid ([0-9]+)', 'g') AS id),
+      ' FROM ' || (SELECT string_agg(DISTINCT CAST(CAST(id[1] AS oid)::regclass AS text), ', ')
+        FROM regexp_matches(CAST(%1$s AS text), ':relid ([1-9][0-9]*)', 'g') AS id))\
+    """
+        .formatted(treeSql);
+  }
+
+  PostgresqlImplicitCalls readImplicitCalls(Connection connection) throws SQLException {
+    PostgresqlImplicitCalls cached = getCachedCalls();
+    return refreshCalls(connection, cached, evaluateCondition(connection, cached.conditionSql()));
+  }
+
+  /** Runs the query {@code sql}, and verifies the implicit calls in the same round trip. */
+  private <T> List<T> runLookup(
+      Connection connection, String sql, Queries.RowMapper<T> mapper, String... parameters)
+      throws SQLException {
+    PostgresqlImplicitCalls cached = getCachedCalls();
+    List<T> results = new ArrayList<>();
+    List<Boolean> validity =
+        Queries.queryRows(
+            connection,
+            """
+            SELECT lookup.*, is_valid FROM (SELECT %s) AS validity (is_valid)
+            LEFT JOIN (SELECT *, true AS is_found FROM (%s) AS found) AS lookup ON true
+            """
+                .formatted(cached.conditionSql(), sql),
+            row -> {
+              if (row.getBoolean("is_found")) {
+                results.add(mapper.mapRow(row));
+              }
+              return row.getBoolean("is_valid");
+            },
+            parameters);
+    refreshCalls(connection, cached, validity.get(0));
+    return results;
+  }
+
+  private PostgresqlImplicitCalls refreshCalls(
+      Connection connection, PostgresqlImplicitCalls cached, boolean isValid) throws SQLException {
+    if (isValid && System.nanoTime() - cached.loadStartNanos() <= MAX_AGE_NANOS) {
+      return cached;
+    }
+    PostgresqlImplicitCalls loaded = PostgresqlImplicitCalls.loadCalls(connection);
+    // Neither an old snapshot nor a slow load may replace a more recent result.
+    if (connection.getAutoCommit() || evaluateCondition(connection, IS_READ_COMMITTED_SQL)) {
+      implicitCalls.updateAndGet(
+          other -> loaded.loadStartNanos() - other.loadStartNanos() >= 0 ? loaded : other);
+    }
+    return loaded;
+  }
+
+  private PostgresqlImplicitCalls getCachedCalls() {
+    return Objects.requireNonNull(implicitCalls.get());
+  }
+
+  private static boolean evaluateCondition(Connection connection, String sql) throws SQLException {
+    return Queries.queryRows(connection, "SELECT " + sql, row -> row.getBoolean(1)).get(0);
   }
 
   private String quoteName(Identifier name) {

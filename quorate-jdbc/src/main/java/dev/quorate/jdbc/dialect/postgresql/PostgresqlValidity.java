@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.ImplicitCall;
 import dev.quorate.jdbc.dialect.ValidityCondition;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
@@ -12,15 +13,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A fingerprint of a table's rows in {@code pg_catalog}.
  *
- * @param tableSql the table's quoted and qualified name
+ * @param lockSql takes the table lock of a write
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  */
 record PostgresqlValidity(
     String oid,
-    String tableSql,
+    String lockSql,
     String sql,
     boolean isProtectedByLock,
-    List<String> writingDefaultFunctions)
+    List<String> writingDefaultFunctions,
+    List<ImplicitCall> implicitCalls)
     implements ValidityCondition {
   /** SQL has no statement that raises an error, so the check casts this text to a number. */
   private static final String FAILURE_TEXT = "quorate_definition_has_changed";
@@ -64,7 +66,9 @@ record PostgresqlValidity(
 
   private record Dependency(String condition, @Nullable String writingFunction) {}
 
-  static PostgresqlValidity readCondition(Connection connection, String oid) throws SQLException {
+  static PostgresqlValidity readCondition(
+      Connection connection, String oid, PostgresqlImplicitCalls implicitCalls)
+      throws SQLException {
     List<String> partitionOids =
         Queries.queryStrings(
             connection, "SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid))", oid);
@@ -72,13 +76,22 @@ record PostgresqlValidity(
         Queries.queryStrings(
             connection,
             """
-            SELECT unnest(ARRAY[name, quote_literal(name)])
+            SELECT unnest(ARRAY[name, quote_literal(name),
+              (SELECT coalesce(min(quote_ident(attname)), '') FROM pg_attribute
+               WHERE NOT has_table_privilege(oid, 'INSERT, UPDATE, DELETE')
+                 AND attrelid = oid AND attnum > 0 AND attgenerated = '' AND attidentity <> 'a'
+                 AND has_column_privilege(oid, attnum, 'UPDATE'))])
             FROM pg_class, format('%s.%I', CAST(relnamespace AS regnamespace), relname) AS name
             WHERE oid = CAST(? AS oid)
             """,
             oid);
     String tableSql = names.get(0);
     String nameLiteral = names.get(1);
+    // A privilege on columns does not permit LOCK TABLE. Planning an update takes the same locks.
+    String lockSql =
+        names.get(2).isEmpty()
+            ? "LOCK TABLE " + tableSql + " IN ROW EXCLUSIVE MODE"
+            : "EXPLAIN UPDATE %s SET %2$s = %2$s".formatted(tableSql, names.get(2));
     String fingerprint =
         (FINGERPRINT_SQL + (partitionOids.isEmpty() ? "" : PARTITION_FINGERPRINT_SQL))
             .formatted(
@@ -98,10 +111,19 @@ record PostgresqlValidity(
             oid);
     return new PostgresqlValidity(
         oid,
-        tableSql,
-        condition + dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
+        lockSql,
+        condition
+            + " AND "
+            + implicitCalls.conditionSql()
+            + dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
         dependencies.isEmpty() && partitionOids.isEmpty(),
-        dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList());
+        dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
+        implicitCalls.calls());
+  }
+
+  @Override
+  public List<ImplicitCall> getImplicitCalls() {
+    return implicitCalls;
   }
 
   @Override
@@ -113,7 +135,7 @@ record PostgresqlValidity(
   @Override
   public List<String> formatCheckStatements(boolean isUnqualified) {
     return List.of(
-        "LOCK TABLE " + tableSql + " IN ROW EXCLUSIVE MODE",
+        lockSql,
         "SELECT CAST(CASE WHEN "
             + formatSql(isUnqualified)
             + " THEN '1' ELSE '"

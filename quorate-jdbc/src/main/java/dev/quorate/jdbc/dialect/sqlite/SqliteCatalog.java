@@ -104,7 +104,7 @@ final class SqliteCatalog {
   private static TableMetadata refuseTable(TableName table, String reason) {
     return new TableMetadata(
         table, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), reason, null,
-        List.of(), null, null);
+        List.of(), List.of(), null, null);
   }
 
   private TableMetadata readDefinition() throws SQLException {
@@ -152,6 +152,7 @@ final class SqliteCatalog {
             table.name()),
         findRefusalReason(definition, indexParts),
         null,
+        List.of(),
         List.of(),
         null,
         null);

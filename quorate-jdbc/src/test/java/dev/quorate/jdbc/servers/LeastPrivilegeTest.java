@@ -1,0 +1,215 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An account with grants on single tables, which may not execute {@code quorate_begin_branch}. */
+@ParameterizedClass
+@MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+final class LeastPrivilegeTest {
+  private static final String UPDATE = "UPDATE stock SET quantity = 0 WHERE id = 1";
+  private static final String INSERT = "INSERT INTO stock VALUES (3, 30)";
+  private static final String ALL_PRIVILEGES = "SELECT, INSERT, UPDATE, DELETE";
+
+  @Parameter Engine engine;
+  private ScratchDatabase database;
+  private WrappedDatabase wrapped;
+
+  @BeforeEach
+  void createAccount() throws Exception {
+    database = new ScratchDatabase(engine);
+    String account = database.getName();
+    database.execute(QuorateSchema.getStatements(engine.getDialectName()).toArray(String[]::new));
+    database.execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+        "INSERT INTO stock VALUES (1, 10), (2, 20)",
+        "CREATE TABLE rate (n INT, secret INT)",
+        "INSERT INTO rate VALUES (1, 1)");
+    if (engine == Engine.POSTGRESQL) {
+      database.execute("CREATE USER " + account + " PASSWORD 'secret'");
+      grantPrivileges("USAGE", "SCHEMA " + account);
+      grantPrivileges("USAGE", "ALL SEQUENCES IN SCHEMA " + account);
+    } else {
+      database.execute("CREATE USER " + account + " IDENTIFIED BY 'secret'");
+      grantPrivileges("TRIGGER", account + ".*");
+      if (engine.isMysql()) {
+        grantPrivileges("REFERENCES", "*.*");
+        grantPrivileges("EXECUTE", "PROCEDURE quorate_insert_undo");
+      } else {
+        grantPrivileges(ALL_PRIVILEGES, "quorate_undo_sequence");
+      }
+    }
+    grantPrivileges(ALL_PRIVILEGES, "quorate_undo");
+    grantPrivileges(ALL_PRIVILEGES, "quorate_resource");
+    grantPrivileges("SELECT (n)", "rate");
+    String url =
+        database
+            .getUrl()
+            .replaceFirst("user=[^&]+(&password=[^&]+)?", "password=secret&user=" + account);
+    wrapped =
+        new WrappedDatabase(database, pool -> pool.setJdbcUrl(url), DataSourceOptions.builder());
+  }
+
+  @AfterEach
+  void dropDatabase() throws Exception {
+    wrapped.close();
+  }
+
+  @Test
+  void readsReturnSameRowsAsWithoutWrapper() throws Exception {
+    grantPrivileges("SELECT", "stock");
+    List<String> queries =
+        new ArrayList<>(
+            List.of(
+                "SELECT n FROM rate",
+                "SELECT lpad('a', id, 'b'), sqrt(quantity) > 4 FROM stock ORDER BY id",
+                "SELECT row_number() OVER (ORDER BY id) FROM stock JOIN (SELECT n FROM rate) r ON n = id",
+                "WITH low AS (SELECT id FROM stock WHERE quantity < 15) SELECT id FROM low",
+                "SELECT count(*) > 0 FROM information_schema.tables WHERE table_name = 'stock'"));
+    if (engine == Engine.POSTGRESQL) {
+      database.execute(
+          "CREATE VIEW secret_view AS SELECT abs(secret) FROM rate",
+          "CREATE MATERIALIZED VIEW total AS SELECT sum(quantity) FROM stock",
+          "CREATE TABLE line (id INT) PARTITION BY HASH (id)",
+          "CREATE TABLE line_0 PARTITION OF line FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+          "CREATE EXTENSION file_fdw",
+          "CREATE SERVER files FOREIGN DATA WRAPPER file_fdw",
+          "CREATE FOREIGN TABLE version (n INT) SERVER files OPTIONS (filename 'PG_VERSION')",
+          "CREATE SEQUENCE counter");
+      for (String relation : List.of("secret_view", "total", "line", "version", "counter")) {
+        grantPrivileges("SELECT", relation);
+        queries.add("SELECT * FROM " + relation);
+      }
+      queries.add("SELECT count(*) > 0 FROM pg_class, pg_catalog.pg_roles");
+    }
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    for (boolean isAutoCommit : List.of(true, false)) {
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setReadOnly(true);
+            connection.setAutoCommit(isAutoCommit);
+            for (String sql : queries) {
+              assertThat(Queries.queryRows(connection, sql, ScratchDatabase::formatRow))
+                  .as(sql)
+                  .isEqualTo(database.queryRows(sql));
+            }
+            connection.setAutoCommit(true);
+          });
+    }
+    transaction.commit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      ints = {Connection.TRANSACTION_READ_COMMITTED, Connection.TRANSACTION_REPEATABLE_READ})
+  void streamedReadSavepointAndBatchAreUndone(int isolationLevel) throws Exception {
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    wrapped.assertUndone("stock", UPDATE, INSERT);
+
+    wrapped.assertUndone(
+        List.of("stock"),
+        connection -> {
+          connection.setTransactionIsolation(isolationLevel);
+          connection.setAutoCommit(false);
+          try (Statement query = connection.createStatement();
+              Statement batch = connection.createStatement()) {
+            query.setFetchSize(1);
+            ResultSet rows = query.executeQuery("SELECT id, sign(quantity) FROM stock");
+            while (rows.next()) {
+              executeSql(connection, "UPDATE stock SET quantity = 5 WHERE id = " + rows.getInt(1));
+            }
+            Savepoint savepoint = connection.setSavepoint();
+            executeSql(connection, "DELETE FROM stock");
+            connection.rollback(savepoint);
+            batch.addBatch(INSERT);
+            batch.addBatch("DELETE FROM stock WHERE id IN (SELECT sign(n) FROM rate)");
+            assertThat(batch.executeBatch()).containsExactly(1, 1);
+          }
+          connection.commit();
+        });
+  }
+
+  @Test
+  void updateWithColumnPrivilegeIsUndone() throws Exception {
+    assumeTrue(!engine.isMysql(), "MySQL's FOR UPDATE needs a privilege on the whole table");
+    grantPrivileges("SELECT, UPDATE (quantity)", "stock");
+
+    // pgJDBC prepares a statement on the server from its fifth execution.
+    for (int index = 0; index < 7; index++) {
+      wrapped.assertUndone("stock", UPDATE);
+    }
+  }
+
+  @Test
+  void checkWithColumnPrivilegeLocksTableBeforeWrite() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL);
+    grantPrivileges("SELECT, UPDATE (quantity)", "stock");
+    wrapped.assertUndone("stock", UPDATE);
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+    pausePoint.pauseAfter(1);
+
+    CompletableFuture<Void> work = wrapped.executeAsync(transaction, UPDATE);
+
+    assertThat(pausePoint.waitUntilPaused(work)).isTrue();
+    assertThat(database.queryRows("SELECT mode FROM pg_locks WHERE relation = 'stock'::regclass"))
+        .contains("RowExclusiveLock");
+    pausePoint.resume();
+    work.join();
+    wrapped.rollBack(transaction);
+  }
+
+  @Test
+  void insertWithoutDeletePrivilegeIsRefused() throws Exception {
+    grantPrivileges("SELECT, INSERT, UPDATE", "stock");
+
+    wrapped.assertUndone("stock", UPDATE);
+    wrapped.assertRefused("stock", INSERT, "GRANT DELETE");
+  }
+
+  @Test
+  void deleteWithoutInsertPrivilegeIsRefused() throws Exception {
+    grantPrivileges("SELECT, UPDATE, DELETE", "stock");
+
+    wrapped.assertRefused("stock", "DELETE FROM stock WHERE id = 1", "GRANT INSERT");
+  }
+
+  @Test
+  void cascadeWithoutInsertPrivilegeIsRefusedOnlyIfItHasRows() throws Exception {
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES stock (id) ON DELETE CASCADE)",
+        "INSERT INTO line VALUES (1)");
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    grantPrivileges("SELECT, UPDATE", "line");
+
+    wrapped.assertUndone("stock", "DELETE FROM stock WHERE id = 2");
+    wrapped.assertRefused("line", "DELETE FROM stock WHERE id = 1", "GRANT INSERT");
+  }
+
+  private void grantPrivileges(String privileges, String object) throws SQLException {
+    database.execute("GRANT %s ON %s TO %s".formatted(privileges, object, database.getName()));
+  }
+}
