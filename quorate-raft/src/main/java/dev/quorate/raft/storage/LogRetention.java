@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which segments the log still needs, and requests snapshots when it needs too many.
  *
- * <p>Snapshots start when the log is twice the size of all snapshots, so writing them adds at most
- * half to the volume of the log, within the bounds of the settings.
+ * <p>Snapshots start when the log is a multiple of their size, within the bounds of the settings.
  */
 final class LogRetention {
+  /** A byte of a snapshot costs several times the CPU of a byte of the log. */
+  private static final int LOG_BYTES_PER_SNAPSHOT_BYTE = 8;
+
   /** A group's hold on the log. The group's loop writes it and the log writer reads it. */
   static final class Pin {
     /** The oldest segment with records that the group needs. */
@@ -120,6 +122,9 @@ final class LogRetention {
   }
 
   private long computeTargetBytes() {
-    return Math.clamp(2 * getSnapshotBytes(), settings.minLogBytes(), settings.maxLogBytes());
+    return Math.clamp(
+        LOG_BYTES_PER_SNAPSHOT_BYTE * getSnapshotBytes(),
+        settings.minLogBytes(),
+        settings.maxLogBytes());
   }
 }

@@ -7,7 +7,7 @@ package dev.quorate.raft.storage;
  * @param minSegmentBytes the size of the first segments; each next one doubles
  * @param maxSegmentBytes the size at which segments stop growing
  * @param minLogBytes the lower bound of the log size that triggers snapshots, which is otherwise
- *     twice the size of all snapshots
+ *     eight times the size of all snapshots
  * @param maxLogBytes the upper bound of that trigger; at 1.5 times this size the node is overloaded
  * @param maxPendingBytes the bytes awaiting fsync above which the node is overloaded
  * @param snapshotChunkBytes the unit of snapshot I/O and transfer, at most 1 MiB

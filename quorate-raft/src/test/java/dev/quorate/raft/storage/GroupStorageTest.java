@@ -74,9 +74,9 @@ class GroupStorageTest {
 
     long snapshotCount = appendWithSnapshots(2000, 300_000);
 
-    // 16 MB of log, and one snapshot of 300 kB per 600 kB of it.
-    assertThat(snapshotCount).isBetween(15L, 30L);
-    assertThat(disk.getUsedBytes()).isLessThan(1_300_000);
+    // 16 MB of log, and one snapshot of 300 kB per 2.4 MB of it.
+    assertThat(snapshotCount).isBetween(5L, 8L);
+    assertThat(disk.getUsedBytes()).isLessThan(3_100_000);
     assertThat(restartNode().channel.openGroup(1).takeRecoveredState())
         .isEqualTo(
             new RecoveredState(
