@@ -190,7 +190,7 @@ final class Leader {
   }
 
   private long computeReplicatedIndex() {
-    return replicators.getMinimumValue(log.getDurableIndex(), Replicator::getMatchIndex);
+    return replicators.getMinimumValue(log.getDurableIndex(), Replicator::computeReleasableIndex);
   }
 
   private boolean isDiskStalled() {

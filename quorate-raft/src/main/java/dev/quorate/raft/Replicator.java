@@ -55,6 +55,7 @@ final class Replicator {
   private long rewindRound;
 
   private long lastSendMs = TimeoutClock.NEVER;
+  private long releasableIndex;
   private long lastResponseMs = TimeoutClock.NEVER;
   private ClockOffset clockOffset = ClockOffset.NONE;
   private List<Acknowledgement> unsentAcknowledgements = List.of();
@@ -122,6 +123,23 @@ final class Replicator {
   /** Returns the index after which entries must stay in memory, whatever the retention limit. */
   long getPinnedIndex() {
     return mode == Mode.PIPELINE ? Long.MAX_VALUE : matchIndex;
+  }
+
+  /**
+   * Returns the index up to which no entries are kept for the member. For a silent one they are no
+   * larger than a snapshot, so the heaps of the other replicas do not grow while it is down.
+   */
+  long computeReleasableIndex() {
+    if (clock.getElapsedMs(lastResponseMs) <= settings.getProgressTimeoutMs()) {
+      return matchIndex;
+    }
+    long maxMissedBytes =
+        Math.max(settings.maxInFlightBytes(), context.storage().getSnapshotSizeBytes());
+    releasableIndex = Math.max(releasableIndex, log.getBaseIndex());
+    while (log.countBytes(releasableIndex, applier.getAppliedIndex()) > maxMissedBytes) {
+      releasableIndex++;
+    }
+    return Math.max(matchIndex, releasableIndex);
   }
 
   /** Includes {@code acknowledgements} in the next request. */

@@ -105,6 +105,27 @@ class ReplicationTest {
     }
   }
 
+  @Property(seed = "21")
+  void silentFollowerRetainsNoEntriesThatOutweighASnapshot(@ForAll long seed) {
+    RaftSettings settings =
+        new RaftSettings(50, 250, 1 << 10, 4 << 10, 16 << 10, 32 << 20, 64 << 20, 8 << 10);
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(seed, ClusterOptions.forFounders(3).withSettings(settings));
+    cluster.getNode(3).kill();
+
+    cluster.startLoad(1, 200);
+    cluster.runFor(2_000);
+
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      assertThat(cluster.getNode(nodeId).getStatus().logBytes())
+          .isLessThan(2L * settings.maxInFlightBytes());
+    }
+    long commitIndex = cluster.getNode(1).getStatus().commitIndex();
+    cluster.getNode(3).start();
+    cluster.runFor(2_000);
+    assertThat(cluster.getNode(3).getStatus().appliedIndex()).isGreaterThan(commitIndex);
+  }
+
   /** The log grows by many times the retention limit during the transfer. */
   @Property(seed = "8")
   void followerCatchesUpUnderLoadWithOneLargeSnapshot(@ForAll long seed) {
