@@ -7,8 +7,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 /**
  * Appends records to one file. It is thread-safe. Flushed records survive the death of the process,
@@ -17,21 +15,10 @@ import java.util.concurrent.Executors;
 public final class RecordWriter<T> implements AutoCloseable {
   private static final int BLOCK_BYTES = 64 << 10;
 
-  /**
-   * Linux would write back 30 s of history at once, and the coordinators' fsyncs would queue behind
-   * it. See journal/latency-tail.md.
-   */
-  private static final int SYNC_INTERVAL_BYTES = 256 << 10;
-
-  private static final Executor SYNC_THREAD =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("history-sync").daemon().factory());
-
   private final RecordFormat<T> format;
   private final Path file;
   private final FileChannel channel;
   private final RecordOutput block = new RecordOutput();
-  private int unsyncedBytes;
 
   /** Creates or replaces the file {@code name} in {@code directory}. */
   public RecordWriter(RecordFormat<T> format, Path directory, String name) {
@@ -71,12 +58,7 @@ public final class RecordWriter<T> implements AutoCloseable {
               .putInt(RecordFormat.computeChecksum(content))
               .putLong(HistoryClock.getTimeUs())
               .flip();
-      unsyncedBytes += content.remaining();
       writeBuffers(header, content);
-      if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-        unsyncedBytes = 0;
-        SYNC_THREAD.execute(this::syncFile);
-      }
     }
   }
 
@@ -86,16 +68,6 @@ public final class RecordWriter<T> implements AutoCloseable {
       flush();
     } catch (IOException failure) {
       throw new UncheckedIOException("Cannot close history file " + file, failure);
-    }
-  }
-
-  private void syncFile() {
-    try {
-      channel.force(false);
-    } catch (IOException failure) {
-      if (channel.isOpen()) {
-        throw new UncheckedIOException("Cannot sync history file " + file, failure);
-      }
     }
   }
 
