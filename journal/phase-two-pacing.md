@@ -22,4 +22,4 @@ second and sends one request per branch. The database must also keep serving new
 takes longer, so the credit stayed at its minimum, and a backlog of 3.6 million fell by only 0.3 million in 200 s under
 load. The target now applies to the latency above that of batches without credit.
 
-The measured drains are in `docs/performance.md`.
+A backlog now starts slowly; see `latency-tail.md`. The measured drains are in `docs/performance.md`.
