@@ -28,4 +28,6 @@ itself: the old code had them in two of six such runs. `LongTurnTest` checks the
 It was not enough for twelve coordinators after a tenfold step in load. They had over 100 elections while their heaps filled; that had
 another cause, in `delivery-retransmission.md`.
 
+Overload can still cause one. Seven later runs, with huge pages and early tenuring, had five, all beyond capacity. I did not diagnose those.
+
 At 40,000/s, neither 30-minute run of `soak.md` had an election.

@@ -160,3 +160,18 @@ Phases of 20 s, seeds 1 to 3. "New" is 9917946, which also has `needless-electio
 - The limit is the CPU of the slowest coordinator, of which the tunnel takes 1.3 cores. The large heap cuts the collections' pauses from 2.3 to 3.0 s per run to 0.9 s. It is not the default,
   because every node would touch 1.5 GiB at each start.
 - Below the limit the share falls smoothly, from 0.997 at 200,000/s to 0.991 at 400,000/s. That is probably contention, since the hottest rows are locked for a whole checkout; I did not break it down.
+
+### With huge pages and early tenuring
+
+The JVM options changed afterwards (fdf8ad6), so I repeated the runs at 19f85c4; `docs/performance.md` has them. Three coordinators then held only 85,000/s in all runs, at a p50 of
+201 to 232 ms at 40,000/s, and twelve 300,000/s. **These runs did not alternate with the others, and their slowest node lost more to the host**: 10 to 12% against 2 to 7% with three. So
+the options may or may not cost throughput here. One of them had an election in overload. The step test of `delivery-retransmission.md` recovered again, but with four elections and an RSS of 2.6 GiB.
+
+### Failover and SQLite
+
+`repeated_failover.toml --participants memory --scale 0.1` ran once for each version, at the same time on different machines, and both exited with 0. The longest begin per failure had a mean of 461 ms
+before and 451 ms after, a median of 426 and 447, and a maximum of 889 and 997.
+
+SQLite now passes `machine_loss.toml` on 128 cores. While one of the three coordinators was down, the others' heaps grew to their maximum, which fits the 32 MiB of log that each of 12 groups retained for it. The RSS
+reached 2.7 GiB and the run's p99 987 ms. That predates 9387b21. The exclusive row of the flash sale commits 6.4 to 7.6/s in two runs, against 7.7 before, and `failover_backlog.toml` drains in 1.8 and 2.3 s. The load machines' branch
+calls are not batched by the round trip, and are most of their 80,000 packets/s; that is the next thing to try for this latency.
