@@ -60,6 +60,14 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
+  void repliesJustAboveTheExemptDelayAreShed() {
+    beginTransaction();
+    raiseRoundTrip(300);
+
+    assertThat(beginFor(3_000)).anyMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
   void overloadIsShedAfterAFailoverTooAndWithoutTheEventLoop() {
     beginTransaction();
     cluster.reset(cluster.listOpenConnections().get(0));
