@@ -145,8 +145,8 @@ busy cores). Throughput was not measured.
 | PostgreSQL: constraints, policies, operators and casts called writing functions unnoticed | [implicit-calls.md](implicit-calls.md) |
 | All servers accepted an insert from an account without `DELETE`, and a delete from one without `INSERT`, whose undo that account cannot run | Refused, from privileges cached with the definition |
 | PostgreSQL: `LOCK TABLE` failed with `GRANT UPDATE (column)` | `EXPLAIN UPDATE` takes the lock for such an account. `PREPARE` would too, but leaves session state after a cancellation |
-| PostgreSQL: of 600 `INSERT ... VALUES (lower(...)) ON CONFLICT DO NOTHING`, four at a time on one key, 33 were refused as calls of a writing function. The loser of the race inserts and deletes a speculative row, and both count | After an upsert, a table's inserts and deletes cancel out; then 0 of 600. A function that does equally many of both is missed there |
-| PostgreSQL under REPEATABLE READ: `pg_get_viewdef` on the other connection queued behind a migration that waited for the reader, whose statement failed with a lock timeout | The names are taken from the stored parse tree, which needs no lock. Its format is internal, so run `IndirectCallTest` against a new server series |
+| PostgreSQL: of 600 `INSERT ... VALUES (lower(...)) ON CONFLICT DO NOTHING`, four at a time on one key, 33 were refused as calls of a writing function. The loser of the race inserts and deletes a speculative row, and both count | After an upsert, a table's inserts and deletes cancel out; then 0 of 600. The counters miss a function that does equally many of both |
+| PostgreSQL under REPEATABLE READ: `pg_get_viewdef` on the other connection queued behind a migration that waited for the reader, whose statement failed with a lock timeout | The names are taken from the stored parse tree, which needs no lock. Its format is internal, so `ParseTrees` tests it on a system view |
 | A write during a later fetch of a streamed result was committed | The counters are compared again at the commit. A failed statement in between suspends that, or a loop that catches duplicate keys would be refused |
 | With `autosave`, a failed update left what its predicate had written during the read of the before image | It aborts the transaction if a counter has moved. A plain insert is one query and still may fail |
 
@@ -162,8 +162,7 @@ the statement runs the new code. Its writes to the database are found afterwards
 committed by another session, and the server's own `ROLLBACK` does not revert it. `ATTACH PARTITION` is similar: the weakest
 lock that blocks it would also make all writers of the table wait for each other.
 
-For a function or a partition the window is the time from the check to the end of the statement. For a relation that takes over a
-name it is the rest of the local transaction.
+The window is the time from the check to the end of the statement or batch.
 
 A function that is created after the first lookup and dropped before the second leaves only its writes as evidence. Those cannot
 be attributed if the statement also runs a trigger or function declared safe, or if they go to a foreign table.

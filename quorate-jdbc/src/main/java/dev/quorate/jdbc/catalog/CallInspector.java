@@ -171,9 +171,13 @@ public final class CallInspector {
   /** Describes the first of {@code calls} that is not declared safe, if there is one. */
   static @Nullable String describeUnsafeCall(List<ImplicitCall> calls, Declarations declarations) {
     for (ImplicitCall call : calls) {
-      if (!declarations.isSafeFunction(call.functionName())
-          && !call.writerNames().stream().allMatch(declarations::isSafeFunction)) {
-        return describeCall(call.functionName(), " through the " + call.objectDescription());
+      if (declarations.isSafeFunction(call.functionName())) {
+        continue;
+      }
+      for (String writerName : call.writerNames()) {
+        if (!declarations.isSafeFunction(writerName)) {
+          return describeCall(writerName, " through the " + call.objectDescription());
+        }
       }
     }
     return null;

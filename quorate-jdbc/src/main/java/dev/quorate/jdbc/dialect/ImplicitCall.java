@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 
 /**
  * A function that may write and that the database calls for an object, such as an operator, a
- * constraint or a row-security policy.
+ * constraint, a row-security policy or another function.
  *
  * @param writerNames the function itself or those of its callees that may write
  * @param objectDescription names the object in a message

@@ -87,6 +87,14 @@ public final class DefinitionLocks {
     }
   }
 
+  /** Precedes a statement or batch. On PostgreSQL, no lock has blocked DDL on a function. */
+  public void beginStep() {
+    if (probes == null) {
+      verifiedTables.clear();
+      readTables.clear();
+    }
+  }
+
   /** Leaves a check that has not run to the commit, which runs it before a deferred write. */
   public void endStatement() {
     scheduledCheck = null;

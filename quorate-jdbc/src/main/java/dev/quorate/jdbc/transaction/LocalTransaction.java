@@ -71,6 +71,10 @@ public final class LocalTransaction {
 
   public void runStep(Step step) throws SQLException {
     checkUsable();
+    Session session = holder.findSession();
+    if (session != null) {
+      session.getDefinitionLocks().beginStep();
+    }
     StepRunner runner = null;
     try {
       if (step.getAccess() == Access.READ) {

@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -207,6 +208,24 @@ final class LeastPrivilegeTest {
 
     wrapped.assertUndone("stock", "DELETE FROM stock WHERE id = 2");
     wrapped.assertRefused("line", "DELETE FROM stock WHERE id = 1", "GRANT INSERT");
+  }
+
+  @Test
+  void revokedPrivilegeDelaysUndoUntilItIsGrantedAgain() throws Exception {
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, INSERT);
+    database.execute("REVOKE DELETE ON stock FROM " + database.getName());
+
+    transaction.rollback();
+
+    WrappedDatabase.createWait()
+        .during(Duration.ofSeconds(1))
+        .until(
+            () -> wrapped.readStatus().lockCount() > 0 && database.dumpTable("stock").size() == 3);
+    grantPrivileges("DELETE", "stock");
+    wrapped.waitUntilSettled();
+    assertThat(database.dumpTable("stock")).hasSize(2);
   }
 
   private void grantPrivileges(String privileges, String object) throws SQLException {

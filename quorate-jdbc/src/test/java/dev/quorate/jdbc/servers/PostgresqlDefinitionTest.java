@@ -112,9 +112,9 @@ final class PostgresqlDefinitionTest extends EngineTest {
             connection.setAutoCommit(false);
             Queries.executeSql(connection, "SELECT * FROM stock");
             other.execute("CREATE VIEW stock AS SELECT take_number()");
-            Queries.executeSql(connection, "SELECT * FROM stock");
 
-            assertThatThrownBy(connection::commit).hasMessageContaining("in the view stock");
+            assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT * FROM stock"))
+                .hasMessageContaining("in the view stock");
           });
       wrapped.rollBack(transaction);
       assertThat(other.dumpTable("ledger")).isEmpty();
@@ -131,6 +131,7 @@ final class PostgresqlDefinitionTest extends EngineTest {
   void functionThatExistsOnlyDuringStatementIsRefused(String sql) throws Exception {
     List<String> initialRows = database.dumpTable("stock");
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+    database.execute("CREATE SEQUENCE calls");
     StringBuilder failures = new StringBuilder();
     boolean isPaused = true;
     for (int callCount = 0; isPaused; callCount++) {
@@ -142,7 +143,7 @@ final class PostgresqlDefinitionTest extends EngineTest {
 
       database.execute(
           "CREATE FUNCTION sqrt(INT) RETURNS float8 LANGUAGE sql"
-              + " AS 'UPDATE stock SET quantity = 0 WHERE id = 2; SELECT 1'");
+              + " AS 'UPDATE stock SET quantity = 0 WHERE id = 2; SELECT sign(nextval(''calls''))'");
       pausePoint.resumeForOneCall();
       pausePoint.waitUntilPaused(work);
       database.execute("DROP FUNCTION sqrt(INT)");
@@ -152,7 +153,11 @@ final class PostgresqlDefinitionTest extends EngineTest {
       wrapped.rollBack(transaction);
       assertThat(database.dumpTable("stock")).isEqualTo(initialRows);
     }
-    assertThat(failures).contains("a function that has written rows");
+    assertThat(database.queryRows("SELECT 1 FROM calls WHERE is_called")).isNotEmpty();
+    // The RETURNING clause of the update sees the function first, and causes a replay.
+    if (sql.startsWith("SELECT")) {
+      assertThat(failures).contains("a function that has written rows");
+    }
   }
 
   @Test
@@ -160,7 +165,8 @@ final class PostgresqlDefinitionTest extends EngineTest {
     database.execute(
         "CREATE FUNCTION take_number() RETURNS INT LANGUAGE plpgsql"
             + " AS 'BEGIN INSERT INTO ledger VALUES (1); RETURN 1; END'",
-        "CREATE FUNCTION get_number() RETURNS INT LANGUAGE sql STABLE AS 'SELECT take_number()'");
+        "CREATE FUNCTION get_number() RETURNS INT LANGUAGE sql STABLE"
+            + " AS $$SELECT 1 FROM query_to_xml('SELECT take_' || 'number()', false, true, '')$$");
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,

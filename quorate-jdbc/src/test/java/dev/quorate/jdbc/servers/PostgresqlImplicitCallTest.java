@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.dialect.Dialects;
+import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -20,12 +23,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Functions that PostgreSQL calls although neither a statement nor a view has their call. */
 @EnumSource(names = "POSTGRESQL")
 final class PostgresqlImplicitCallTest extends EngineTest {
   private static final String UPDATE = "UPDATE stock SET quantity = 1 WHERE id = 1";
   private static final String READ = "SELECT * FROM rate";
+  private static final String CREATE_OPERATOR =
+      "CREATE OPERATOR ### (FUNCTION = log_pair, LEFTARG = INT, RIGHTARG = INT)";
 
   /** A predefined role that is subject to row-level security, unlike the pool's superuser. */
   private static final String SET_ROLE = "SET LOCAL ROLE pg_read_all_data";
@@ -76,6 +82,10 @@ final class PostgresqlImplicitCallTest extends EngineTest {
           CREATE DOMAIN amount AS INT CHECK (log_value(VALUE)) | UPDATE stock SET quantity = 1::amount WHERE id = 1
           CREATE DOMAIN amount AS INT CHECK (log_value(VALUE)); CREATE DOMAIN price AS amount; CREATE TABLE t (id INT PRIMARY KEY, prices price[]) | INSERT INTO t VALUES (1, '{1}')
           CREATE DOMAIN amount AS INT CHECK (log_value(VALUE)); CREATE TYPE pair AS (a amount); CREATE TABLE t (id INT PRIMARY KEY, p pair) | INSERT INTO t VALUES (1, '(1)')
+          CREATE DOMAIN amount AS INT CHECK (log_value(VALUE)); CREATE TABLE t (prices amount[]) | SELECT * FROM t WHERE prices = '{1}'
+          CREATE FUNCTION get_flag() RETURNS BOOL LANGUAGE sql STABLE AS 'SELECT log_value(1)' | SELECT get_flag()
+          CREATE FUNCTION get_flag() RETURNS BOOL STABLE RETURN log_value(1) | SELECT get_flag(), log_safely(1)
+          CREATE FUNCTION log_any(q TEXT, OUT b BOOL) LANGUAGE plpgsql STABLE AS 'BEGIN EXECUTE q INTO b; END' | SELECT log_any('SELECT log_value(1)')
           """)
   void writingFunctionIsRefusedBeforeItRuns(String ddl, String sql) throws SQLException {
     database.execute(ddl);
@@ -132,6 +142,139 @@ final class PostgresqlImplicitCallTest extends EngineTest {
     assertRefusedBeforeCall(connection -> executeSql(connection, UPDATE));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LANGUAGE sql AS 'SELECT 1 ### 2 = 1'",
+        "RETURN 1 ### 2 = 1",
+        "LANGUAGE sql AS 'SELECT n = 1 FROM operator_view'",
+        "LANGUAGE sql AS 'SELECT s.log_row FROM stock s'",
+        "LANGUAGE sql SET role = pg_read_all_data AS 'SELECT n = 1 FROM rate'",
+        "SET role = pg_read_all_data RETURN (SELECT n = 1 FROM rate)"
+      })
+  void helperWithImplicitCallIsRefusedBeforeItRuns(String definition) throws SQLException {
+    createPolicy("log_value(n)");
+    database.execute(
+        CREATE_OPERATOR,
+        "CREATE VIEW operator_view AS SELECT 1 ### 2 AS n",
+        "CREATE FUNCTION log_row(stock) RETURNS BOOL RETURN log_value(1)",
+        "CREATE FUNCTION is_valid() RETURNS BOOL " + definition,
+        "ALTER TABLE stock ADD CHECK (is_valid()) NOT VALID");
+
+    assertRefusedBeforeCall(connection -> executeSql(connection, UPDATE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE FUNCTION sqrt(INT) RETURNS INT LANGUAGE sql AS 'SELECT log_pair(1, 2)'",
+        "CREATE OR REPLACE VIEW number AS SELECT log_pair(1, 2) AS n",
+        "DROP VIEW number; ALTER VIEW logged_number RENAME TO number"
+      })
+  void newCalleeOfHelperIsRefusedBeforeItRuns(String ddl) throws SQLException {
+    database.execute(
+        "CREATE VIEW number AS SELECT 1 AS n",
+        "CREATE VIEW logged_number AS SELECT log_pair(1, 2) AS n",
+        "CREATE FUNCTION is_valid() RETURNS BOOL LANGUAGE sql AS 'SELECT sqrt(n) = 1 FROM number'",
+        "ALTER TABLE stock ADD CHECK (is_valid())");
+    wrapped.assertUndone("stock", UPDATE);
+    database.execute(ddl);
+
+    assertRefusedBeforeCall(connection -> executeSql(connection, UPDATE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, SELECT n ### 2 FROM rate",
+    "true, SELECT n ### 2 FROM rate",
+    "false, DELETE FROM stock WHERE id = 1 AND 1 ### 2 = 0",
+    "true, DELETE FROM stock WHERE id = 1 AND 1 ### 2 = 0"
+  })
+  void operatorThatIsDroppedBeforeCommitIsRefusedBeforeItRuns(boolean isRepeatableRead, String sql)
+      throws SQLException {
+    assertRefusedBeforeCall(
+        connection -> {
+          if (isRepeatableRead) {
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          }
+          connection.setAutoCommit(false);
+          executeSql(connection, READ);
+          executeSql(connection, UPDATE);
+          database.execute(CREATE_OPERATOR);
+          executeSql(connection, sql);
+          database.execute("DROP OPERATOR ### (INT, INT)");
+          connection.commit();
+        });
+  }
+
+  @Test
+  void insertAndDeleteDuringUpsertAreRefusedBeforeTheyRun() throws SQLException {
+    database.execute(
+        "CREATE FUNCTION log_rate() RETURNS INT LANGUAGE sql"
+            + " AS 'DELETE FROM rate; INSERT INTO rate VALUES (2) RETURNING n'",
+        "CREATE FUNCTION get_rate() RETURNS INT LANGUAGE sql STABLE AS 'SELECT log_rate()'");
+
+    wrapped.assertRefused(
+        "rate",
+        "INSERT INTO stock VALUES (4, get_rate()) ON CONFLICT DO NOTHING",
+        "log_rate through the function get_rate()");
+  }
+
+  @Test
+  void streamedWriteAroundFailedStatementIsRefusedBeforeItRuns() throws SQLException {
+    database.execute("CREATE FUNCTION is_valid(n INT) RETURNS BOOL STABLE RETURN log_value(n)");
+
+    assertRefusedBeforeCall(
+        connection -> {
+          streamRows(
+              connection,
+              "SELECT n < 3 OR is_valid(n) FROM generate_series(1, 3) n",
+              unused -> {
+                Savepoint savepoint = connection.setSavepoint();
+                assertThatThrownBy(() -> executeSql(connection, "SELECT 1 / 0"))
+                    .hasMessageContaining("division by zero");
+                connection.rollback(savepoint);
+              });
+          connection.commit();
+        });
+  }
+
+  /** The wrapper reads the catalog on such a connection of the pool while phase two is busy. */
+  @Test
+  void lookupUnderRepeatableReadUpdatesImplicitCalls() throws SQLException {
+    database.execute(CREATE_OPERATOR);
+    try (Connection connection = DriverManager.getConnection(database.getUrl())) {
+      StoredCode storedCode =
+          Dialects.findProvider(connection.getMetaData()).createDialect(connection).getStoredCode();
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      connection.setAutoCommit(false);
+
+      storedCode.findFunctions(connection, List.of("abs"));
+
+      assertThat(storedCode.getImplicitCalls()).isNotEmpty();
+    }
+  }
+
+  /** The system view that the wrapper tests its parser on gets a tree without the known names. */
+  @Test
+  void unrecognizedParseTreeFormatIsRefused() throws SQLException {
+    String replaceTree =
+        "UPDATE pg_rewrite SET ev_action = (SELECT ev_action FROM saved_rule"
+            + " WHERE ev_class = '%s'::regclass) WHERE ev_class = 'pg_views'::regclass";
+    database.execute(
+        "CREATE VIEW number AS SELECT 1",
+        "CREATE FUNCTION get_number() RETURNS INT STABLE RETURN 1",
+        "CREATE TABLE saved_rule AS SELECT ev_class, ev_action FROM pg_rewrite",
+        replaceTree.formatted("number"));
+    try {
+      wrapped.assertRefused("stock", "SELECT * FROM number", "parse tree format");
+      wrapped.assertRefused("stock", "SELECT get_number()", "get_number");
+      wrapped.assertUndone("stock", READ, UPDATE);
+    } finally {
+      database.execute(replaceTree.formatted("pg_views"));
+    }
+  }
+
   @Test
   void extensionsAndReadOnlyHelpersAreAccepted() throws SQLException {
     database.execute(
@@ -168,7 +311,8 @@ final class PostgresqlImplicitCallTest extends EngineTest {
   void writeDuringLaterFetchIsRefused() throws SQLException {
     database.execute(
         "CREATE FUNCTION is_valid(n INT) RETURNS BOOL LANGUAGE plpgsql STABLE"
-            + " AS 'BEGIN RETURN CASE WHEN n < 3 THEN true ELSE log_value(n) END; END'");
+            + " AS $$BEGIN RETURN CASE WHEN n < 3 THEN true ELSE %s END; END$$"
+                .formatted(formatHiddenCall()));
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,
@@ -216,8 +360,8 @@ final class PostgresqlImplicitCallTest extends EngineTest {
               "CREATE TABLE ledger (id SERIAL)",
               "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT NOT NULL)",
               "INSERT INTO stock VALUES (1, 10)",
-              "CREATE FUNCTION is_valid(n INT) RETURNS BOOL LANGUAGE sql STABLE AS 'SELECT %s.log_value(n)'"
-                  .formatted(database.getName()));
+              "CREATE FUNCTION is_valid(n INT) RETURNS BOOL LANGUAGE sql STABLE AS $$SELECT %s$$"
+                  .formatted(formatHiddenCall()));
       GlobalTransaction transaction = autosave.beginTransaction();
       autosave.runInTransaction(
           transaction,
@@ -248,6 +392,12 @@ final class PostgresqlImplicitCallTest extends EngineTest {
         rowAction.runAction(connection);
       }
     }
+  }
+
+  /** Returns a condition whose write only the counters reveal, because a C function calls it. */
+  private String formatHiddenCall() {
+    return "query_to_xml('SELECT %s.log_' || 'value(1)', false, true, '') IS NOT NULL"
+        .formatted(database.getName());
   }
 
   private void createPolicy(String condition) throws SQLException {

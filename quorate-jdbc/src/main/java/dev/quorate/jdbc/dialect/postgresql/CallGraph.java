@@ -4,8 +4,7 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,111 +15,138 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Some functions, and the functions and views that their bodies name at any depth. VOLATILE is the
- * default, so only the body distinguishes most read-only helpers from a function that writes.
+ * All functions that a user has defined and can call, and the built-in ones that may write.
+ * VOLATILE is the default, so only the body distinguishes most read-only helpers from a writer.
  */
 final class CallGraph {
+  private static final String IS_USER_DEFINED_SQL =
+      "oid >= 16384 AND prorettype <> 'trigger'::regtype";
+
+  /**
+   * Changes when one of the functions is created, altered or dropped. Every statement evaluates it,
+   * so it skips the trusted functions of extensions: languages 12 and 13 are internal and C.
+   */
+  static final String FINGERPRINT_SQL =
+      """
+      (SELECT coalesce(sum(hashtext(CAST(xmin AS text))), 0) FROM pg_catalog.pg_proc
+        WHERE %s AND (prolang > 13 OR proname IN %s))\
+      """
+          .formatted(IS_USER_DEFINED_SQL, PostgresqlStoredCode.WRITING_C_FUNCTIONS_SQL);
+
+  /** Triggers and column defaults are part of a table's definition. */
+  static final String USES_SQL =
+      """
+      FROM pg_catalog.pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384
+        AND classid NOT IN ('pg_trigger'::regclass, 'pg_attrdef'::regclass)\
+      """;
+
+  /** The body is NULL if it cannot be inspected. */
   private static final String FUNCTIONS_SQL =
       """
-      SELECT oid, proname, proname || '(', CAST(xmin AS text), %s, CASE
-        WHEN prosqlbody IS NOT NULL
-          THEN concat(%s, CASE WHEN CAST(prosqlbody AS text) ~ ':commandType [^1]' THEN ' update' END)
-        WHEN prolang IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql')) THEN prosrc END
-      FROM pg_proc routine WHERE (oid >= 16384 OR %1$s) AND
+      SELECT oid, proname, %1$s AS is_declared_writer, oid IN (SELECT refobjid %2$s) AS is_used,
+        pronargs - pronargdefaults <= 1
+          AND (SELECT typtype IN ('c', 'p') FROM pg_type WHERE oid = proargtypes[0]) AS takes_row,
+        prosqlbody IS NOT NULL AS has_parse_tree,
+        CASE WHEN prosqlbody IS NOT NULL
+            THEN concat(%3$s, CASE WHEN CAST(prosqlbody AS text) ~ ':commandType [^1]' THEN ' update' END)
+          ELSE (SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN prosrc
+            WHEN lanname IN ('c', 'internal') THEN '' END FROM pg_language WHERE oid = prolang)
+        END AS body,
+        concat((SELECT string_agg(pg_describe_object(refclassid, refobjid, 0), ' ') FROM pg_depend
+          WHERE classid = 'pg_proc'::regclass AND objid = routine.oid
+            AND refclassid = ANY ('{pg_proc, pg_operator, pg_class}'::regclass[]))) AS dependencies
+      FROM pg_proc routine WHERE (%4$s) OR %1$s
       """
           .formatted(
               PostgresqlStoredCode.MAY_WRITE_SQL,
-              PostgresqlStoredCode.formatUsedNames("prosqlbody"));
-
-  private static final String CALLEES_SQL =
-      """
-      %s proname = ANY (CAST(string_to_array(?, ' ') AS name[]))
-      UNION ALL
-      SELECT c.oid, relname, relname, NULL, false, %s
-      FROM pg_class c JOIN pg_rewrite ON ev_class = c.oid
-      WHERE c.oid >= 16384 AND relkind = 'v' AND relname = ANY (CAST(string_to_array(?, ' ') AS name[]))
-      """
-          .formatted(FUNCTIONS_SQL, PostgresqlStoredCode.formatUsedNames("ev_action"));
+              USES_SQL,
+              ParseTrees.formatUsedNames("prosqlbody"),
+              IS_USER_DEFINED_SQL);
 
   private static final Pattern WRITE_KEYWORD =
       Pattern.compile(
           "(?i)\\b(insert|update|delete|merge|truncate|copy|execute|call|do|notify|create|alter|drop"
               + "|refresh|grant|revoke|comment\\s+on)\\b");
 
-  private static final Pattern REFERENCE = Pattern.compile("(?U)([\\w$]+)\"?\\s*(\\(?)");
+  /** Even in a STABLE function, dynamic SQL can call any function. */
+  private static final Pattern DYNAMIC_SQL_KEYWORD = Pattern.compile("(?i)\\bexecute\\b");
+
+  private static final Pattern WORD = Pattern.compile("(?U)\\w+");
+
+  /** A comment can separate a name from its parenthesis. */
+  static final String CALL_SUFFIX_REGEX = "\"?\\s*(\\(|/\\*|--)";
+
+  private static final Pattern CALL = Pattern.compile("(?U)\\b(\\w++)" + CALL_SUFFIX_REGEX);
 
   /**
-   * A function or a view.
+   * A function.
    *
-   * @param key the name, followed by a parenthesis for a function
-   * @param references the keys that occur in its body
+   * @param mayWrite whether it may do so without a call of another function
+   * @param needsUserLookup whether a statement can call it although a lookup of the statement's
+   *     function names finds no writer
+   * @param takesRow whether it can be called like a column, as {@code alias.function}
+   * @param text its body and the objects that it depends on; empty if it {@code mayWrite}
    */
-  record Routine(String oid, String name, String key, boolean mayWrite, Set<String> references) {}
+  record Routine(
+      String oid,
+      String name,
+      boolean mayWrite,
+      boolean needsUserLookup,
+      boolean takesRow,
+      String text) {}
 
-  private final Map<String, Set<Routine>> routinesByKey = new HashMap<>();
-  private final Map<String, Long> versions = new HashMap<>();
-  private final List<Routine> roots;
+  private final Map<String, Set<Routine>> callersByName = new HashMap<>();
+  private final List<Routine> routines;
 
-  /** Starts at the rows of {@code pg_proc} that satisfy {@code rootCondition}. */
-  CallGraph(Connection connection, String rootCondition) throws SQLException {
-    roots = Queries.queryRows(connection, FUNCTIONS_SQL + rootCondition, this::addRoutine);
-    Set<String> visitedNames = new HashSet<>();
-    for (List<Routine> level = roots; !level.isEmpty(); ) {
-      Set<String> names = new HashSet<>();
-      level.forEach(routine -> routine.references.forEach(key -> names.add(key.replace("(", ""))));
-      names.removeAll(visitedNames);
-      String nameList = String.join(" ", names);
-      level =
-          visitedNames.addAll(names)
-              ? Queries.queryRows(connection, CALLEES_SQL, this::addRoutine, nameList, nameList)
-              : List.of();
-    }
-  }
-
-  List<Routine> getRoots() {
-    return roots;
-  }
-
-  /** Returns, by {@code oid}, the {@code xmin} of each function whose body was read. */
-  Map<String, Long> getVersions() {
-    return versions;
-  }
-
-  /** Returns the functions that may write among {@code root} and its callees. */
-  Set<String> findWriterNames(Routine root) {
-    Set<String> writerNames = new HashSet<>();
-    Set<String> visitedKeys = new HashSet<>();
-    for (Deque<Routine> pending = new ArrayDeque<>(List.of(root)); !pending.isEmpty(); ) {
-      Routine routine = pending.remove();
-      if (routine.mayWrite) {
-        writerNames.add(routine.name);
-        continue;
-      }
-      for (String key : routine.references) {
-        if (visitedKeys.add(key)) {
-          pending.addAll(routinesByKey.getOrDefault(key, Set.of()));
-        }
+  CallGraph(Connection connection, boolean recognizesParseTrees) throws SQLException {
+    routines =
+        Queries.queryRows(connection, FUNCTIONS_SQL, row -> mapRoutine(row, recognizesParseTrees));
+    for (Routine routine : routines) {
+      for (Matcher matcher = CALL.matcher(routine.text); matcher.find(); ) {
+        String name = matcher.group(1).toLowerCase(Locale.ROOT);
+        callersByName.computeIfAbsent(name, unused -> new HashSet<>()).add(routine);
       }
     }
-    return writerNames;
   }
 
-  private Routine addRoutine(ResultSet row) throws SQLException {
-    Set<String> references = new HashSet<>();
-    String body = row.getString(6);
-    if (body != null) {
-      for (Matcher matcher = REFERENCE.matcher(body); matcher.find(); ) {
-        String key = matcher.group(1) + matcher.group(2);
-        references.addAll(List.of(key, key.toLowerCase(Locale.ROOT)));
-      }
-      if (row.getString(4) != null) {
-        versions.put(row.getString(1), row.getLong(4));
-      }
-    }
-    boolean mayWrite = row.getBoolean(5) && (body == null || WRITE_KEYWORD.matcher(body).find());
-    Routine routine =
-        new Routine(row.getString(1), row.getString(2), row.getString(3), mayWrite, references);
-    routinesByKey.computeIfAbsent(routine.key, key -> new HashSet<>()).add(routine);
-    return routine;
+  List<Routine> listWriters() {
+    return routines.stream().filter(Routine::mayWrite).toList();
+  }
+
+  /** Returns the functions that call any function with the name of {@code callee}. */
+  Collection<Routine> findCallers(Routine callee) {
+    return WORD.matcher(callee.name).matches()
+        ? callersByName.getOrDefault(callee.name.toLowerCase(Locale.ROOT), Set.of())
+        : findRoutines(Pattern.compile(formatNameRegex(callee.name)));
+  }
+
+  /** Returns the functions in whose text {@code pattern} occurs. */
+  List<Routine> findRoutines(Pattern pattern) {
+    return routines.stream().filter(routine -> pattern.matcher(routine.text).find()).toList();
+  }
+
+  /** Returns a regular expression for the identifier {@code name}, with or without quotes. */
+  static String formatNameRegex(String name) {
+    return "(?i)(?<![\\w$])" + Pattern.quote(name.replace("\"", "\"\"")) + "(?![\\w$])";
+  }
+
+  private static Routine mapRoutine(ResultSet row, boolean recognizesParseTrees)
+      throws SQLException {
+    String body = row.getString("body");
+    boolean isDeclaredWriter = row.getBoolean("is_declared_writer");
+    boolean takesRow = row.getBoolean("takes_row");
+    boolean mayWrite =
+        body == null
+            || (row.getBoolean("has_parse_tree") && !recognizesParseTrees)
+            || (isDeclaredWriter
+                ? body.isEmpty() || WRITE_KEYWORD.matcher(body).find()
+                : DYNAMIC_SQL_KEYWORD.matcher(body).find());
+    return new Routine(
+        row.getString("oid"),
+        row.getString("proname"),
+        mayWrite,
+        !isDeclaredWriter || takesRow || row.getBoolean("is_used"),
+        takesRow,
+        mayWrite ? "" : body + " " + row.getString("dependencies"));
   }
 }

@@ -7,11 +7,16 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,33 +24,38 @@ import org.jspecify.annotations.Nullable;
  * All implicit calls of a database, which usually has none. See journal/implicit-calls.md.
  *
  * @param conditionSql is false once DDL may have added a call
+ * @param recognizesParseTrees the result of {@link ParseTrees#recognizesFormat}
  */
-record PostgresqlImplicitCalls(List<ImplicitCall> calls, String conditionSql, long loadStartNanos) {
-  /** Triggers and column defaults are part of a table's definition. */
-  private static final String USES_SQL =
-      """
-      FROM pg_catalog.pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384
-        AND classid NOT IN ('pg_trigger'::regclass, 'pg_attrdef'::regclass)\
-      """;
-
+record PostgresqlImplicitCalls(
+    List<ImplicitCall> calls, String conditionSql, boolean recognizesParseTrees) {
   /** A further use of the same function, as by a temporary table, does not change it. */
   private static final String FINGERPRINT_SQL =
-      "(SELECT coalesce(sum(DISTINCT CAST(refobjid AS bigint)), 0) " + USES_SQL + ")";
+      "%s + (SELECT coalesce(sum(DISTINCT hashoid(refobjid)), 0) %s)"
+          .formatted(CallGraph.FINGERPRINT_SQL, CallGraph.USES_SQL);
 
-  /** A function of a row can be called like a column, as {@code alias.function}. */
-  private static final String TAKES_ROW_SQL =
+  private static final String SCHEMA_NAME_SQL =
       """
-      (pronargs - pronargdefaults <= 1
-        AND (SELECT typtype IN ('c', 'p') FROM pg_catalog.pg_type WHERE oid = proargtypes[0]))\
+      (SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = id)\
       """;
 
-  private static final String IS_ROOT_SQL =
+  /** The name of an object; empty if a statement can use the object without naming it. */
+  private static final String NAME_SQL =
       """
-      oid >= 16384 AND (oid IN (SELECT refobjid %s) OR %s OR (provolatile <> 'v' AND oid IN
-        (SELECT refobjid FROM pg_depend
-         WHERE refclassid = 'pg_proc'::regclass AND classid = 'pg_attrdef'::regclass)))
+      CASE WHEN class_id = 'pg_class'::regclass THEN (SELECT relname FROM pg_class WHERE oid = id)
+        WHEN class_id = 'pg_operator'::regclass THEN (SELECT oprname FROM pg_operator WHERE oid = id)
+        WHEN class_id = 'pg_proc'::regclass THEN (SELECT proname FROM pg_proc WHERE oid = id)
+        WHEN class_id = ANY ('{pg_cast, pg_type, pg_amop, pg_amproc}'::regclass[]) THEN ''
+      END\
+      """;
+
+  /** Changes with the name, the users and the owners of an object. */
+  private static final String OBJECT_HASH_SQL =
       """
-          .formatted(USES_SQL, TAKES_ROW_SQL);
+      hashtext(concat_ws(' ', %s, %s,
+        (SELECT sum(hashoid(objid)) FROM pg_depend WHERE refclassid = class_id AND refobjid = id),
+        (SELECT sum(hashoid(refobjid)) FROM pg_depend WHERE classid = class_id AND objid = id)))\
+      """
+          .formatted(SCHEMA_NAME_SQL, NAME_SQL);
 
   /**
    * The objects that use a function, at any depth. The recursion leads from an object to its users,
@@ -66,7 +76,7 @@ record PostgresqlImplicitCalls(List<ImplicitCall> calls, String conditionSql, lo
               WHEN class_id <> 'pg_proc'::regclass THEN true
               WHEN classid IN ('pg_attrdef'::regclass, 'pg_type'::regclass)
                 THEN (SELECT provolatile <> 'v' FROM pg_proc WHERE oid = id)
-              ELSE classid <> 'pg_proc'::regclass OR (SELECT prokind = 'a' FROM pg_proc WHERE oid = objid)
+              ELSE classid <> 'pg_proc'::regclass
             END
           UNION ALL
           SELECT refclassid, refobjid, refclassid = 'pg_class'::regclass
@@ -74,107 +84,119 @@ record PostgresqlImplicitCalls(List<ImplicitCall> calls, String conditionSql, lo
           FROM pg_depend WHERE classid = class_id AND objid = id AND deptype IN ('a', 'i')
             AND class_id = ANY ('{pg_constraint, pg_attrdef, pg_policy, pg_rewrite, pg_class}'::regclass[])
         ) AS next)
-      SELECT format('(%%s, %%s)', class_id, id) AS address, needs_write,
+      SELECT format('(%%s::oid, %%s::oid)', class_id, id) AS address, needs_write,
         CAST(CAST(class_id AS regclass) AS text) AS catalog_name,
         pg_describe_object(class_id, id, 0) AS description,
-        (SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = id),
-        CASE class_id
-          WHEN 'pg_class'::regclass THEN (SELECT relname FROM pg_class WHERE oid = id)
-          WHEN 'pg_type'::regclass THEN (SELECT typname FROM pg_type WHERE oid = id)
-          WHEN 'pg_operator'::regclass THEN (SELECT oprname FROM pg_operator WHERE oid = id)
-          WHEN 'pg_cast'::regclass THEN ''
-          WHEN 'pg_proc'::regclass
-            THEN (SELECT proname FROM pg_proc WHERE oid = id AND (oid <> CAST(? AS oid) OR %s))
-        END AS name,
-        (SELECT sum(CAST(objid AS bigint)) FROM pg_depend
-         WHERE refclassid = class_id AND refobjid = id) AS user_sum
+        %s AS schema_name, %s AS name, %s AS hash
       FROM node
       """
-          .formatted(TAKES_ROW_SQL);
+          .formatted(SCHEMA_NAME_SQL, NAME_SQL, OBJECT_HASH_SQL);
 
   /** Keywords such as IN, BETWEEN and LIKE also call these operators. */
   private static final Pattern KEYWORD_OPERATOR = Pattern.compile("=|<>|[<>]=?|!?~~?\\*?");
 
   private record User(
-      String address, long userSum, String description, ImplicitCall.@Nullable Cause cause) {}
+      String address, long hash, String description, ImplicitCall.@Nullable Cause cause) {}
+
+  /** A function that reaches a writer, and the objects and functions that use it. */
+  private record Node(Set<String> writerNames, List<User> users, Set<Routine> callers) {}
 
   static PostgresqlImplicitCalls loadCalls(Connection connection) throws SQLException {
-    long startNanos = System.nanoTime();
     // Read first, so that DDL during the other queries makes the condition false.
     String condition =
-        Queries.queryRows(
-                connection,
-                "SELECT " + FINGERPRINT_SQL + ", max(oid) FROM pg_proc",
-                row ->
-                    "%s = %s AND NOT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE oid > '%s' AND %s)"
-                        .formatted(
-                            FINGERPRINT_SQL, row.getString(1), row.getString(2), TAKES_ROW_SQL))
-            .get(0);
-    CallGraph graph = new CallGraph(connection, IS_ROOT_SQL);
+        FINGERPRINT_SQL + " = " + Queries.queryString(connection, "SELECT " + FINGERPRINT_SQL);
+    boolean recognizesParseTrees = ParseTrees.recognizesFormat(connection);
     List<ImplicitCall> calls = new ArrayList<>();
-    Map<String, Long> userSums = new HashMap<>();
-    for (Routine root : graph.getRoots()) {
-      Set<String> writerNames = graph.findWriterNames(root);
-      if (writerNames.isEmpty()) {
-        continue;
-      }
-      for (User user :
-          Queries.queryRows(
-              connection, USERS_SQL, PostgresqlImplicitCalls::mapUser, root.oid(), root.oid())) {
-        ImplicitCall.Cause cause = user.cause;
-        if (cause != null) {
-          calls.add(new ImplicitCall(root.name(), writerNames, user.description, cause));
+    Map<String, Long> hashes = new TreeMap<>();
+    findNodes(connection, new CallGraph(connection, recognizesParseTrees))
+        .forEach(
+            (routine, node) -> {
+              for (User user : node.users) {
+                hashes.putIfAbsent(user.address, user.hash);
+                if (user.cause != null) {
+                  calls.add(
+                      new ImplicitCall(
+                          routine.name(), node.writerNames, user.description, user.cause));
+                }
+              }
+            });
+    if (!hashes.isEmpty()) {
+      condition +=
+          " AND (SELECT sum(%s) FROM (VALUES %s) AS node (class_id, id)) = %s"
+              .formatted(
+                  OBJECT_HASH_SQL,
+                  String.join(", ", hashes.keySet()),
+                  hashes.values().stream().mapToLong(Long::longValue).sum());
+    }
+    return new PostgresqlImplicitCalls(List.copyOf(calls), condition, recognizesParseTrees);
+  }
+
+  /** Returns the writers and their callers at any depth. */
+  private static Map<Routine, Node> findNodes(Connection connection, CallGraph graph)
+      throws SQLException {
+    Map<Routine, Node> nodes = new LinkedHashMap<>();
+    for (Routine writer : graph.listWriters()) {
+      for (Deque<Routine> pending = new ArrayDeque<>(List.of(writer)); !pending.isEmpty(); ) {
+        Routine routine = pending.remove();
+        Node node = nodes.get(routine);
+        if (node == null) {
+          node = loadNode(connection, graph, routine);
+          nodes.put(routine, node);
         }
-        if (!(cause instanceof ImplicitCall.Write)) {
-          userSums.put(user.address, user.userSum);
+        if (node.writerNames.add(writer.name())) {
+          pending.addAll(node.callers);
         }
       }
     }
-    return new PostgresqlImplicitCalls(
-        List.copyOf(calls),
-        condition
-            + formatSumCondition("CAST(xmin AS text)", "pg_proc", "oid", graph.getVersions())
-            + formatSumCondition("objid", "pg_depend", "(refclassid, refobjid)", userSums),
-        startNanos);
+    return nodes;
   }
 
-  private static String formatSumCondition(
-      String valueSql, String catalogName, String keySql, Map<String, Long> sumsByKey) {
-    return sumsByKey.isEmpty()
-        ? ""
-        : " AND (SELECT coalesce(sum(CAST(%s AS bigint)), 0) FROM pg_catalog.%s WHERE %s IN (%s)) = %d"
-            .formatted(
-                valueSql,
-                catalogName,
-                keySql,
-                String.join(", ", sumsByKey.keySet()),
-                sumsByKey.values().stream().mapToLong(Long::longValue).sum());
+  private static Node loadNode(Connection connection, CallGraph graph, Routine routine)
+      throws SQLException {
+    List<User> users =
+        routine.needsUserLookup()
+            ? Queries.queryRows(connection, USERS_SQL, row -> mapUser(row, routine), routine.oid())
+            : List.of();
+    Set<Routine> callers = new HashSet<>(graph.findCallers(routine));
+    for (User user : users) {
+      if (user.cause instanceof ImplicitCall.Read read) {
+        callers.addAll(
+            graph.findRoutines(Pattern.compile(CallGraph.formatNameRegex(read.relationName()))));
+      } else if (user.cause instanceof ImplicitCall.Text text
+          // The empty pattern already matches every statement that calls a function.
+          && !text.pattern().pattern().isEmpty()) {
+        callers.addAll(graph.findRoutines(text.pattern()));
+      }
+    }
+    return new Node(new TreeSet<>(), users, callers);
   }
 
-  private static User mapUser(ResultSet row) throws SQLException {
+  private static User mapUser(ResultSet row, Routine routine) throws SQLException {
     String name = row.getString("name");
     return new User(
         row.getString("address"),
-        row.getLong("user_sum"),
+        row.getLong("hash"),
         row.getString("description"),
-        name == null ? null : createCause(row, name));
+        name == null ? null : createCause(row, name, routine));
   }
 
-  private static ImplicitCall.Cause createCause(ResultSet row, String name) throws SQLException {
+  private static ImplicitCall.Cause createCause(ResultSet row, String name, Routine routine)
+      throws SQLException {
     String catalogName = row.getString("catalog_name");
     if (catalogName.equals("pg_class")) {
       return row.getBoolean("needs_write")
-          ? new ImplicitCall.Write(new TableName(row.getString("nspname"), name))
+          ? new ImplicitCall.Write(new TableName(row.getString("schema_name"), name))
           : new ImplicitCall.Read(name);
     }
-    String word = "(?<![\\w$])" + Pattern.quote(name.replace("\"", "\"\"")) + "(?![\\w$])";
     String regex =
-        switch (catalogName) {
-          case "pg_type" -> word;
-          case "pg_proc" -> "\\.\\s*\"?" + word + "|" + word + "\"?\\s*\\(";
-          // The empty pattern, which a cast has too, occurs in every statement.
-          default -> KEYWORD_OPERATOR.matcher(name).matches() ? "" : Pattern.quote(name);
-        };
-    return new ImplicitCall.Text(Pattern.compile(regex, Pattern.CASE_INSENSITIVE));
+        name.isEmpty() || KEYWORD_OPERATOR.matcher(name).matches() ? "" : Pattern.quote(name);
+    if (catalogName.equals("pg_proc")) {
+      String nameRegex = CallGraph.formatNameRegex(name);
+      regex =
+          nameRegex
+              + CallGraph.CALL_SUFFIX_REGEX
+              + (routine.takesRow() ? "|\\.\\s*\"?" + nameRegex : "");
+    }
+    return new ImplicitCall.Text(Pattern.compile(regex));
   }
 }

@@ -8,7 +8,8 @@ import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads stored functions and views from {@code pg_catalog}. */
 final class PostgresqlStoredCode implements StoredCode {
+  static final String WRITING_C_FUNCTIONS_SQL =
+      "('lo_unlink', 'lo_put', 'lowrite', 'lo_truncate', 'lo_truncate64', 'dblink_exec')";
+
   /**
    * A condition on {@code pg_proc routine}. Only a volatile function can write. Those in C are
    * trusted, except for the listed ones.
@@ -30,9 +34,9 @@ final class PostgresqlStoredCode implements StoredCode {
       ((routine.provolatile = 'v' AND routine.pronamespace <> 'pg_catalog'::regnamespace
           AND routine.prorettype <> 'trigger'::regtype AND routine.prolang NOT IN
             (SELECT oid FROM pg_catalog.pg_language WHERE lanname IN ('c', 'internal')))
-        OR routine.proname IN
-          ('lo_unlink', 'lo_put', 'lowrite', 'lo_truncate', 'lo_truncate64', 'dblink_exec'))\
-      """;
+        OR routine.proname IN %s)\
+      """
+          .formatted(WRITING_C_FUNCTIONS_SQL);
 
   /** The grammar handles these words itself. Any other name can be overloaded. */
   private static final Set<String> KEYWORD_FUNCTIONS =
@@ -75,12 +79,9 @@ final class PostgresqlStoredCode implements StoredCode {
   private static final Pattern WITHOUT_OPERATOR_OR_CAST =
       Pattern.compile("(?is)\\s*((SET|RESET|SHOW)\\s.*|SELECT\\s+\\w+(\\(\\))?[\\s;]*)");
 
-  /** Bounds the age of what the condition of the implicit calls omits, such as a new callee. */
-  private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
-
   private final Dialect dialect;
   private final AtomicReference<PostgresqlImplicitCalls> implicitCalls =
-      new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), "false", System.nanoTime()));
+      new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), "false", false));
 
   PostgresqlStoredCode(Dialect dialect) {
     this.dialect = dialect;
@@ -110,18 +111,27 @@ final class PostgresqlStoredCode implements StoredCode {
   public List<Relation> findRelations(
       Connection connection, String namespace, @Nullable Identifier schema, Identifier name)
       throws SQLException {
-    return runLookup(
-        connection,
-        """
+    List<Relation> relations =
+        runLookup(
+            connection,
+            """
         SELECT CASE WHEN relkind = 'v' AND nspname NOT IN ('pg_catalog', 'information_schema')
           THEN (SELECT %s FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND ev_type = '1') END
         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
         WHERE relname = CAST(? AS name) AND CAST(? AS name) IN ('', 'pg_temp', nspname)
         """
-            .formatted(formatUsedNames("ev_action")),
-        row -> new Relation(row.getString(1)),
-        dialect.foldIdentifier(name),
-        schema == null ? "" : dialect.foldIdentifier(schema));
+                .formatted(ParseTrees.formatUsedNames("ev_action")),
+            row -> new Relation(row.getString(1)),
+            dialect.foldIdentifier(name),
+            schema == null ? "" : dialect.foldIdentifier(schema));
+    if (!getCachedCalls().recognizesParseTrees()
+        && relations.stream().anyMatch(relation -> relation.viewQuery() != null)) {
+      throw new SQLFeatureNotSupportedException(
+          "Quorate cannot inspect the view %s, because it does not recognize this server's parse tree format"
+              .formatted(name.text()),
+          "0A000");
+    }
+    return relations;
   }
 
   @Override
@@ -131,7 +141,11 @@ final class PostgresqlStoredCode implements StoredCode {
 
   @Override
   public List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
-    return readImplicitCalls(connection).calls();
+    PostgresqlImplicitCalls cached = getCachedCalls();
+    if (!evaluateCondition(connection, cached.conditionSql())) {
+      replaceCalls(connection, cached);
+    }
+    return getImplicitCalls();
   }
 
   @Override
@@ -142,7 +156,7 @@ final class PostgresqlStoredCode implements StoredCode {
   /**
    * These functions read the catalog cache, not the snapshot. An error would abort the transaction:
    * {@code to_regclass} raises one for a schema that the role may not use, and LOCK TABLE for a
-   * name that denotes no table or view. A snapshot can hide a new row-security policy.
+   * name that denotes no table or view. A snapshot can hide a new implicit call.
    */
   @Override
   public boolean lockTables(SqlExecutor executor, List<Name> names) throws SQLException {
@@ -168,7 +182,7 @@ final class PostgresqlStoredCode implements StoredCode {
         WHERE id IS NOT NULL AND (object.type IN ('index', 'composite type')) IS NOT TRUE
           AND has_any_column_privilege(id, 'SELECT') IS NOT FALSE;
         SELECT 1 %1$s WHERE coalesce(object.type, 'view') = 'view' OR NOT (%2$s)
-          OR (row_security_active(id) AND NOT %3$s)
+          OR NOT %3$s
         """
             .formatted(relations, getCachedCalls().conditionSql(), IS_READ_COMMITTED_SQL),
         parameters.toArray(String[]::new));
@@ -208,26 +222,18 @@ final class PostgresqlStoredCode implements StoredCode {
     return false;
   }
 
-  /**
-   * Returns an expression for a query with the calls and relations of the parse tree {@code
-   * treeSql}. {@code pg_get_viewdef} would lock those relations, and so could queue behind DDL that
-   * waits for the caller's other connection.
-   */
-  static String formatUsedNames(String treeSql) {
-    return """
-    concat('SELECT ', (SELECT string_agg(DISTINCT quote_ident(
-          (SELECT proname FROM pg_catalog.pg_proc WHERE oid = CAST(concat(id[1], id[2]) AS oid))
-        ) || '()', ', ') FROM regexp_matches(CAST(%1$s AS text),
-          ':funcid ([0-9]+) [^{]*:funcformat 0|:(?:agg|win)fnoid ([0-9]+)', 'g') AS id),
-      ' FROM ' || (SELECT string_agg(DISTINCT CAST(CAST(id[1] AS oid)::regclass AS text), ', ')
-        FROM regexp_matches(CAST(%1$s AS text), ':relid ([1-9][0-9]*)', 'g') AS id))\
-    """
-        .formatted(treeSql);
-  }
-
+  /** Returns the calls that {@code connection} sees. An old snapshot does not change the cache. */
   PostgresqlImplicitCalls readImplicitCalls(Connection connection) throws SQLException {
-    PostgresqlImplicitCalls cached = getCachedCalls();
-    return refreshCalls(connection, cached, evaluateCondition(connection, cached.conditionSql()));
+    while (true) {
+      PostgresqlImplicitCalls cached = getCachedCalls();
+      if (evaluateCondition(connection, cached.conditionSql())) {
+        return cached;
+      }
+      PostgresqlImplicitCalls loaded = PostgresqlImplicitCalls.loadCalls(connection);
+      if (keepsSnapshot(connection) || implicitCalls.compareAndSet(cached, loaded)) {
+        return loaded;
+      }
+    }
   }
 
   /** Runs the query {@code sql}, and verifies the implicit calls in the same round trip. */
@@ -251,22 +257,26 @@ final class PostgresqlStoredCode implements StoredCode {
               return row.getBoolean("is_valid");
             },
             parameters);
-    refreshCalls(connection, cached, validity.get(0));
+    if (!validity.get(0)) {
+      replaceCalls(connection, cached);
+    }
     return results;
   }
 
-  private PostgresqlImplicitCalls refreshCalls(
-      Connection connection, PostgresqlImplicitCalls cached, boolean isValid) throws SQLException {
-    if (isValid && System.nanoTime() - cached.loadStartNanos() <= MAX_AGE_NANOS) {
-      return cached;
+  /** The snapshot of {@code connection} must be more recent than the load of {@code stale}. */
+  private void replaceCalls(Connection connection, PostgresqlImplicitCalls stale)
+      throws SQLException {
+    // A concurrent load may have finished first although it has seen less DDL.
+    if (!implicitCalls.compareAndSet(stale, PostgresqlImplicitCalls.loadCalls(connection))
+        && !readImplicitCalls(connection).equals(getCachedCalls())
+        && keepsSnapshot(connection)) {
+      throw new SQLTransactionRollbackException(
+          "DDL changed a stored function during the lookup of a statement's calls", "40001");
     }
-    PostgresqlImplicitCalls loaded = PostgresqlImplicitCalls.loadCalls(connection);
-    // Neither an old snapshot nor a slow load may replace a more recent result.
-    if (connection.getAutoCommit() || evaluateCondition(connection, IS_READ_COMMITTED_SQL)) {
-      implicitCalls.updateAndGet(
-          other -> loaded.loadStartNanos() - other.loadStartNanos() >= 0 ? loaded : other);
-    }
-    return loaded;
+  }
+
+  private static boolean keepsSnapshot(Connection connection) throws SQLException {
+    return !connection.getAutoCommit() && !evaluateCondition(connection, IS_READ_COMMITTED_SQL);
   }
 
   private PostgresqlImplicitCalls getCachedCalls() {
