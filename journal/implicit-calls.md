@@ -15,11 +15,28 @@ rollback, without concurrent DDL. In the other, the write counters found it afte
 | Parse operators, casts and types, and look each up | Not built. An implicit cast has no text, and every `=` would need a lookup |
 | **List the database's implicit calls from `pg_depend`, and verify the list in statements that are sent anyway** | Chosen. One mechanism covers every kind of object, and the list is normally empty |
 
-`PostgresqlImplicitCalls` starts at the functions that some object uses, keeps those that may write, and follows `pg_depend` to
-the tables, views, types and operators that reach them. A statement is matched by name, which errs towards a refusal.
-
 `VOLATILE` is the default, so the rule for explicit calls would have refused most tenant helpers and validators. `CallGraph`
-therefore reads bodies. It is a search for words, not a parser, and does not follow the operators or policies that a body uses.
+therefore reads bodies. It is a search for words, not a parser. A statement is matched by name, which errs towards a refusal.
+
+The first version started at the functions that some object uses and searched downwards for a writer. A review found these
+writes that survived the global rollback, each without DDL during the statement:
+
+| Case | Fix |
+|---|---|
+| A helper reaches the writer through an operator, a policy or `alias.function` | The search starts at every writer and goes upwards: through `pg_depend` to objects, and from their names to the bodies that contain them |
+| A `STABLE` function wraps the writer, and the write counters are inconclusive: an upsert, or a failed statement during a streamed result | The same search. The wrapping function is refused before it runs |
+| A callee is created, or a view renamed, after the list was loaded | The condition covers them, so the reload after 10 s is gone |
+| A domain's constraint runs for a literal, without the domain's name | Every statement is refused, as for a cast |
+| An operator exists only between two statements of a local transaction that had already checked the table, or is newer than the snapshot | Every statement or batch checks, under REPEATABLE READ on another connection |
+
+The last fix costs a round trip for each repeated read of a table, and under REPEATABLE READ two or three per table and statement.
+Under READ COMMITTED a repeated write only evaluates the condition once more.
+
+Rejected without building it: treating every helper as a writer while any implicit writer exists. It would not cover the `STABLE`
+function that a statement calls by name. Dynamic SQL and other languages do get that kind of answer: they count as writing.
+
+Wrong guess: that a list loaded under REPEATABLE READ must never be cached. The lookup's caller reads the cache, so it then used
+the old list. A lookup's snapshot is new, and a compare-and-set keeps a slow load from replacing a later one.
 
 ## Staying current
 
@@ -27,17 +44,18 @@ A condition travels with the table check, with `RETURNING`, with the lock of a r
 is unchanged. Only a query without a table or a looked-up function, such as `SELECT 1 + 1`, gets a check and a transaction of its own.
 
 The condition sums the distinct functions in use, not their users. Otherwise each temporary table with a copied `CHECK` would
-replay every open branch. Users are summed only for functions that write. It omits a function or view that a body names and
-that is created, or for a view redefined, later; the list is reloaded after 10 s for those.
+replay every open branch. Users are summed only for functions that write. It also sums the `xmin` of all user-defined functions
+except those in C, so any DDL on one, even a temporary one, replays the open branches at their next write.
 
-| Catalog | Condition, µs | `SELECT true`, µs |
-|---|---|---|
-| Empty | 126 | 143 |
-| `citext`, `hstore`, `pg_trgm` and `btree_gist` | 177 | 104 |
-| Also 1,000 functions, 30 of them in 300 constraints | 242 | 104 |
+| Catalog | First version, µs | With all functions, µs | Load, ms |
+|---|---|---|---|
+| Empty | 223, 194, 150 | 153, 159, 118 | 14 to 23 |
+| `citext`, `hstore`, `pg_trgm` and `btree_gist` | 251, 227, 214 | 236, 397, 289 | 17 to 22 |
+| Also 1,000 functions, 30 of them in 300 constraints | 393, 237, 341 | 414, 553, 455 | 86 to 111 |
+| Also every other bundled extension; none has an implicit call | 548, 620, 581 | 615, 744, 2,092 | 51 to 65 |
 
-Medians of 301 round trips on PostgreSQL 15, loopback, 8 shared cores, one run. A load took 7 to 15 ms. A write evaluates the
-condition twice. Throughput was not measured.
+Medians of 301 round trips of the condition in three alternating runs on PostgreSQL 15, loopback, 8 shared cores. `SELECT true`
+took 85 to 180 µs. A write evaluates the condition twice. Throughput was not measured.
 
 Wrong guess: that leaving `pg_attrdef` out of the start set leaves defaults alone. A function that a view and a default both
 used made every write to the table a refusal, where only those that use the default had been.
