@@ -61,10 +61,19 @@ final class MessageRouter {
     forwardToLeader(message);
     RouteRecord route = directory.getRoute(groupId);
     if (runtime.isLinkFailing(route.getLeaderNodeId())) {
-      route.getMemberNodeIdsList().stream()
-          .filter(memberId -> memberId != nodeId && !runtime.isLinkFailing(memberId))
-          .findFirst()
-          .ifPresent(memberId -> sendToNode(memberId, new PeerMessage.Relay(message)));
+      sendThroughMember(route, new PeerMessage.Relay(message));
+    }
+  }
+
+  /** Stops at the first healthy link. Failed ones get a copy too, which makes them reconnect. */
+  private void sendThroughMember(RouteRecord route, PeerMessage.Relay relay) {
+    for (int memberId : route.getMemberNodeIdsList()) {
+      if (memberId != nodeId && memberId != route.getLeaderNodeId()) {
+        sendToNode(memberId, relay);
+        if (!runtime.isLinkFailing(memberId)) {
+          return;
+        }
+      }
     }
   }
 

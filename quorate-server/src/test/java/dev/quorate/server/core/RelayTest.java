@@ -1,0 +1,79 @@
+package dev.quorate.server.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.wire.RouteRecord;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 sends to a group of nodes 2, 3 and 4, which node 2 leads. */
+class RelayTest {
+  @Test
+  void healthyLinkNeedsNoRelay() {
+    assertThat(listRecipientIds(Set.of(3))).containsExactly(2);
+  }
+
+  @Test
+  void oneMemberRelaysIfTheLinkToTheLeaderFails() {
+    assertThat(listRecipientIds(Set.of(2))).containsExactly(2, 3);
+  }
+
+  /** A link reconnects only for a message, so an unused one would stay failed forever. */
+  @Test
+  void failedLinksToMembersAreRetried() {
+    assertThat(listRecipientIds(Set.of(2, 3, 4))).containsExactly(2, 3, 4);
+  }
+
+  private static List<Integer> listRecipientIds(Set<Integer> failingNodeIds) {
+    List<Address> addresses =
+        IntStream.rangeClosed(1, 4).mapToObj(port -> new Address("localhost", port)).toList();
+    NodeConfig config =
+        NodeConfig.create(1, Path.of("unused"), ClusterConfig.create(addresses, 1, 3));
+    ClusterDirectory directory = new ClusterDirectory(config, List.of());
+    directory.mergeRoute(
+        RouteRecord.newBuilder()
+            .setTerm(1)
+            .setLeaderNodeId(2)
+            .addAllMemberNodeIds(List.of(2, 3, 4))
+            .build());
+    RecordingRuntime runtime = new RecordingRuntime(failingNodeIds, new ArrayList<>());
+    new MessageRouter(1, new LoopLayout(1, 1), directory, runtime, _ -> {})
+        .sendToLeader(0, new byte[1]);
+    return runtime.recipientIds();
+  }
+
+  private record RecordingRuntime(Set<Integer> failingNodeIds, List<Integer> recipientIds)
+      implements LoopRuntime {
+    @Override
+    public void sendToNode(NodeEndpoint node, PeerMessage message) {
+      recipientIds.add(node.id());
+    }
+
+    @Override
+    public boolean isLinkFailing(int nodeId) {
+      return failingNodeIds.contains(nodeId);
+    }
+
+    @Override
+    public void flushPeerMessages() {}
+
+    @Override
+    public void sendToLoop(int loopIndex, List<PeerMessage> messages) {}
+
+    @Override
+    public void execute(Runnable task) {}
+
+    @Override
+    public long getMonotonicTimeMs() {
+      return 0;
+    }
+  }
+}
