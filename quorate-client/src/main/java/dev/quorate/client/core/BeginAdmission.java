@@ -25,9 +25,12 @@ final class BeginAdmission {
 
   private final LoadShedder shedder = new LoadShedder(MIN_BEGINS_PER_S);
   private long graceEndNanos = Long.MIN_VALUE;
+  private long latestCheckNanos = Long.MIN_VALUE;
 
   synchronized boolean tryAdmit(long nowNanos) {
-    return shedder.tryAdmit(NANOSECONDS.toMillis(nowNanos));
+    // Callers read the clock before they take the monitor, so nowNanos can decrease.
+    latestCheckNanos = Math.max(latestCheckNanos, nowNanos);
+    return shedder.tryAdmit(NANOSECONDS.toMillis(latestCheckNanos));
   }
 
   synchronized void recordReply(long submitNanos, long nowNanos) {
