@@ -67,12 +67,12 @@ final class Applier {
   }
 
   /**
-   * Removes applied entries from memory: those up to {@code replicatedIndex}, and those beyond the
+   * Removes applied entries from memory: those up to {@code releasableIndex}, and those beyond the
    * retention limit up to {@code pinnedIndex}.
    */
-  void releaseEntries(long replicatedIndex, long pinnedIndex) {
+  void releaseEntries(long releasableIndex, long pinnedIndex) {
     long limitIndex = Math.min(appliedIndex, pinnedIndex);
-    long index = Math.max(log.getBaseIndex(), Math.min(replicatedIndex, limitIndex));
+    long index = Math.max(log.getBaseIndex(), Math.min(releasableIndex, limitIndex));
     while (index < limitIndex
         && log.countBytes(index, appliedIndex) > settings.maxRetainedBytes()) {
       index++;

@@ -25,7 +25,7 @@ final class Follower {
   private long matchIndex;
 
   private long acknowledgedIndex;
-  private long replicatedIndex;
+  private long releasableIndex;
   private long round;
   private long responseDeadlineMs = Long.MAX_VALUE;
 
@@ -45,8 +45,8 @@ final class Follower {
     return leaderNodeId;
   }
 
-  long getReplicatedIndex() {
-    return replicatedIndex;
+  long getReleasableIndex() {
+    return releasableIndex;
   }
 
   /** Returns whether the leader's log contradicts an entry that this replica knows is committed. */
@@ -120,7 +120,7 @@ final class Follower {
     }
     recordMatch(request.previous().index() + request.entries().size());
     log.advanceCommitIndex(Math.min(request.commitIndex(), matchIndex));
-    replicatedIndex = Math.max(replicatedIndex, request.replicatedIndex());
+    releasableIndex = Math.max(releasableIndex, request.releasableIndex());
     boolean awaitsDisk = log.getLastIndex() > lastIndexBefore;
     long delayMs = awaitsDisk ? context.getSettings().heartbeatIntervalMs() / 5 : 0;
     responseDeadlineMs = Math.min(responseDeadlineMs, context.clock().getNowMs() + delayMs);

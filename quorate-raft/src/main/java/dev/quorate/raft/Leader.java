@@ -160,22 +160,22 @@ final class Leader {
       // This replica cannot serve, or soon will not, and another may be able to.
       transfer.startTransfer(0);
     }
-    long replicatedIndex = computeReplicatedIndex();
+    long releasableIndex = computeReleasableIndex();
     long barrierRound = readBarriers.isEmpty() ? 0 : readBarriers.getLast().round();
     for (Replicator replicator : replicators.getReplicators()) {
-      replicator.sendRequests(round, barrierRound, replicatedIndex);
+      replicator.sendRequests(round, barrierRound, releasableIndex);
     }
     round++;
     applier.releaseEntries(
-        replicatedIndex, replicators.getMinimumValue(Long.MAX_VALUE, Replicator::getPinnedIndex));
+        releasableIndex, replicators.getMinimumValue(Long.MAX_VALUE, Replicator::getPinnedIndex));
     return !transfer.tryComplete();
   }
 
   /** Ends the round with requests that carry no entries. */
   void sendHeartbeats() {
-    long replicatedIndex = computeReplicatedIndex();
+    long releasableIndex = computeReleasableIndex();
     for (Replicator replicator : replicators.getReplicators()) {
-      replicator.sendHeartbeat(round, replicatedIndex);
+      replicator.sendHeartbeat(round, releasableIndex);
     }
     round++;
   }
@@ -189,7 +189,7 @@ final class Leader {
     }
   }
 
-  private long computeReplicatedIndex() {
+  private long computeReleasableIndex() {
     return replicators.getMinimumValue(log.getDurableIndex(), Replicator::computeReleasableIndex);
   }
 

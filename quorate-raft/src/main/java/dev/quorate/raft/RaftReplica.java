@@ -93,7 +93,7 @@ final class RaftReplica implements Replica {
       roles.leaveRole("leadership was transferred");
     } else if (follower != null) {
       follower.sendResponses();
-      applier.releaseEntries(follower.getReplicatedIndex(), Long.MAX_VALUE);
+      applier.releaseEntries(follower.getReleasableIndex(), Long.MAX_VALUE);
     }
     log.flushWrites(context.clock().getNowMs());
     reportStatusChange();

@@ -54,8 +54,10 @@ final class Replicator {
   /** Rejections of requests up to this round are outdated. */
   private long rewindRound;
 
+  /** While the member is silent, only the entries after this index are kept for it. */
+  private long retentionBaseIndex;
+
   private long lastSendMs = TimeoutClock.NEVER;
-  private long releasableIndex;
   private long lastResponseMs = TimeoutClock.NEVER;
   private ClockOffset clockOffset = ClockOffset.NONE;
   private List<Acknowledgement> unsentAcknowledgements = List.of();
@@ -135,11 +137,11 @@ final class Replicator {
     }
     long maxMissedBytes =
         Math.max(settings.maxInFlightBytes(), context.storage().getSnapshotSizeBytes());
-    releasableIndex = Math.max(releasableIndex, log.getBaseIndex());
-    while (log.countBytes(releasableIndex, applier.getAppliedIndex()) > maxMissedBytes) {
-      releasableIndex++;
+    retentionBaseIndex = Math.max(retentionBaseIndex, log.getBaseIndex());
+    while (log.countBytes(retentionBaseIndex, applier.getAppliedIndex()) > maxMissedBytes) {
+      retentionBaseIndex++;
     }
-    return Math.max(matchIndex, releasableIndex);
+    return Math.max(matchIndex, retentionBaseIndex);
   }
 
   /** Includes {@code acknowledgements} in the next request. */
@@ -191,7 +193,7 @@ final class Replicator {
   }
 
   /** Sends what the window allows, or a heartbeat if one is due or a read barrier needs it. */
-  void sendRequests(long round, long barrierRound, long replicatedIndex) {
+  void sendRequests(long round, long barrierRound, long releasableIndex) {
     if (mode != Mode.PIPELINE) {
       unpinLogIfDue();
     }
@@ -202,17 +204,17 @@ final class Replicator {
         && !hasSentAllEntries()
         && log.countBytes(windowBaseIndex, nextIndex - 1) < settings.maxInFlightBytes()) {
       List<LogEntry> entries = log.getEntries(nextIndex, settings.maxBatchBytes());
-      sendRequest(round, entries, replicatedIndex);
+      sendRequest(round, entries, releasableIndex);
       nextIndex += entries.size();
     }
     if (clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs()
         || (sentRound < barrierRound && isReachable() && isVoter())) {
-      sendHeartbeat(round, replicatedIndex);
+      sendHeartbeat(round, releasableIndex);
     }
   }
 
-  void sendHeartbeat(long round, long replicatedIndex) {
-    sendRequest(round, List.of(), replicatedIndex);
+  void sendHeartbeat(long round, long releasableIndex) {
+    sendRequest(round, List.of(), releasableIndex);
   }
 
   void close() {
@@ -242,7 +244,7 @@ final class Replicator {
         new ClockOffset(sample.clockId(), sample.term(), Math.min(sample.offsetMs(), limitMs));
   }
 
-  private void sendRequest(long round, List<LogEntry> entries, long replicatedIndex) {
+  private void sendRequest(long round, List<LogEntry> entries, long releasableIndex) {
     context.sendMessage(
         nodeId,
         new AppendRequest(
@@ -251,7 +253,7 @@ final class Replicator {
             log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex())),
             entries,
             log.getCommitIndex(),
-            replicatedIndex,
+            releasableIndex,
             unsentAcknowledgements));
     unsentAcknowledgements = List.of();
     sentRound = round;

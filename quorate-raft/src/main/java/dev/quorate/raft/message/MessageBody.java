@@ -37,7 +37,8 @@ public sealed interface MessageBody {
    *
    * @param round increases with each turn of the leader; responses echo it
    * @param clockOffset the group time for the recipient's clock, once it has responded
-   * @param replicatedIndex every member has the entries up to here, so they can leave memory
+   * @param releasableIndex entries up to here can leave memory; a member that lacks them gets a
+   *     snapshot
    * @param acknowledgements those of all members about twice a second, and otherwise empty
    */
   record AppendRequest(
@@ -46,7 +47,7 @@ public sealed interface MessageBody {
       LogPosition previous,
       List<LogEntry> entries,
       long commitIndex,
-      long replicatedIndex,
+      long releasableIndex,
       List<Acknowledgement> acknowledgements)
       implements MessageBody {}
 

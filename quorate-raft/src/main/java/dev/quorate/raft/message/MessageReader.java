@@ -88,13 +88,13 @@ final class MessageReader {
       entries.add(readEntry(previous.index() + offset));
     }
     long commitIndex = readCounter();
-    long replicatedIndex = readCounter();
+    long releasableIndex = readCounter();
     List<Acknowledgement> acknowledgements = new ArrayList<>();
     for (int remaining = readLength(); remaining > 0; remaining--) {
       acknowledgements.add(readAcknowledgement());
     }
     return new AppendRequest(
-        round, clockOffset, previous, entries, commitIndex, replicatedIndex, acknowledgements);
+        round, clockOffset, previous, entries, commitIndex, releasableIndex, acknowledgements);
   }
 
   private LogEntry readEntry(long index) throws MalformedMessageException {

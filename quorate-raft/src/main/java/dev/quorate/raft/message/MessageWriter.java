@@ -120,7 +120,7 @@ final class MessageWriter {
       }
     }
     writeLong(request.commitIndex());
-    writeLong(request.replicatedIndex());
+    writeLong(request.releasableIndex());
     writeInt(request.acknowledgements().size());
     for (Acknowledgement acknowledgement : request.acknowledgements()) {
       writeAcknowledgement(acknowledgement);
