@@ -121,11 +121,15 @@ final class InitiatorCheck {
     if (query == null) {
       return null;
     }
+    // A commit follows its request, but a branch or the timeout can cause a rollback earlier.
+    long earliestDecisionUs =
+        transaction.result() == TransactionResult.COMMITTED
+            ? transaction.requestTimeUs()
+            : transaction.arrivalTimeUs();
     boolean isValidExpiry =
         query.expiredReplyTimeUs() != HistoryClock.NEVER
             && catalog.getWorkload().outcomeRetention() instanceof Duration retention
-            && query.expiredReplyTimeUs() - transaction.arrivalTimeUs()
-                >= retention.toMillis() * 1_000;
+            && query.expiredReplyTimeUs() - earliestDecisionUs >= retention.toMillis() * 1_000;
     return isValidExpiry && transaction.result().isDecided() ? null : query.result();
   }
 

@@ -126,6 +126,13 @@ class SafetyCheckerTest {
   }
 
   @Test
+  void retentionOfACommitStartsAtItsRequest() {
+    history.addCommit(1, 0, 900_000);
+    history.outcomes.add(new OutcomeRecord(1, TransactionResult.UNKNOWN, 30_500_000));
+    assertViolations(SafetyCheck.ATOMICITY);
+  }
+
+  @Test
   void unansweredQueryOfAKnownOutcomeViolatesAtomicity() {
     history.addCheckout(1, Ending.COMMIT, TransactionResult.ROLLED_BACK);
     history.outcomes.add(new OutcomeRecord(1, TransactionResult.UNKNOWN));
