@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class ProcessSpawnerTest {
+class ProcessorAffinityTest {
   private static final String COUNTERS =
       """
                    CPU0       CPU1       CPU2
@@ -14,12 +14,12 @@ class ProcessSpawnerTest {
 
   @Test
   void findsTheProcessorOfASingleQueueDisk() {
-    assertThat(ProcessSpawner.findDiskProcessor(COUNTERS.formatted("3 0 4000"))).hasValue(2);
+    assertThat(ProcessorAffinity.findDiskProcessor(COUNTERS.formatted("3 0 4000"))).hasValue(2);
   }
 
   @Test
   void findsNoProcessorIfInterruptsAreSpreadOrAbsent() {
-    assertThat(ProcessSpawner.findDiskProcessor(COUNTERS.formatted("900 800 4000"))).isEmpty();
-    assertThat(ProcessSpawner.findDiskProcessor(COUNTERS.formatted("0 0 0"))).isEmpty();
+    assertThat(ProcessorAffinity.findDiskProcessor(COUNTERS.formatted("900 800 4000"))).isEmpty();
+    assertThat(ProcessorAffinity.findDiskProcessor(COUNTERS.formatted("0 0 0"))).isEmpty();
   }
 }
