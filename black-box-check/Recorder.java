@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,6 +47,7 @@ final class Recorder {
   /** The first is never killed, and is also the initiator. The second is killed periodically. */
   private final List<Instance> instances = new CopyOnWriteArrayList<>();
 
+  private final PaymentAction payment;
   private final Workload workload;
 
   private Recorder(ClientConfig config, Path outputDirectory, History history) throws SQLException {
@@ -64,7 +66,7 @@ final class Recorder {
 
     Database payments =
         new Database(prefix + "-tcc", outputDirectory.resolve("payments.sqlite"), "FULL");
-    PaymentAction payment = new PaymentAction(history);
+    payment = new PaymentAction(history, ConcurrentHashMap.newKeySet());
     TccParticipant participant =
         TccParticipant.start(
             getInitiator(),
@@ -145,7 +147,7 @@ final class Recorder {
     }
   }
 
-  /** Returns at the timeout too; the checker then reports the records that remain. */
+  /** Returns at the timeout too; the checker then reports the records and actions that remain. */
   private void waitUntilDrained() throws SQLException, InterruptedException {
     long deadlineUs = History.getTimeUs() + DRAIN_TIMEOUT.toNanos() / 1000;
     // Locks of branches without an undo record are freed by orders that may be delayed.
@@ -154,6 +156,9 @@ final class Recorder {
       while (database.countUndoRecords() > 0 && History.getTimeUs() < deadlineUs) {
         Thread.sleep(100);
       }
+    }
+    while (!payment.pendingIds().isEmpty() && History.getTimeUs() < deadlineUs) {
+      Thread.sleep(100);
     }
   }
 

@@ -339,6 +339,19 @@ CHECKS = (
 )
 
 
+def run_checks(checks, record):
+    """Prints the result of each check, and returns the number of violations."""
+    violation_count = 0
+    for check in checks:
+        evidence = Counter()
+        violations = list(check(record, evidence))
+        violation_count += len(violations)
+        print(f"{check.__name__}: {len(violations)} violations; {dict(sorted(evidence.items()))}")
+        for violation in violations[:3]:
+            print(f"  {violation}")
+    return violation_count
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="the output directory of a recorder")
@@ -347,15 +360,7 @@ def main():
     record = Record(arguments.directory, read_faults(arguments.faults))
     if not any(map(record.is_committed, record.transactions)):
         sys.exit(f"{arguments.directory} has no committed transaction")
-    violation_count = 0
-    for check in CHECKS:
-        evidence = Counter()
-        violations = list(check(record, evidence))
-        violation_count += len(violations)
-        print(f"{check.__name__}: {len(violations)} violations; {dict(sorted(evidence.items()))}")
-        for violation in violations[:3]:
-            print(f"  {violation}")
-    sys.exit(1 if violation_count else 0)
+    sys.exit(1 if run_checks(CHECKS, record) else 0)
 
 
 if __name__ == "__main__":
