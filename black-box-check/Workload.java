@@ -3,6 +3,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.TccParticipant;
+import dev.quorate.client.tcc.TccStoreException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -223,6 +224,8 @@ final class Workload {
       action.run();
     } catch (QuorateException e) {
       result = e.getCode().name();
+    } catch (TccStoreException e) {
+      result = "STORE_FAILED";
     }
     return new Reply(request, startUs, History.getTimeUs(), result);
   }
