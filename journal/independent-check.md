@@ -167,3 +167,76 @@ on the two ends both keep their majorities, and cannot reach each other. `reconn
 
 Schema changes, PostgreSQL and MariaDB are outside this check, so it says nothing about the verification of definitions at commit beyond
 an unchanged SQLite table.
+
+## After the work on reconnection and shedding
+
+A new checker repeated the check after relaying, the deduplication of deliveries, heartbeats in long turns, write spacing, the new shedding
+and phase two's slow start. **No wrong answer was found, and findings 4 and 6 are fixed. The two-second bound was missed twice** (findings 8
+and 9), and one slow instance can throttle phase two (finding 7).
+
+### Method
+
+The machines and clients are those of run 4, with a round trip of 1 to 3 ms. `check_many_clients.py` judges every attempt of the 400 clients after
+a warm-up of 10 s; their outcomes were not checked. Times after a restart count from the moment that two intact nodes listen.
+
+- **Run 6**, commit be3ab20, 400 s, one fault at a time: two isolated nodes, two splits with clients in the minority, two one-way splits, a blocked link,
+  two pauses, a kill, power loss of one node and three times of all (once with a wiped disk), and a destroyed and replaced machine.
+- **Run 7**, the same server and client code, 240 s, a snapshot every 256 KiB, overlapping faults: power loss of the relaying node during a blocked link, a link
+  blocked one way, starved recorders, 5% loss with duplication, reordering and moving splits, all disks at 30 operations/s until a power loss, and another with a wiped disk.
+- **Run 8**, that code, 210 s at 40,500/s, of which 36,000 are empty: a blocked link, a 15 s pause, a minority with clients, and two power losses of all
+  nodes, one with 113 MiB of log and one with a wiped disk. One recorder's history is void: its disk was capped, and it exited on a `TccStoreException`, which it now records.
+- **Run 9**, that code, 95 s: see the pending actions below.
+
+| Promise | Run 6 | Run 7 | Run 8 |
+|---|---|---|---|
+| One outcome | Holds: 1,713,969 transactions, 1,258 replies unknown | Holds: 1,002,896 and 3,348 | Holds: 591,505 and 434 |
+| Confirm or cancel | 141,859 actions, of which **8,018 failed the check** (below) | Holds: 78,206 | Holds: 46,845 |
+| Majority before the reply | Holds: a minority confirmed none of 192,641 begins (below) | No outcome changed | Holds: 311,519 |
+| Timeouts | Holds: 34,249 abandoned, 21,337 late commit requests | Holds: 20,232 and 17,679 | Holds: 11,904 and 7,825 |
+| Lock exclusion | Holds: 1,177,661 write locks, 3,199,585 reservations | Holds: 653,720 and 1,794,488 | Holds: 386,034 and 1,072,822 |
+| Lower bound | Holds: 175,671 debits refused | Holds: 104,275 | Holds: 65,048 |
+| Replaced leader | Holds: 71 of 71 late batches refused | Holds: 38 of 38 | Holds: 14 of 14 |
+| No undo record or lock remains | Holds | Holds | Holds, but **finding 7** |
+| Begin within 2 s, in each probed group | Holds: 0.85 s | 1.999 s | Holds: 1.28 s |
+| The same for the 400 clients | Holds: 1.02 s | **3.1 s: finding 9** | Holds: 1.41 s |
+| The same for the recorders | 1.68 s, but **4.6 s in one: finding 8** | 1.97 s | Holds: 0.70 s |
+| Refusal in a minority within 1 s | Holds: 889 ms | | Holds: 953 ms |
+
+While no majority existed at all, refusals took up to 1.07 s, and 1.9 s on the machine of finding 8. After a power loss of all nodes, two intact
+ones listened 2.7 to 5.7 s after their processes started. `run-locally` passed four times out of four on 8 cores, with begins within 1.46 s and refusals within 728 ms.
+
+Two failures of run 6 are attributed to the check itself:
+
+- **Pending actions.** The recorder waited for undo records, but not for confirms and cancels. The 8,018 match the tries of the last 65 s on the machine of finding 8.
+  The store still had 8,337 records, and about 4,000 had finished in the seconds before the recorder exited. That cluster was gone by then, so their completion is not
+  shown. The recorder now waits for actions too, within the same 30 s. Run 9 forced such a backlog by capping the recorders' disks, with delays of up to 65 s,
+  and cut the power of all nodes and wiped a disk meanwhile. All 32,863 actions finished, and its 393,257 transactions passed every check.
+- **Ten begins in a minority.** I first took a split's start from heartbeats between nodes and clients, which do not show the links between nodes. The ten ended
+  within 30 ms of that time, while the split was still being installed. The interval now starts when the installation had returned, 150 ms later.
+
+### Findings
+
+**7. One slow instance can keep all of a database's phase two.** After a 6 s split of run 8 had healed, three of a recorder's six databases applied one batch
+every 4.1 s instead of about 250, for 41 s, until the next fault replaced their leaders. Undos kept their locks, and that recorder's commits fell from 1,130 to 660/s.
+Two healthy instances were running. `PhaseTwoDispatcher` prefers the instance that last succeeded, and `PhaseTwoPacer` sets the timeout to four times that batch's
+latency. So once timeouts have doubled beyond 4 s and the delayed instance succeeds, it never loses its preference. Nothing is lost, but the brief allows a delay only
+while a database is down.
+
+**8. Finding 5 is reduced, and still occurs on a machine that lacks CPU for long.** Ten seconds of deliberate starvation shed no begin: beside 96 busy processes
+or 32, a begin took 0.55 s at most; stopped for 300 ms of every 500, 1.86 s; during and after confinement to two or four cores, 1.97 s. But in run 6 the hypervisor took 8 to 35% of one recorder's machine for 200 s.
+It had 15,893 late begins in two episodes. In one, 9,132 attempts were shed and 37 callers gave up; in the other nothing was shed. A single call took at most 1.3 s, and the
+recorder's own arrivals were seconds late, so this is outside the stated assumption about the CPU.
+
+**9. Packet loss together with moving splits delays a begin by 3.1 s.** With 5% loss and 10% reordering on every node, and a different node isolated after 2 s, 225 attempts of the 400
+clients ended over 2 s after their arrival, and 32 callers gave up. A majority was connected throughout, although not the same one. Refusals took up to 1.34 s. The stated assumptions
+exclude neither loss nor a changing majority explicitly.
+
+Reading aad3413, f6a4ab1, 20dfc11, 574582d, 3a945a5, cc2d7bf, 9c72ad7 and 9387b21 found no safety error. A heartbeat in a turn ends its round, so a later read barrier needs a later
+response. A repeated acknowledgement equals a delayed one, since a term has one sequence of deliveries.
+
+### Two changed tests
+
+- **`RoutingTest.slowRepliesAreShedButNotJustAfterAFailover`** (3a945a5) is as strict about the grace period: it fails with 8 s and with 13 s. It was weaker about the threshold, because
+  its round trip of 600 ms is far above the documented 240 ms: an exempt delay of 450 ms instead of 200 passed the whole class. f3ce36f adds a case at 300 ms, which fails for 300 and 450.
+- **`ClusterProber`** (c7f93fe) is as strict about locks. It repeats only a begin, only after `OVERLOADED`, and for 20 s at most. The lock is still requested once, and any other result
+  than success is still a violation. It no longer notices shedding that outlasts the load by under 20 s, which was never its subject.
