@@ -186,6 +186,8 @@ a warm-up of 10 s; their outcomes were not checked. Times after a restart count 
 - **Run 8**, that code, 210 s at 40,500/s, of which 36,000 are empty: a blocked link, a 15 s pause, a minority with clients, and two power losses of all
   nodes, one with 113 MiB of log and one with a wiped disk. One recorder's history is void: its disk was capped, and it exited on a `TccStoreException`, which it now records.
 - **Run 9**, that code, 95 s: see the pending actions below.
+- **Run 10**, commit 73a6886, which changes relaying and shedding again, 90 s: a blocked link, a minority with clients, a pause and a power loss of all nodes.
+  Its 366,135 transactions passed every check, with begins within 0.86 s and refusals within 785 ms. So did `run-locally`.
 
 | Promise | Run 6 | Run 7 | Run 8 |
 |---|---|---|---|
