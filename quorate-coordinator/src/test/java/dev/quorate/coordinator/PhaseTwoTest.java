@@ -90,6 +90,22 @@ class PhaseTwoTest {
   }
 
   @Test
+  void instanceThatSucceedsSlowlyDoesNotGetTheNextBatch() {
+    cluster.rollBack(stock.prepare(1));
+    OrderBatch slowBatch = stock.receiveOrders();
+    var otherPoll = cluster.connectInstance(1).poll();
+    cluster.runFor(500);
+    stock.report(slowBatch, OrderReport.newBuilder());
+    var slowPoll = stock.poll();
+
+    cluster.rollBack(stock.prepare(2));
+    cluster.runFor(10);
+
+    assertThat(otherPoll.getReply().getOrders().getUndosList()).hasSize(1);
+    assertThat(slowPoll.isAnswered()).isFalse();
+  }
+
+  @Test
   void failingDatabaseIsProbedSlowlyAndThenDrainedWithSlowStart() {
     for (int row = 0; row < 2_000; row++) {
       cluster.commit(stock.prepare(row));

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class PhaseTwoDispatcher {
   private static final int MAX_POLL_COUNT = 10_000;
 
+  /** After a slower batch the next instance is tried, since the cause may not be the database. */
+  private static final long MAX_PREFERRED_LATENCY_MS = 250;
+
   private final LeaderContext context;
   private final Resource resource;
   private final PhaseTwoBacklog backlog;
@@ -160,8 +163,9 @@ final class PhaseTwoDispatcher {
   private void complete(SentBatch batch, OrderReport report) {
     isFenced = true;
     lastFailure = null;
-    preferredSession = batch.session();
-    pacer.recordSuccess(batch.isFull(), context.nowMs - batch.sentMs(), context.nowMs);
+    long latencyMs = context.nowMs - batch.sentMs();
+    preferredSession = latencyMs <= MAX_PREFERRED_LATENCY_MS ? batch.session() : null;
+    pacer.recordSuccess(batch.isFull(), latencyMs, context.nowMs);
     if (batch.claim().getOrderCount() == 0) {
       return;
     }
