@@ -188,6 +188,8 @@ final class PeerLink implements FrameListener {
     }
     socket.attr(ChannelCustomizer.PURPOSE).set(Hello.Purpose.PEER);
     socket.config().setWriteBufferWaterMark(UNSENT_BYTES_LIMIT);
+    // TCP repeats a SYN only after a second, which would delay a majority that needs this link.
+    socket.config().setConnectTimeoutMillis(context.config().raft().electionTimeoutMs() * 3 / 2);
     context.sockets().prepareChannel(socket, /* isOutgoing= */ true);
     FramedChannel connecting = new FramedChannel(socket, loop, this);
     channel = connecting;
