@@ -175,3 +175,51 @@ before and 451 ms after, a median of 426 and 447, and a maximum of 889 and 997.
 SQLite now passes `machine_loss.toml` on 128 cores. While one of the three coordinators was down, the others' heaps grew to their maximum, which fits the 32 MiB of log that each of 12 groups retained for it. The RSS
 reached 2.7 GiB and the run's p99 987 ms. That predates 9387b21. The exclusive row of the flash sale commits 6.4 to 7.6/s in two runs, against 7.7 before, and `failover_backlog.toml` drains in 1.8 and 2.3 s. The load machines' branch
 calls are not batched by the round trip, and are most of their 80,000 packets/s; that is the next thing to try for this latency.
+
+## Third round: the larger young generation
+
+Everything again at 76d8ac9, which has `-Xms1g -XX:NewSize=640m`, rarer snapshots and less retained log. No completed run had a safety violation.
+
+The first three runs of each size were worse than those at 19f85c4, and I suspected a regression. So I went on to alternate with that code ("old") on the same machines. Rows are in
+order of time. Steal is that of the worst coordinator, and elections count groups.
+
+| 3 coordinators | Seed | Steal (%) | Share at 70,000, 85,000, 100,000, 115,000/s | p99 at 40,000/s (ms) | CPU (µs) | Elections | Exit code |
+|---|---|---|---|---|---|---|---|
+| New | 1 | 18 | 0.996, 0.817, 0.762, 0.904 | 616 | 116 | 2 | 1 |
+| New | 2 | 15 | 0.999, 0.999, 0.778, 0.676 | 301 | 117 | 4 | 1 |
+| New | 3 | 15 | 0.999, 0.998, 0.949, 0.905 | 315 | 105 | 1 | 1 |
+| Old | 1 | 12 | 0.999, 0.999, 0.732, 0.640 | 499 | 122 | 0 | 1 |
+| New | 1 | 2 | 1.000, 0.999, 0.999, 0.999 | 212 | 96 | 0 | 0 |
+| Old | 2 | 2 | 1.000, 0.999, 0.999, 0.998 | 255 | 104 | 0 | 0 |
+| New | 2 | 1 | 1.000, 0.999, 0.999, 0.999 | 216 | 101 | 0 | 0 |
+| Old | 3 | 2 | 1.000, 0.999, 0.999, 0.999 | 226 | 99 | 0 | 0 |
+
+| 12 coordinators | Seed | Steal (%) | Share at 200,000, 300,000, 350,000, 400,000/s | p99 at 200,000/s (ms) | CPU (µs) | Elections | Exit code |
+|---|---|---|---|---|---|---|---|
+| New | 1 | 13 | 0.997, 0.994, 0.965, 0.966 | 647 | 101 | 0 | 1 |
+| New | 2 | 12 | 0.975, 0.940, 0.896, 0.875 | 2,581 | 109 | 0 | 1 |
+| New | 3 | 13 | 0.997, 0.993, 0.968, 0.943 | 578 | 101 | 6 | 1 |
+| Old | 1 | 11 | 0.997, 0.987, 0.990, 0.974 | 541 | 105 | 0 | 1 |
+| New | 1 | 10 | 0.997, 0.995, 0.987, 0.982 | 457 | 98 | 0 | 1 |
+| Old | 2 | 7 | 0.998, 0.993, 0.965, 0.928 | 470 | 106 | 0 | 1 |
+| New | 2 | 10 | 0.997, 0.993, 0.929, 0.879 | 813 | 106 | 0 | 1 |
+
+A third old run on twelve was discarded unread when the machines were released.
+
+- **The result follows the steal, and these runs show no difference between the versions.** The same three machines hold 85,000/s or less with it, and 115,000/s without, on either.
+- **One slow node can cost twelve their 200,000/s.** In the second run one node retransmitted TCP segments from that rate on, and its RSS grew to 2.6 GiB. The loss was mostly
+  rollbacks, not refused begins. I did not find why shedding did not prevent them.
+- The step test committed 358,000, 345,000 and 325,000/s at 400,000/s, and 422,000/s at 550,000/s, without an election. Back at 300,000/s its shares were 0.942 and 0.954 in two phases of 10 s. It exits with 1.
+
+| SQLite on 128 cores | Commit share | p50, p99 (ms) | Other figures | Exit code |
+|---|---|---|---|---|
+| `machine_loss.toml` | 0.9996 | 309, 670 | `failover_p99_ms` 1,144, outage 453 ms, RSS 1.9 GiB | 0 |
+| The same, on other machines | 0.9966 | 324, 1,133 | `failover_p99_ms` 908, outage 26,020 ms, RSS 2.1 GiB | 1 |
+| `failover_backlog.toml` | 0.9995 | 321, 672 | 273,000 branches drain in 3.4 s; longest begin 345 ms | 1 |
+| `flash_sale.toml --reservable` | 1 | 211, 477 | 4,845 sales/s; unrelated p99 from 358 to 523 ms | 1 |
+| `flash_sale.toml` | 0.9999 of the unrelated | 218, 360 | 6.8 sales/s; unrelated p99 from 318 to 371 ms | 1 |
+
+**The 26 s outage is open.** The report gives neither its time nor its database, so this is inferred. The load starts at 40,000/s on cold JVMs, and a service machine with 15% steal fell behind.
+A connection pool of `order-05` had 1,107 waiters, and one of its phase-two batches had no report for 19.7 s. Until second 85 there were 1,300 extra rollbacks per second, which is one order
+database's share, and none around the power loss at second 330. Probably branches reached the head of the queue after their transaction's timeout, so the database stayed busy
+without a commit. The coordinators were not overloaded, and nothing refused that database's new work.

@@ -10,6 +10,9 @@ and a constant rate for each node, and reads the nodes' metrics and the loopback
 | The same without the optimizing compiler, seed 1 | 25.9, 44.4, 23.1 | 150, 188, 146 |
 | Seed 2 | 30.4, 47.3, 18.1 | 145, 185, 145 |
 | Seed 3 | 38.9, 51.0, 20.1 | 127, 181, 145 |
+| 76d8ac9, with `-Xms1g`, seed 1 | 35.7, 45.4, 24.6 | 144, 185, 153 |
+| Seed 2 | 31.4, 41.8, 22.3 | 146, 185, 148 |
+| Seed 3 | 35.5, 50.1, 23.1 | 145, 180, 147 |
 
 **The failure.** 750/s at 15 ms each needs more than 8 cores, and 30 cold JVMs committed 4%. Nothing is shed, because each leader always admits 250 begins/s. The run
 also reported 205 violations of check 5. Those probes ended as FAILED within 0.3 s, not as LOCK_REFUSED, so they were probably refused begins; the prober has since
@@ -20,3 +23,5 @@ are 4 KiB of padding per fsync. I did not profile the peak at 12 nodes. It fits 
 on their node, and with 30 the busy machine batches by itself and halts its processors less.
 
 Turning the optimizing compiler off did not steady the CPU figures, and the idle cost rose from 67 to 75 ms/s to 68 to 107. It stays off so that compilation cannot be mistaken for work.
+
+Thirty initial heaps of 1 GiB fit in 32 GiB, because a node touches little of its heap at this rate: its RSS is about 350 MiB, and 19 GiB stayed available.
