@@ -16,7 +16,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,15 +44,8 @@ final class NonTransactionalWriteTest extends EngineTest {
     createStock();
     database.execute(
         chooseSql("CREATE SEQUENCE ledger", "CREATE TABLE ledger (n INT) ENGINE = MyISAM"),
-        // MySQL raises this to its minimum of 1 s.
-        chooseSql("SET lock_timeout = 200", "SET lock_wait_timeout = 0"),
         formatWritingFunction("take_number"));
     wrapped.assertUndone("stock", UPDATE);
-  }
-
-  @AfterEach
-  void resetLockTimeout() throws SQLException {
-    database.execute(chooseSql("RESET lock_timeout", "SET lock_wait_timeout = DEFAULT"));
   }
 
   @ParameterizedTest
@@ -115,7 +108,7 @@ final class NonTransactionalWriteTest extends EngineTest {
     CompletableFuture.anyOf(armed, work).join();
     assertThat(pausePoint.waitUntilPaused(work)).isTrue();
     try {
-      assertThatThrownBy(() -> createTrigger("stock", "INSERT"))
+      assertThat(attemptDdl(() -> createTrigger("stock", "INSERT")))
           .hasMessageContaining("Lock wait timeout");
     } finally {
       pausePoint.resume();
@@ -323,7 +316,7 @@ final class NonTransactionalWriteTest extends EngineTest {
           wrapped.executeAsync(transaction, sql).exceptionally(refusal -> null);
       boolean isPaused = pausePoint.waitUntilPaused(work);
 
-      Throwable ddlFailure = catchThrowable(() -> executeAll(ddl));
+      Throwable ddlFailure = attemptDdl(() -> executeAll(ddl));
       pausePoint.resume();
 
       work.join();
@@ -338,6 +331,18 @@ final class NonTransactionalWriteTest extends EngineTest {
         assertThat(ddlFailure).hasMessageContaining("timeout");
       }
     }
+  }
+
+  /**
+   * Returns the failure of {@code ddl} under a short lock timeout, or null. Other DDL must wait,
+   * because background work holds metadata locks too.
+   */
+  private Throwable attemptDdl(ThrowingCallable ddl) throws SQLException {
+    // MySQL raises this to its minimum of 1 s.
+    database.execute(chooseSql("SET lock_timeout = 200", "SET lock_wait_timeout = 0"));
+    Throwable failure = catchThrowable(ddl);
+    database.execute(chooseSql("RESET lock_timeout", "SET lock_wait_timeout = DEFAULT"));
+    return failure;
   }
 
   private void executeAll(List<String> statements) throws SQLException {
