@@ -30,7 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerLink implements FrameListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
-  private static final long RESPONSE_TIMEOUT_MS = 2_000;
+  private static final long HANDSHAKE_TIMEOUT_MS = 2_000;
+
+  /** Precedes TCP's third retransmission, after which it would stay silent for nearly 2 s. */
+  private static final long ACKNOWLEDGEMENT_TIMEOUT_MS = 1_000;
 
   /**
    * The peer acknowledges at each of its timeout checks, so this is two missed acknowledgements.
@@ -138,8 +141,9 @@ final class PeerLink implements FrameListener {
     if (channel == null) {
       return;
     }
-    if (waitingSinceMs < nowMs - RESPONSE_TIMEOUT_MS) {
-      channel.close("no response for " + RESPONSE_TIMEOUT_MS + " ms");
+    long timeoutMs = state == State.CONNECTED ? ACKNOWLEDGEMENT_TIMEOUT_MS : HANDSHAKE_TIMEOUT_MS;
+    if (waitingSinceMs < nowMs - timeoutMs) {
+      channel.close("no response for " + timeoutMs + " ms");
     } else if (state == State.CONNECTED
         && nowMs - lastResponseMs > FramedChannel.IDLE_TIMEOUT_MS / 2) {
       // Closing before the peer does keeps the end of an idle link from looking like a crash.
