@@ -10,24 +10,31 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs many clients in one process. Each opens a resource, begins and commits empty transactions,
  * and retries a refused begin. Every attempt is written as {@code ARRIVAL_MS START_MS END_MS
- * RESULT}, in milliseconds since the epoch.
+ * RESULT}, in milliseconds since the epoch. One that never completes ends with {@code NO_REPLY}.
  */
 final class ManyClients {
+  private record Attempt(long id, long arrivalMs, long startMs) {}
+
   private static final int EVENT_LOOP_COUNT = 6;
   private static final long RETRY_DELAY_MS = 50;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final ScheduledExecutorService retryTimer = Executors.newScheduledThreadPool(1);
+  private final AtomicLong nextAttemptId = new AtomicLong();
+  private final Set<Attempt> pendingAttempts = ConcurrentHashMap.newKeySet();
   private final PrintWriter output;
   private final long retryTimeoutMs;
 
@@ -48,9 +55,11 @@ final class ManyClients {
         connectClients(
             ClientConfig.load(Path.of(arguments[0])), name, Integer.parseInt(arguments[2]));
     try (PrintWriter output = new PrintWriter(Files.newBufferedWriter(Path.of(name + ".txt")))) {
-      new ManyClients(output, Long.parseLong(arguments[5]))
-          .runLoad(clients, Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
+      ManyClients load = new ManyClients(output, Long.parseLong(arguments[5]));
+      load.runLoad(clients, Integer.parseInt(arguments[3]), Integer.parseInt(arguments[4]));
       Thread.sleep(TIMEOUT);
+      long endMs = System.currentTimeMillis();
+      load.pendingAttempts.forEach(attempt -> load.finishAttempt(attempt, endMs, "NO_REPLY"));
     }
     System.exit(0);
   }
@@ -84,15 +93,16 @@ final class ManyClients {
   }
 
   private void attemptBegin(QuorateClient client, long arrivalMs) {
-    long startMs = System.currentTimeMillis();
+    Attempt attempt =
+        new Attempt(nextAttemptId.getAndIncrement(), arrivalMs, System.currentTimeMillis());
+    pendingAttempts.add(attempt);
     client
         .beginAsync(TIMEOUT)
         .whenComplete(
             (transaction, failure) -> {
               long endMs = System.currentTimeMillis();
               Object result = failure instanceof QuorateException e ? e.getCode() : failure;
-              output.println(
-                  arrivalMs + " " + startMs + " " + endMs + " " + (result == null ? "OK" : result));
+              finishAttempt(attempt, endMs, result == null ? "OK" : result.toString());
               if (failure == null) {
                 transaction.commitAsync();
               } else if (endMs - arrivalMs < retryTimeoutMs) {
@@ -100,5 +110,11 @@ final class ManyClients {
                     () -> attemptBegin(client, arrivalMs), RETRY_DELAY_MS, TimeUnit.MILLISECONDS);
               }
             });
+  }
+
+  private void finishAttempt(Attempt attempt, long endMs, String result) {
+    if (pendingAttempts.remove(attempt)) {
+      output.println(attempt.arrivalMs() + " " + attempt.startMs() + " " + endMs + " " + result);
+    }
   }
 }

@@ -18,6 +18,9 @@ MAX_BEGIN_US = 2_000_000
 MAX_REFUSAL_US = 1_000_000
 # Allows for different rates of the recorder's and the coordinators' monotonic clocks.
 CLOCK_DRIFT_US = 1_000
+# The instance that delays its batches by 4 s cannot apply this many in one window by itself.
+MIN_BATCH_COUNT = 10
+BATCH_WINDOW_US = 10_000_000
 
 
 @dataclass(frozen=True)
@@ -325,6 +328,22 @@ def check_phase_two(record, evidence):
     )
 
 
+def check_phase_two_progress(record, evidence):
+    """While a majority is reachable, one slow instance does not stall a database's phase two."""
+    for name in record.databases:
+        batches = (batch for batch in record.events["Batch"] if batch["database"] == name)
+        ends_us = sorted(batch["endUs"] for batch in batches if batch["result"] == "Applied")
+        last_start_us = record.load["endUs"] - BATCH_WINDOW_US
+        for start_us in range(record.load["startUs"], last_start_us, 100_000):
+            end_us = start_us + BATCH_WINDOW_US
+            if not record.lacks_majority(start_us, end_us):
+                evidence["windows"] += 1
+                batch_count = bisect.bisect(ends_us, end_us) - bisect.bisect(ends_us, start_us)
+                evidence["min batches"] = min(evidence.get("min batches", batch_count), batch_count)
+                if batch_count < MIN_BATCH_COUNT:
+                    yield f"{name} applied {batch_count} batches from {start_us} to {end_us}"
+
+
 CHECKS = (
     check_outcome_agreement,
     check_atomicity,
@@ -336,6 +355,7 @@ CHECKS = (
     check_minority,
     check_begin_time,
     check_phase_two,
+    check_phase_two_progress,
 )
 
 

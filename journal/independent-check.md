@@ -242,3 +242,72 @@ response. A repeated acknowledgement equals a delayed one, since a term has one 
   its round trip of 600 ms is far above the documented 240 ms: an exempt delay of 450 ms instead of 200 passed the whole class. f3ce36f adds a case at 300 ms, which fails for 300 and 450.
 - **`ClusterProber`** (c7f93fe) is as strict about locks. It repeats only a begin, only after `OVERLOADED`, and for 20 s at most. The lock is still requested once, and any other result
   than success is still a violation. It no longer notices shedding that outlasts the load by under 20 s, which was never its subject.
+
+## After the fixes for findings 7 and 9
+
+A third checker repeated the check on 76d8ac9. **No wrong answer was found. Moving splits exceed the two-second bound without
+any packet loss** (finding 10).
+
+### Method
+
+The machines and clients are those of run 6. The hypervisor took 1 to 14% of each machine's time in run 11.
+
+- **Run 11**, 420 s, one fault at a time: those of run 6, with two power losses of all nodes, one with a wiped disk.
+- **Run 12**, 275 s, no loss: four sequences of six splits, which move to another node after 2 s or 5 s, and cut it off from its peers or from
+  everything. Then three splits of 6 s with all recorders in the minority.
+- **Run 13**, 40 s: three splits 2 s apart, with 5% loss, 10% reordering and 2% duplication on the nodes. Its 157,268 transactions passed every
+  safety check. Begins of the 400 clients took up to 3.09 s and refusals 1.21 s, as in finding 9.
+
+| Promise | Run 11 | Run 12 |
+|---|---|---|
+| One outcome | Holds: 1,809,168 transactions, 871 replies unknown | Holds: 1,172,712 and 974 |
+| Confirm or cancel | Holds: 151,972 actions | Holds: 95,835 |
+| Majority before the reply | Holds: a minority confirmed none of 180,207 begins | Holds: 324,492 |
+| Timeouts | Holds: 36,826 abandoned, 20,056 late commit requests | Holds: 23,535 and 14,683 |
+| Lock exclusion | Holds: 1,266,427 write locks, 3,419,442 reservations | Holds: 800,724 and 2,174,196 |
+| Lower bound | Holds: 183,710 debits refused | Holds: 121,473 |
+| Replaced leader | Holds: 70 of 70 late batches refused | Holds: 152 of 152 |
+| Phase two | Holds: at least 128 batches per database in 10 s | Holds: 60 |
+| Begin within 2 s, in each probed group | Holds: 1.17 s | **2.14 s: finding 10** |
+| The same for the 400 clients | Holds: 1.25 s | **2.85 s: finding 10** |
+| The same for the recorders | 1.35 s, but **2.71 s in one: finding 11** | Holds: 1.74 s |
+| Refusal in a minority within 1 s | Holds: 909 ms | Holds: 832 ms |
+
+`run-locally` passed with 13,906 transactions, begins within 0.78 s and refusals within 721 ms. Simulator seeds 1 to 100,000 passed.
+
+`repeated_failover.toml --scale 0.1` exited with 0 on five 8-core machines with SQLite: `failover_p99_ms` 1,192, `failover_commit_share` 1.0 and
+`max_refusal_ms` 633. It judged only 92 of its 100 trials, because eight pauses began before the previously killed node was back, and the
+report does not point that out. These are the values of `failover_begin_ms`:
+
+| Fault | Trials | Median | Worst |
+|---|---|---|---|
+| `kill` | 34 | 117 | 231 |
+| `pause` | 25 | 444 | 569 |
+| `partition_from_peers` | 33 | 715 | 863 |
+
+### Findings
+
+**Finding 7 did not recur** in eleven cases of a recorder in a minority, with six databases each. There is no positive control: pausing a
+recorder for 3.5 to 8 s did not reproduce it on the older code either.
+
+**10. Splits that move every 2 s delay a begin by up to 2.85 s without packet loss.** That happened around two of ten moves. In one, 11 attempts of the
+400 clients ended over 2 s after their arrival, and a refusal took 1.11 s. Nine groups got their leader 1.6 to 1.9 s after the move, against 0.4 s after
+the next two, and the worst wait continued through the next move. In the other, one recorder's probes of a group failed for 2.14 s. With moves
+every 5 s, the worst begin took 1.32 s.
+
+The cause is not established. A peer connection is closed after 2 s without a response, so one that survives a slightly shorter split probably waits for TCP's
+retransmission backoff, which 76d8ac9 does not address. The 3.1 s in `docs/guarantees.md` is accurate, but excluding loss does not make the bound true.
+
+**11. One recorder started 1,263 begins late, up to 2.7 s after their arrival.** It was one episode during the blocked link. The calls took 0.57 s at most, none
+was refused, and probes from that process took 65 ms at most. The delay came before the call, in the recorder's dispatch of arrivals, while the hypervisor
+took 8 to 24% of its machine. That resembles finding 8. The other four machines' begins took 0.12 s at most.
+
+### Is the check strict enough?
+
+- **Waiting for actions** is as strict as before: the deadline is the same 30 s, and an unfinished action is still a violation.
+- **Starting a minority interval when the installation has returned** is sound, but weaker. On this larger cluster that was about 0.25 s after the
+  links were cut, and at times 2 s, which omits the period in which the old leader still leads. Run 12 instead starts 30 ms after the last
+  datagram that the node received from a peer, with one sent every 2 ms. Nothing was confirmed in those intervals either.
+- **No check could fail on finding 7.** `check_phase_two_progress` now requires ten batches per database in every 10 s with a majority. It has not
+  been run on a history that has the defect.
+- **`ManyClients` did not record a begin that never completed.** It now writes `NO_REPLY`. Runs 12 and 13 had none.
