@@ -100,7 +100,7 @@ The last row belongs to series 4, and the others to series 3. A run without `--s
 The other shape is `checkout.toml` with uniform keys and two transactions of equal weight: order and stock; and order,
 stock, coupon, wallet and two shipments. Each branch writes 1 to 5 rows, so a transaction has 12 rows on average, against 4.5.
 
-## Results
+## Results of series 1 to 4
 
 The coordinator rows use series 3 and 4.
 
@@ -123,3 +123,22 @@ baseline is between 2.6 and 3.6 with `memory`, and at most 2.5 with SQLite, wher
 - **CPU per checkout is close to the inverse of the rate.** The coordinators used about 13 cores in every `memory` search with 12 groups,
   and 6.2 cores at 500/s. At low rates the figure therefore measures event loops that do not sleep, not work per checkout.
 - 15 groups used more CPU than 12 and reached no higher rate, in one run.
+
+## Series 5: f3ce36f, after the changes in `latency-tail.md`
+
+Each round ran the baseline, Seata with `--batching false`, and then the three Quorate measurements. Every run had zero violations.
+
+| Round, seed | `memory`: offered (p99, CPU) | Its failed confirmations | SQLite: offered (p99, steal) | Its failed confirmations | p50 at 500/s | Seata's commits |
+|---|---|---|---|---|---|---|
+| 1, 1 | 162,430 (46.6, 79.2) | | 27,491 (44.6, 5) | 35,130 (54), 33,725 (58), 31,081 (54) | 5.91 | 4,882 |
+| 2, 1 | 166,310 (49.0, 77.1) | 173,345 (53) | 33,451 (49.6, 2) | | 5.29 | 5,150 |
+| 3, 11 | 160,240 (44.0, 80.1) | 181,019 (51), 173,779 (52) | 20,039 (27.5, 83) | 22,627 (83), 21,722 (69) | 5.76 | 5,069 |
+
+| Round | Baseline with `memory`: offered (p99, steal) | With SQLite |
+|---|---|---|
+| 1 | 50,000 (79, 20) | 8,000 (45, 4) |
+| 2 | 42,000 (53, 74) | 6,000 (56, 111) |
+| 3 | 60,000 (40, 1) | 10,000 (62, 2) |
+
+The baseline is faster than series 2 suggested. Forty times Seata would take 209,000/s, which runs at a p99 of about 60 ms or more: the
+500 connections' packets are the limit, and the load process uses a third of the machine.

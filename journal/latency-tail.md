@@ -66,6 +66,7 @@ that detection has a shorter reach; clients and databases expose such a majority
 |---|---|---|
 | `MaxTenuringThreshold=1` | Mean pause 7.1 ms instead of 9.9 under 300,000 open transactions | Kept |
 | That and huge pages, `memory`, two alternating pairs without steal | p50 at 210,000/s: 35.7 and 35.6 ms instead of 39.4 and 41.6; p99 61 and 62 instead of 67 and 74. Applying fell from 23.9% of the loops to 21.4% | Kept. They had been dropped when the heap still grew after every stall |
+| A young generation of 768 MB instead of 256, three pairs of `memory` runs | p99 at 150,000/s: 44, 48 and 42 ms instead of 48, 46 and 50. At 180,000/s: 62, 52 and 50 instead of 62, 62 and 77 | 640 MB is kept, and costs 0.55 GiB of RSS |
 | Generational Shenandoah | Pauses under 6 ms, but it cycles through the whole heap: 2.6 GiB, and a p50 of 118 ms in a run with 4 cores of steal | Not pursued |
 
 ## What did not move the `memory` latency
