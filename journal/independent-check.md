@@ -311,3 +311,42 @@ took 8 to 24% of its machine. That resembles finding 8. The other four machines'
 - **No check could fail on finding 7.** `check_phase_two_progress` now requires ten batches per database in every 10 s with a majority. It has not
   been run on a history that has the defect.
 - **`ManyClients` did not record a begin that never completed.** It now writes `NO_REPLY`. Runs 12 and 13 had none.
+
+## After the fix for finding 10
+
+Another checker, who wrote none of the code, ran commit 951b983 once. **Run 14** lasted 310 s at 8,500/s, with three recorders and 400 clients on the
+JDK's TLS, on eight 8-core virtual machines with fsync and a round trip of at least 3 ms. It began with five series of splits, in which the isolated
+node changed 21 times, after 1.2, 1.6, 1.8, 2 or 3 s. Then came two minorities with clients, a blocked link, a pause, a power loss of one node,
+and two of all nodes, one with a wiped disk. No packet loss was added.
+
+| Promise | Run 14 |
+|---|---|
+| One outcome | Holds: 1,317,898 transactions, 821 replies unknown |
+| Confirm or cancel | Holds: 109,398 actions |
+| Majority before the reply | Holds: a minority confirmed none of 150,189 begins |
+| Timeouts | Holds: 26,650 abandoned, 14,962 late commit requests |
+| Lock exclusion | Holds: 913,845 write locks, 2,469,519 reservations |
+| Lower bound | Holds: 137,352 debits refused |
+| Replaced leader | Holds: 181 of 181 late batches refused |
+| Phase two | Holds: at least 91 batches per database in 10 s |
+| Begin within 2 s, in each probed group | Holds: 1.07 s |
+| The same for the 400 clients | **3.22 s: finding 12** |
+| The same for the recorders | 1.07 s, but **2.39 s in one: finding 13** |
+| Refusal in a minority within 1 s | Holds: 848 ms |
+
+After a power loss of all nodes, no begin waited over 1.20 s once two intact nodes listened. `run-locally` passed with 13,458 transactions, begins within 0.53 s and
+refusals within 723 ms. This build of `ManyClients` predates `NO_REPLY`, so a begin of the 400 clients that never completed would have been missed.
+
+### Findings
+
+**12. Splits that move in under 2 s still delay a begin by up to 3.22 s.** On one of the two machines with 200 clients, 220 attempts ended over 2 s after their
+arrival, and a refusal took 1.43 s. No caller gave up. All arrived after the run's second move, and the next two moves followed after 1.6 and 1.2 s. The other
+machine's worst begin took 1.71 s, and the worst in the later series took 1.62, 1.05, 0.88 and 0.82 s.
+
+The slow elections of finding 10 did not recur: 17 moves caused elections, and each ended within 0.51 s. But that machine's begins resumed only 0.4 to 0.8 s after
+the elections, so some clients probably had not reached the new leader when it was isolated. Why they were slow is not established. One node led all 12 groups
+by then, so every client changed its leader at each move, and the machine's idle CPU fell to 4%. That and the faster later series suggest TLS handshakes before JIT compilation.
+
+**13. Finding 11 recurs without stolen CPU.** One recorder had 662 late begins in one episode, 6 s after a pause had ended and with no fault in force. It started
+them up to 2.38 s after their arrival. The calls took 0.68 s at most and none was refused. Its machine was about 20% idle, with at most 1% stolen, and no GC pause exceeded 28 ms.
+The other two recorders' begins took 52 ms at most. So the hypervisor does not explain this delay. Whether the recorder or the client library blocked the dispatch is not established.
