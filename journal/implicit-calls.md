@@ -59,3 +59,9 @@ took 85 to 180 µs. A write evaluates the condition twice. Throughput was not me
 
 Wrong guess: that leaving `pg_attrdef` out of the start set leaves defaults alone. A function that a view and a default both
 used made every write to the table a refusal, where only those that use the default had been.
+
+## Built-in writers in a helper's view
+
+The upward search lost one case that the downward one had: a helper that reads a view that calls `lo_unlink`. `pg_depend` has no rows
+for built-in functions, so the search now also matches their ids in the parse trees of views, and the fingerprint covers `pg_rewrite`. That
+adds a scan of the users' rules to each check; its cost was not measured.

@@ -308,6 +308,19 @@ final class PostgresqlImplicitCallTest extends EngineTest {
   }
 
   @Test
+  void builtInWriterInViewOfHelperIsRefused() throws SQLException {
+    database.execute(
+        "CREATE VIEW number AS SELECT 1 AS n",
+        "CREATE FUNCTION is_valid() RETURNS BOOL LANGUAGE sql AS 'SELECT n = 1 FROM number'",
+        "ALTER TABLE stock ADD CHECK (is_valid())");
+    wrapped.assertUndone("stock", UPDATE);
+
+    database.execute("CREATE OR REPLACE VIEW number AS SELECT lo_unlink(lo_create(0)) AS n");
+
+    wrapped.assertRefused("stock", UPDATE, "lo_unlink");
+  }
+
+  @Test
   void writeDuringLaterFetchIsRefused() throws SQLException {
     database.execute(
         "CREATE FUNCTION is_valid(n INT) RETURNS BOOL LANGUAGE plpgsql STABLE"

@@ -43,7 +43,8 @@ final class CallGraph {
   /** The body is NULL if it cannot be inspected. */
   private static final String FUNCTIONS_SQL =
       """
-      SELECT oid, proname, %1$s AS is_declared_writer, oid IN (SELECT refobjid %2$s) AS is_used,
+      SELECT oid, proname, %1$s AS is_declared_writer,
+        oid < 16384 OR oid IN (SELECT refobjid %2$s) AS is_used,
         pronargs - pronargdefaults <= 1
           AND (SELECT typtype IN ('c', 'p') FROM pg_type WHERE oid = proargtypes[0]) AS takes_row,
         prosqlbody IS NOT NULL AS has_parse_tree,

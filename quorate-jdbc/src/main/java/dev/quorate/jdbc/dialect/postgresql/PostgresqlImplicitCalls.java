@@ -30,7 +30,10 @@ record PostgresqlImplicitCalls(
     List<ImplicitCall> calls, String conditionSql, boolean recognizesParseTrees) {
   /** A further use of the same function, as by a temporary table, does not change it. */
   private static final String FINGERPRINT_SQL =
-      "%s + (SELECT coalesce(sum(DISTINCT hashoid(refobjid)), 0) %s)"
+      """
+      %s + (SELECT coalesce(sum(DISTINCT hashoid(refobjid)), 0) %s)
+        + (SELECT coalesce(sum(hashtext(CAST(xmin AS text))), 0) FROM pg_catalog.pg_rewrite WHERE oid >= 16384)\
+      """
           .formatted(CallGraph.FINGERPRINT_SQL, CallGraph.USES_SQL);
 
   private static final String SCHEMA_NAME_SQL =
@@ -60,7 +63,8 @@ record PostgresqlImplicitCalls(
   /**
    * The objects that use a function, at any depth. The recursion leads from an object to its users,
    * and from a constraint, default, policy, rule or partition to its owner. A volatile function in
-   * a default is left to {@link PostgresqlValidity}.
+   * a default is left to {@link PostgresqlValidity}. {@code pg_depend} omits built-in functions, so
+   * views are searched for those.
    */
   private static final String USERS_SQL =
       """
@@ -78,6 +82,10 @@ record PostgresqlImplicitCalls(
                 THEN (SELECT provolatile <> 'v' FROM pg_proc WHERE oid = id)
               ELSE classid <> 'pg_proc'::regclass
             END
+          UNION ALL
+          SELECT tableoid, oid, false FROM pg_rewrite
+          WHERE class_id = 'pg_proc'::regclass AND id < 16384 AND oid >= 16384
+            AND strpos(CAST(ev_action AS text), concat(':funcid ', id, ' ')) > 0
           UNION ALL
           SELECT refclassid, refobjid, refclassid = 'pg_class'::regclass
             AND (needs_write OR class_id IN ('pg_constraint'::regclass, 'pg_attrdef'::regclass))
