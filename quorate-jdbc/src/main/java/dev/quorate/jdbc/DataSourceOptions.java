@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record DataSourceOptions(
     List<ReservableColumn> reservableColumns,
+    List<VersionColumn> versionColumns,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
@@ -34,7 +35,11 @@ public record DataSourceOptions(
   /** A counter that transactions change concurrently and that stays at or above a bound. */
   public record ReservableColumn(String table, String column, BigDecimal lowerBound) {}
 
+  /** A column for optimistic locking. */
+  public record VersionColumn(String table, String column, List<String> secondaryTables) {}
+
   public DataSourceOptions {
+    versionColumns = List.copyOf(versionColumns);
     reservableColumns = List.copyOf(reservableColumns);
     excludedTables = List.copyOf(excludedTables);
     tablesWithSafeTriggers = List.copyOf(tablesWithSafeTriggers);
@@ -56,6 +61,7 @@ public record DataSourceOptions(
   /** Starts from the defaults. */
   public static final class Builder {
     private final List<ReservableColumn> reservableColumns = new ArrayList<>();
+    private final List<VersionColumn> versionColumns = new ArrayList<>();
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
@@ -81,6 +87,19 @@ public record DataSourceOptions(
      */
     public Builder addReservableColumn(String table, String column, long lowerBound) {
       reservableColumns.add(new ReservableColumn(table, column, BigDecimal.valueOf(lowerBound)));
+      return this;
+    }
+
+    /**
+     * Declares an integer column that optimistic locking compares. An undo or a reservation then
+     * advances it, so that a write based on an earlier read of the row matches nothing. Global
+     * transactions cannot write a table whose version column has another type.
+     *
+     * @param secondaryTables tables whose rows have the key of a row of {@code table} and share its
+     *     version, as with joined inheritance
+     */
+    public Builder addVersionColumn(String table, String column, String... secondaryTables) {
+      versionColumns.add(new VersionColumn(table, column, List.of(secondaryTables)));
       return this;
     }
 
@@ -180,6 +199,7 @@ public record DataSourceOptions(
     public DataSourceOptions build() {
       return new DataSourceOptions(
           reservableColumns,
+          versionColumns,
           excludedTables,
           tablesWithSafeTriggers,
           safeFunctions,

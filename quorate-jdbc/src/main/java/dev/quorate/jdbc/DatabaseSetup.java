@@ -118,6 +118,12 @@ record DatabaseSetup(
                 column ->
                     new Declarations.Counter(column.table(), column.column(), column.lowerBound()))
             .toList(),
+        options.versionColumns().stream()
+            .map(
+                column ->
+                    new Declarations.Version(
+                        column.table(), column.column(), column.secondaryTables()))
+            .toList(),
         excludedTables,
         options.tablesWithSafeTriggers(),
         options.safeFunctions());

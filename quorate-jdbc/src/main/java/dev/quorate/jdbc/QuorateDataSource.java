@@ -4,6 +4,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.catalog.Declarations;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.phasetwo.OutsideCatalogReader;
 import dev.quorate.jdbc.phasetwo.PhaseTwoSession;
@@ -18,6 +19,7 @@ import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
@@ -99,6 +101,16 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       phaseTwoSession.close();
       throw failure;
     }
+  }
+
+  /**
+   * Like {@link DataSourceOptions.Builder#addVersionColumn}, for a framework that learns its
+   * mapping through this data source. Call it before the first global transaction.
+   */
+  public void addVersionColumn(String table, String column, String... secondaryTables) {
+    participant
+        .catalog()
+        .declareVersion(new Declarations.Version(table, column, List.of(secondaryTables)));
   }
 
   /** Returns a connection that borrows from the pool only once it has its first global locks. */

@@ -75,6 +75,12 @@ public final class Catalog {
     }
   }
 
+  /** Applies {@code version} to every statement that is planned from now on. */
+  public void declareVersion(Declarations.Version version) {
+    declarations.versions().add(version);
+    invalidateSchema();
+  }
+
   /** Discards all definitions and returns the new, empty generation. */
   public Schema invalidateSchema() {
     // What is loaded from now on is of the last known version, unless the version has changed.

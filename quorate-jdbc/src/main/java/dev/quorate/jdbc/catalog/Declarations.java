@@ -3,15 +3,35 @@ package dev.quorate.jdbc.catalog;
 import dev.quorate.jdbc.dialect.TableName;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a database's owner has declared about its tables, by optionally qualified name. */
 public record Declarations(
     List<Counter> counters,
+    List<Version> versions,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions) {
   /** A reservable column. */
   public record Counter(String table, String column, BigDecimal lowerBound) {}
+
+  /** A version column, which also covers the rows with the same key in {@code secondaryTables}. */
+  public record Version(String table, String column, List<String> secondaryTables) {}
+
+  /** Versions may be added while the database is in use. */
+  public Declarations {
+    versions = new CopyOnWriteArrayList<>(versions);
+  }
+
+  @Nullable Version findVersion(TableName table) {
+    return Stream.concat(
+            versions.stream().filter(version -> matchesTable(version.table, table)),
+            versions.stream().filter(version -> containsTable(version.secondaryTables, table)))
+        .findFirst()
+        .orElse(null);
+  }
 
   static boolean matchesTable(String declaredName, TableName table) {
     return declaredName.equalsIgnoreCase(table.name())

@@ -10,6 +10,7 @@ import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -114,7 +115,32 @@ public final class Schema {
             .ifPresent(parent -> parents.put(parent.name(), parent));
       }
     }
-    Table table = new Table(metadata, parents, dialect, TablePolicy.create(metadata, declarations));
+    TablePolicy policy =
+        TablePolicy.create(metadata, loadVersionOwner(connection, metadata), declarations);
+    Table table = new Table(metadata, parents, dialect, policy);
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
+  }
+
+  /** Returns the table that is declared to hold the versions of {@code table}, if it exists. */
+  private @Nullable TableMetadata loadVersionOwner(Connection connection, TableMetadata table)
+      throws SQLException {
+    Declarations.Version version = declarations.findVersion(table.name());
+    if (version == null || Declarations.matchesTable(version.table(), table.name())) {
+      return table;
+    }
+    int dotIndex = version.table().indexOf('.');
+    for (boolean isQuoted : List.of(true, false)) {
+      Optional<TableName> owner =
+          dialect.resolveTable(
+              connection,
+              dotIndex < 0
+                  ? new Identifier(table.name().schema(), true)
+                  : new Identifier(version.table().substring(0, dotIndex), isQuoted),
+              new Identifier(version.table().substring(dotIndex + 1), isQuoted));
+      if (owner.isPresent()) {
+        return dialect.loadTable(connection, owner.get()).orElse(null);
+      }
+    }
+    return null;
   }
 }

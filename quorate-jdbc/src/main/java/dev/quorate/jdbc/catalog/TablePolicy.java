@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultRefusal describes a call that may write in a column default, if there is one
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
+ * @param version null unless one is declared
  */
 public record TablePolicy(
     List<String> keyColumns,
@@ -32,9 +33,12 @@ public record TablePolicy(
     @Nullable String refusalReason,
     @Nullable String defaultRefusal,
     Set<String> immutableColumns,
-    Map<Integer, BigDecimal> lowerBounds) {
+    Map<Integer, BigDecimal> lowerBounds,
+    @Nullable VersionColumn version) {
 
-  static TablePolicy create(TableMetadata table, Declarations declarations) throws SQLException {
+  static TablePolicy create(
+      TableMetadata table, @Nullable TableMetadata versionOwner, Declarations declarations)
+      throws SQLException {
     List<String> keyColumns = findKeyColumns(table);
     boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
     String refusalReason = table.refusalReason();
@@ -49,6 +53,26 @@ public record TablePolicy(
     } else if (refusalReason == null) {
       String call = CallInspector.describeUnsafeCall(table.listImplicitCalls(), declarations);
       refusalReason = call == null ? null : "of " + call;
+    }
+    Declarations.Version declared = declarations.findVersion(table.name());
+    VersionColumn version = null;
+    if (declared != null && refusalReason == null) {
+      int columnIndex =
+          versionOwner == null ? -1 : findDeclaredColumn(versionOwner, declared.column());
+      String problem = "it does not exist";
+      if (versionOwner != null && columnIndex >= 0) {
+        Column column = versionOwner.columns().get(columnIndex);
+        problem = findAdditionProblem(versionOwner, column);
+        version = problem == null ? VersionColumn.create(table, versionOwner, column) : null;
+      }
+      if (version == null) {
+        refusalReason =
+            String.format(
+                "an undo cannot advance its version column %s.%s: %s",
+                declared.table(),
+                declared.column(),
+                problem == null ? "the two tables have different keys" : problem);
+      }
     }
     Set<String> immutableColumns = new HashSet<>(keyColumns);
     for (ForeignKey foreignKey : table.foreignKeys()) {
@@ -70,10 +94,11 @@ public record TablePolicy(
         refusalReason,
         defaultRefusal,
         immutableColumns,
-        findBounds(table, declarations));
+        findBounds(table, declarations),
+        version);
   }
 
-  private static List<String> findKeyColumns(TableMetadata table) {
+  static List<String> findKeyColumns(TableMetadata table) {
     if (!table.primaryKey().isEmpty()) {
       return table.primaryKey();
     }
@@ -93,16 +118,11 @@ public record TablePolicy(
     Map<Integer, BigDecimal> lowerBounds = new HashMap<>();
     for (Declarations.Counter counter : declarations.counters()) {
       if (Declarations.matchesTable(counter.table(), table.name())) {
-        int columnIndex =
-            IntStream.range(0, table.columns().size())
-                .filter(
-                    index -> table.columns().get(index).name().equalsIgnoreCase(counter.column()))
-                .findFirst()
-                .orElse(-1);
+        int columnIndex = findDeclaredColumn(table, counter.column());
         String problem =
             columnIndex < 0
                 ? "it does not exist"
-                : findReservationProblem(table, table.columns().get(columnIndex));
+                : findAdditionProblem(table, table.columns().get(columnIndex));
         if (problem != null) {
           throw SqlErrors.createRefusal(
               "the reservable column " + table.name() + "." + counter.column() + ": " + problem);
@@ -113,8 +133,15 @@ public record TablePolicy(
     return lowerBounds;
   }
 
-  /** A credit is applied after the global commit, so nothing may be able to reject it. */
-  private static @Nullable String findReservationProblem(TableMetadata table, Column column) {
+  private static int findDeclaredColumn(TableMetadata table, String name) {
+    return IntStream.range(0, table.columns().size())
+        .filter(index -> table.columns().get(index).name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Returns why phase two might be unable to add to {@code column}, or null. */
+  public static @Nullable String findAdditionProblem(TableMetadata table, Column column) {
     if (!column.hasTrait(Trait.EXACT_NUMERIC) || column.hasTrait(Trait.GENERATED)) {
       return "it is not a stored integer or decimal";
     }
