@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -72,8 +71,6 @@ public final class LoadWorker implements AutoCloseable {
     environment =
         new TransactionRun.Environment(
             new BranchRouter(catalog, branchCaller),
-            Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("think-time").daemon().factory()),
             new TransactionRecorder(sourcePool, historyDirectory, workerName));
     prober = new ClusterProber(clients, environment.router(), historyDirectory, workerName);
   }
@@ -132,7 +129,7 @@ public final class LoadWorker implements AutoCloseable {
   @Override
   public void close() {
     stopLoad();
-    environment.timer().shutdownNow();
+
     clients.forEach(QuorateClient::abort);
     environment.recorder().close();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.core.ClientEnvironment;
 import dev.quorate.testkit.history.BranchRecord;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +34,17 @@ final class TransactionRun implements BranchRouter.ResultHandler {
   private static final int NO_INSTANCE = -1;
 
   /** What all runs of a worker share. */
-  record Environment(
-      BranchRouter router, ScheduledExecutorService timer, TransactionRecorder recorder) {}
+  record Environment(BranchRouter router, TransactionRecorder recorder) {}
 
   /** A client that begins transactions, and the executor of its event loop. */
-  record Initiator(QuorateClient client, Executor eventLoop) {}
+  record Initiator(QuorateClient client, Executor eventLoop) {
+    /** Uses the timer of the client's own loop, because a shared timer limits the rate. */
+    void scheduleTask(long delayUs, Runnable task) {
+      ClientEnvironment timer = (ClientEnvironment) client.getEventLoop();
+      long dueNanos = timer.getTimeNanos() + TimeUnit.MICROSECONDS.toNanos(delayUs);
+      eventLoop.execute(() -> timer.schedule(dueNanos - timer.getTimeNanos(), task));
+    }
+  }
 
   private final Environment environment;
   private final TransactionPlan plan;
@@ -116,7 +122,7 @@ final class TransactionRun implements BranchRouter.ResultHandler {
     if (thinkTimeUs == 0) {
       callNextBranch();
     } else {
-      environment.timer().schedule(this::callNextBranch, thinkTimeUs, TimeUnit.MICROSECONDS);
+      initiator.scheduleTask(thinkTimeUs, this::callNextBranch);
     }
   }
 
