@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The initiator's handle of a global transaction. It is thread-safe. */
 public interface GlobalTransaction extends AutoCloseable {
-  /** Returns the id. {@link TransactionContext#getHeaderValue} is its text form. */
+  /** Returns the id. {@link TransactionContext#toString} is its text form. */
   long getId();
 
   /** Returns the context to pass to branches, other threads and other services. */

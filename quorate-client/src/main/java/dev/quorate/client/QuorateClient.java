@@ -47,6 +47,14 @@ public interface QuorateClient extends AutoCloseable {
   CompletableFuture<Outcome> queryOutcomeAsync(long transactionId);
 
   /**
+   * Verifies the signature of a context from a header, without a request. Opening a branch and
+   * aborting do so too; a service calls this to refuse a forged request before it runs.
+   *
+   * @throws QuorateException with {@link ErrorCode#PERMISSION_DENIED} if the signature is wrong
+   */
+  void verifyContext(TransactionContext context);
+
+  /**
    * Marks {@code context} rollback-only and rolls its transaction back, for a participant that
    * failed outside any branch. Returns and throws like {@link GlobalTransaction#rollback}.
    */

@@ -1,13 +1,19 @@
 package dev.quorate.client;
 
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
+import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One service's participation in a global transaction: its id and a rollback-only flag.
- * Asynchronous code passes it explicitly; blocking code binds it to a thread for a {@link Scope}.
+ * One service's participation in a global transaction: its id, its deadline and a rollback-only
+ * flag. Asynchronous code passes it explicitly; blocking code binds it to a thread for a {@link
+ * Scope}.
  *
  * <p>A caller sends {@link #getHeaderValue} as {@link #TRANSACTION_ID_HEADER}. The callee runs
  * inside {@link #join}, and responds with {@link #ROLLBACK_ONLY_HEADER} if its context is
@@ -22,26 +28,53 @@ public final class TransactionContext {
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
 
   private final long transactionId;
+  private final OptionalLong signature;
+  private final long deadlineNanos;
   private volatile boolean isRollbackOnly;
 
-  private TransactionContext(long transactionId) {
+  private TransactionContext(long transactionId, OptionalLong signature, Duration remainingTime) {
     this.transactionId = transactionId;
+    this.signature = signature;
+    deadlineNanos = System.nanoTime() + remainingTime.toNanos();
   }
 
-  /** Creates a context that is bound to no thread. */
+  /**
+   * Creates a context, bound to no thread, from a caller's {@link #getHeaderValue}. A client
+   * verifies its signature before every use.
+   *
+   * @throws IllegalArgumentException if {@code headerValue} is malformed
+   */
+  public static TransactionContext fromHeader(String headerValue) {
+    return fromHeader(TransactionHeader.parseValue(headerValue));
+  }
+
+  /** Like {@link #fromHeader(String)}. */
+  public static TransactionContext fromHeader(TransactionHeader header) {
+    return new TransactionContext(
+        header.transactionId(), OptionalLong.of(header.signature()), header.remainingTime());
+  }
+
+  /**
+   * Creates a context, bound to no thread, for an id from a trusted source. It is not verified and
+   * has no signature, so other services refuse its header value.
+   */
+  public static TransactionContext forTransaction(long transactionId, Duration remainingTime) {
+    return new TransactionContext(transactionId, OptionalLong.empty(), remainingTime);
+  }
+
+  /** Like {@link #forTransaction(long, Duration)}, with the longest timeout. */
   public static TransactionContext forTransaction(long transactionId) {
-    return new TransactionContext(transactionId);
+    return forTransaction(transactionId, Duration.ofMillis(Limits.MAX_TIMEOUT_MS));
   }
 
   /**
    * Binds the transaction that {@code headerValue} names to the calling thread. A null value binds
    * no transaction and hides any outer one.
    *
-   * @throws IllegalArgumentException if {@code headerValue} is not a transaction id
+   * @throws IllegalArgumentException if {@code headerValue} is malformed
    */
   public static Scope join(@Nullable String headerValue) {
-    return new Scope(
-        headerValue == null ? null : forTransaction(TransactionIds.parse(headerValue)));
+    return new Scope(headerValue == null ? null : fromHeader(headerValue));
   }
 
   /** Returns the context bound to the calling thread, or null outside a global transaction. */
@@ -84,8 +117,26 @@ public final class TransactionContext {
     return transactionId;
   }
 
+  /**
+   * Returns an upper bound of the time until the transaction expires. If it is zero, the
+   * transaction can no longer commit.
+   */
+  public Duration getRemainingTime() {
+    return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+  }
+
+  /**
+   * Returns a credential that lets its holder join or roll back the transaction. It includes the
+   * remaining time, so get it anew for each call. Log {@link #toString} instead.
+   */
   public String getHeaderValue() {
-    return TransactionIds.format(transactionId);
+    return new TransactionHeader(transactionId, signature.orElse(0), getRemainingTime())
+        .formatValue();
+  }
+
+  /** Returns false if this context is from a header that {@code signer} would not have signed. */
+  public boolean isSignedBy(LongUnaryOperator signer) {
+    return signature.isEmpty() || signature.getAsLong() == signer.applyAsLong(transactionId);
   }
 
   /** Makes the initiator's commit roll back, once the flag has reached the initiator's context. */
@@ -97,9 +148,10 @@ public final class TransactionContext {
     return isRollbackOnly;
   }
 
+  /** Returns the id, as the console and the {@code quorate} command show it. */
   @Override
   public String toString() {
-    return getHeaderValue();
+    return TransactionIds.format(transactionId);
   }
 
   private static @Nullable Scope findOpenScope() {

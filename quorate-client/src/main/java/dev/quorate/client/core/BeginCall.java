@@ -3,10 +3,12 @@ package dev.quorate.client.core;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -51,12 +53,12 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   /** The timeout counts from the caller's begin, so a delayed request does not extend it. */
   @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
-    long remainingMs = timeoutMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos());
     frame.addRequest(
         RequestBatch.BEGINS_FIELD_NUMBER,
         BeginRequest.newBuilder()
             .setRequestId(requestId)
-            .setTimeoutMs((int) Math.max(1, remainingMs))
+            .setInitiatorToken(dispatcher.getInitiatorToken())
+            .setTimeoutMs(computeRemainingMs(nowNanos))
             .build());
   }
 
@@ -68,6 +70,15 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     dispatcher
         .getBeginAdmission()
         .recordReply(submitNanos, dispatcher.getEnvironment().getTimeNanos());
-    return new TransactionHandle(dispatcher, reply.getTransactionId());
+    long id = reply.getTransactionId();
+    int remainingMs = computeRemainingMs(dispatcher.getEnvironment().getTimeNanos());
+    return new TransactionHandle(
+        dispatcher,
+        new TransactionHeader(
+            id, dispatcher.getHeaderSigner().computeSignature(id), Duration.ofMillis(remainingMs)));
+  }
+
+  private int computeRemainingMs(long nowNanos) {
+    return (int) Math.max(1, timeoutMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos()));
   }
 }

@@ -5,6 +5,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.ResourceName;
@@ -80,6 +81,11 @@ public final class ClientCore implements QuorateClient {
   }
 
   @Override
+  public void verifyContext(TransactionContext context) {
+    dispatcher.getHeaderSigner().verifyContext(context);
+  }
+
+  @Override
   public void abortTransaction(TransactionContext context) {
     DecideCall.awaitDecision(
         dispatcher, context.getTransactionId(), () -> abortTransactionAsync(context));
@@ -88,7 +94,13 @@ public final class ClientCore implements QuorateClient {
   @Override
   public CompletableFuture<Void> abortTransactionAsync(TransactionContext context) {
     context.markRollbackOnly();
+    try {
+      verifyContext(context);
+    } catch (QuorateException forgedHeader) {
+      return CompletableFuture.failedFuture(forgedHeader);
+    }
     return new DecideCall(
+            dispatcher,
             context.getTransactionId(),
             RollbackCause.BRANCH_FAILED,
             Status.ROLLED_BACK,

@@ -14,6 +14,9 @@ public interface ClientEnvironment extends Executor {
 
   long nextRandomLong();
 
+  /** Returns a value that no other process can predict. */
+  long generateSecret();
+
   boolean isEventLoopThread();
 
   /** Runs {@code task} on the event loop after the input of the current turn. */

@@ -16,13 +16,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What a client has heard about its cluster. All of it but the id and group count is a hint. */
+/**
+ * What a client has heard about its cluster. All of it but the id, key and group count is a hint.
+ */
 final class ClusterView {
   static final int NO_NODE = 0;
 
   private static final long SUSPICION_NANOS = SECONDS.toNanos(1);
 
   private final String clusterId;
+  private final String headerKey;
   private final int groupCount;
   private final List<ServerAddress> seeds;
 
@@ -35,6 +38,7 @@ final class ClusterView {
 
   ClusterView(ClientConfig config, Welcome welcome) {
     clusterId = welcome.getClusterId();
+    headerKey = welcome.getHeaderKey();
     groupCount = welcome.getTopology().getGroupsCount();
     seeds = config.seeds();
     routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
@@ -43,6 +47,10 @@ final class ClusterView {
 
   String getClusterId() {
     return clusterId;
+  }
+
+  String getHeaderKey() {
+    return headerKey;
   }
 
   int getGroupCount() {

@@ -24,24 +24,28 @@ final class DecideCall extends FutureCall<Void> {
   private static final long BACKGROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final long transactionId;
+  private final long initiatorToken;
   private final @Nullable RollbackCause rollbackCause;
   private final Status expectedOutcome;
 
   /** A null {@code rollbackCause} asks for commit. */
   DecideCall(
+      Dispatcher dispatcher,
       long transactionId,
       @Nullable RollbackCause rollbackCause,
       Status expectedOutcome,
       long timeoutNanos) {
     super(TransactionIds.getGroupId(transactionId), timeoutNanos);
     this.transactionId = transactionId;
+    this.initiatorToken = dispatcher.getInitiatorToken();
     this.rollbackCause = rollbackCause;
     this.expectedOutcome = expectedOutcome;
   }
 
   static CompletableFuture<Void> rollBackInBackground(
       Dispatcher dispatcher, long transactionId, RollbackCause cause) {
-    return new DecideCall(transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS)
+    return new DecideCall(
+            dispatcher, transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS)
         .submitTo(dispatcher);
   }
 
@@ -73,6 +77,8 @@ final class DecideCall extends FutureCall<Void> {
         DecideRequest.newBuilder().setRequestId(requestId).setTransactionId(transactionId);
     if (rollbackCause != null) {
       request.setRollbackCause(rollbackCause);
+    } else {
+      request.setInitiatorToken(initiatorToken);
     }
     frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());
   }

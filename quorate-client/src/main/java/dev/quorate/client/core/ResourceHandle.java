@@ -38,6 +38,7 @@ final class ResourceHandle implements Resource {
 
   @Override
   public Branch openBranch(TransactionContext context) {
+    dispatcher.getHeaderSigner().verifyContext(context);
     return new BranchHandle(dispatcher, this, context);
   }
 

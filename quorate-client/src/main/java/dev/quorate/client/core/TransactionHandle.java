@@ -2,6 +2,7 @@ package dev.quorate.client.core;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +15,9 @@ final class TransactionHandle implements GlobalTransaction {
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
 
-  TransactionHandle(Dispatcher dispatcher, long transactionId) {
+  TransactionHandle(Dispatcher dispatcher, TransactionHeader header) {
     this.dispatcher = dispatcher;
-    context = TransactionContext.forTransaction(transactionId);
+    context = TransactionContext.fromHeader(header);
   }
 
   void bindToThread() {
@@ -70,7 +71,8 @@ final class TransactionHandle implements GlobalTransaction {
 
   private CompletableFuture<Void> decide(@Nullable RollbackCause cause, Status expectedOutcome) {
     endPhaseOne();
-    return new DecideCall(getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos())
+    return new DecideCall(
+            dispatcher, getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos())
         .submitTo(dispatcher);
   }
 

@@ -8,6 +8,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,6 +41,11 @@ final class NettyEnvironment implements ClientEnvironment {
   @Override
   public long getTimeNanos() {
     return System.nanoTime() - originNanos;
+  }
+
+  @Override
+  public long generateSecret() {
+    return new SecureRandom().nextLong();
   }
 
   @Override

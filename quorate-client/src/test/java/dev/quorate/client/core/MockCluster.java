@@ -39,7 +39,7 @@ final class MockCluster implements ClientEnvironment {
   final List<MockConnection> connections = new ArrayList<>();
   final List<RequestBatch> leaderFrames = new ArrayList<>();
   long oneWayDelayNanos = 200_000;
-  Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster");
+  Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster").setHeaderKey("key");
 
   private final int[] leaderNodeIds = {1, 2, 3, 1, 2, 3};
   private final long[] terms = {1, 1, 1, 1, 1, 1};
@@ -141,6 +141,11 @@ final class MockCluster implements ClientEnvironment {
   @Override
   public long getTimeNanos() {
     return nowNanos;
+  }
+
+  @Override
+  public long generateSecret() {
+    return 1;
   }
 
   @Override

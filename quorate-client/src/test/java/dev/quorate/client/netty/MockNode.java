@@ -98,6 +98,7 @@ final class MockNode implements AutoCloseable {
 
   private Welcome createWelcome() {
     return Welcome.newBuilder()
+        .setHeaderKey("key")
         .setClusterId("cluster")
         .setNodeId(1)
         .setTopology(

@@ -23,6 +23,7 @@ public final class Transaction {
   private static final int INITIAL_MEMBER_CAPACITY = 5;
 
   private final long id;
+  private final long initiatorToken;
   private final long beginMs;
   private long deadlineMs;
   private Phase phase;
@@ -43,8 +44,15 @@ public final class Transaction {
   }
 
   /** Creates a transaction without members. */
-  Transaction(long id, long beginMs, long deadlineMs, Phase phase, RollbackCause rollbackCause) {
+  Transaction(
+      long id,
+      long initiatorToken,
+      long beginMs,
+      long deadlineMs,
+      Phase phase,
+      RollbackCause rollbackCause) {
     this.id = id;
+    this.initiatorToken = initiatorToken;
     this.beginMs = beginMs;
     this.deadlineMs = deadlineMs;
     this.phase = phase;
@@ -54,12 +62,13 @@ public final class Transaction {
   /** Creates a transaction that was read from a snapshot. */
   public Transaction(
       long id,
+      long initiatorToken,
       long beginMs,
       long deadlineMs,
       Phase phase,
       RollbackCause rollbackCause,
       List<Member> members) {
-    this(id, beginMs, deadlineMs, phase, rollbackCause);
+    this(id, initiatorToken, beginMs, deadlineMs, phase, rollbackCause);
     for (Member member : members) {
       addMember(member.groupId(), member.resourceId(), member.branchId());
       if (member.hasVoted()) {
@@ -70,6 +79,11 @@ public final class Transaction {
 
   public long getId() {
     return id;
+  }
+
+  /** Returns the secret that a commit request must present. */
+  public long getInitiatorToken() {
+    return initiatorToken;
   }
 
   public long getBeginMs() {
@@ -125,7 +139,8 @@ public final class Transaction {
   }
 
   Transaction copy() {
-    Transaction copy = new Transaction(id, beginMs, deadlineMs, phase, rollbackCause);
+    Transaction copy =
+        new Transaction(id, initiatorToken, beginMs, deadlineMs, phase, rollbackCause);
     copy.memberWords = memberWords.clone();
     copy.memberCount = memberCount;
     copy.voteCount = voteCount;

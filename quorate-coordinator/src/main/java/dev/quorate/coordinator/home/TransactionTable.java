@@ -71,11 +71,12 @@ public final class TransactionTable {
     }
   }
 
-  public void begin(int timeoutMs) {
+  public void begin(int timeoutMs, long initiatorToken) {
     long sequence = nextSequence++;
     Transaction transaction =
         new Transaction(
             TransactionIds.create(groupId, sequence),
+            initiatorToken,
             timeMs,
             timeMs + timeoutMs,
             Phase.OPEN,

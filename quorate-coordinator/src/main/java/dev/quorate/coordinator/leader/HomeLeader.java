@@ -63,7 +63,11 @@ final class HomeLeader implements HomeObserver {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       request.reply(Status.OVERLOADED);
     } else {
-      context.proposals.add().addBeginTimeoutsMs(begin.getTimeoutMs());
+      context
+          .proposals
+          .add()
+          .addBeginTimeoutsMs(begin.getTimeoutMs())
+          .addBeginInitiatorTokens(begin.getInitiatorToken());
       unappliedBegins.add(request);
     }
   }
@@ -71,6 +75,13 @@ final class HomeLeader implements HomeObserver {
   void handleDecide(ClientSession session, DecideRequest decide) {
     Request request = new Request(session, decide.getRequestId());
     if (!checkIsHome(request, decide.getTransactionId())) {
+      return;
+    }
+    if (!decide.hasRollbackCause() && !mayCommit(decide)) {
+      request.refuse(
+          Status.PERMISSION_DENIED,
+          "Only the client that began transaction %s can commit it"
+              .formatted(TransactionIds.format(decide.getTransactionId())));
       return;
     }
     Decide.Builder command = Decide.newBuilder().setTransactionId(decide.getTransactionId());
@@ -169,6 +180,13 @@ final class HomeLeader implements HomeObserver {
         }
       }
     }
+  }
+
+  /** A commit of an id that is not issued yet could be applied after another client's begin. */
+  private boolean mayCommit(DecideRequest commit) {
+    return table.find(commit.getTransactionId()) instanceof Transaction transaction
+        ? transaction.getInitiatorToken() == commit.getInitiatorToken()
+        : TransactionIds.getSequence(commit.getTransactionId()) < table.getNextSequence();
   }
 
   private boolean checkIsHome(Request request, long transactionId) {

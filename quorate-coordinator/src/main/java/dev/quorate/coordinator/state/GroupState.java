@@ -161,7 +161,10 @@ public final class GroupState {
 
   private void applyHomeCommands(CommandBatch commands) {
     for (int index = 0; index < commands.getBeginTimeoutsMsCount(); index++) {
-      transactions.begin(commands.getBeginTimeoutsMs(index));
+      boolean hasToken = index < commands.getBeginInitiatorTokensCount();
+      transactions.begin(
+          commands.getBeginTimeoutsMs(index),
+          hasToken ? commands.getBeginInitiatorTokens(index) : 0);
     }
     for (Decide decide : commands.getDecidesList()) {
       transactions.decide(

@@ -48,6 +48,7 @@ final class SnapshotRecords {
     StoredTransaction.Builder stored =
         StoredTransaction.newBuilder()
             .setTransactionId(transaction.getId())
+            .setInitiatorToken(transaction.getInitiatorToken())
             .setBeginMs(transaction.getBeginMs())
             .setDeadlineMs(transaction.getDeadlineMs())
             .setPhase(StoredTransaction.Phase.valueOf(transaction.getPhase().name()))
@@ -113,6 +114,7 @@ final class SnapshotRecords {
   static Transaction decode(StoredTransaction stored) {
     return new Transaction(
         stored.getTransactionId(),
+        stored.getInitiatorToken(),
         stored.getBeginMs(),
         stored.getDeadlineMs(),
         Transaction.Phase.valueOf(stored.getPhase().name()),

@@ -22,7 +22,7 @@ class TransactionIndexTest {
         assertThat(index.remove(id)).isSameAs(expected.remove(id));
       } else {
         Transaction transaction =
-            new Transaction(id, 0, 1, Transaction.Phase.OPEN, RollbackCause.CAUSE_UNKNOWN);
+            new Transaction(id, 0, 0, 1, Transaction.Phase.OPEN, RollbackCause.CAUSE_UNKNOWN);
         index.add(transaction);
         expected.put(id, transaction);
       }

@@ -58,7 +58,11 @@ public final class AdminService {
   private ClusterDescription describeCluster(LoopCore core) {
     ClusterConfig cluster = config.cluster();
     return new ClusterDescription(
-        cluster.id(), cluster.groupCount(), cluster.replicasPerGroup(), core.listNodes());
+        cluster.id(),
+        cluster.headerKey(),
+        cluster.groupCount(),
+        cluster.replicasPerGroup(),
+        core.listNodes());
   }
 
   private CompletableFuture<Boolean> forgetNode(int nodeId) {

@@ -2,10 +2,15 @@ package dev.quorate.server.admin;
 
 import dev.quorate.server.config.NodeEndpoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's constants and its current nodes, as one node knows them. */
 public record ClusterDescription(
-    String clusterId, int groupCount, int replicasPerGroup, List<NodeEndpoint> nodes) {
+    String clusterId,
+    @Nullable String headerKey,
+    int groupCount,
+    int replicasPerGroup,
+    List<NodeEndpoint> nodes) {
   public List<Integer> listNodeIds() {
     return nodes.stream().map(NodeEndpoint::id).toList();
   }

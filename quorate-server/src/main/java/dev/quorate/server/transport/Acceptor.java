@@ -171,7 +171,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
           case CLIENT -> identity instanceof Identity.Service;
           case PEER -> identity instanceof Identity.Node node && node.nodeId() == hello.getNodeId();
           case ADMIN -> identity instanceof Identity.Operator || identity instanceof Identity.Node;
-          case DISCOVERY, PURPOSE_UNSPECIFIED, UNRECOGNIZED -> true;
+          case DISCOVERY -> !(identity instanceof Identity.Monitor);
+          case PURPOSE_UNSPECIFIED, UNRECOGNIZED -> true;
         };
     return isPermitted
         ? Optional.empty()

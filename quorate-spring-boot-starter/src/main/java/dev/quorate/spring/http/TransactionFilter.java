@@ -2,7 +2,6 @@ package dev.quorate.spring.http;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.protocol.TransactionIds;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -42,8 +41,7 @@ final class TransactionFilter extends HttpFilter {
     String header = request.getHeader(TransactionContext.TRANSACTION_ID_HEADER);
     if (joinsRequests && header != null && request.getDispatcherType() == DispatcherType.REQUEST) {
       try {
-        long transactionId = TransactionIds.parse(header);
-        request.setAttribute(CONTEXT_ATTRIBUTE, TransactionContext.forTransaction(transactionId));
+        request.setAttribute(CONTEXT_ATTRIBUTE, TransactionContext.fromHeader(header));
       } catch (IllegalArgumentException invalidHeader) {
         response.sendError(
             HttpServletResponse.SC_BAD_REQUEST,

@@ -16,6 +16,11 @@ import java.util.function.UnaryOperator;
 record InterceptingClient(QuorateClient delegate, UnaryOperator<PhaseTwoHandler> decorator)
     implements QuorateClient {
   @Override
+  public void verifyContext(TransactionContext context) {
+    delegate.verifyContext(context);
+  }
+
+  @Override
   public void abortTransaction(TransactionContext context) {
     delegate.abortTransaction(context);
   }

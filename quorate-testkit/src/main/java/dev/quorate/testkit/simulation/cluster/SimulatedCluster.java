@@ -56,7 +56,11 @@ public final class SimulatedCluster implements Connector {
     eventLoopCount = size.eventLoopCount();
     config =
         new ClusterConfig(
-            "simulation", size.groupCount(), size.replicaCount(), listEndpoints(size.nodeCount()));
+            "simulation",
+            null,
+            size.groupCount(),
+            size.replicaCount(),
+            listEndpoints(size.nodeCount()));
   }
 
   public void startFoundingNodes() {

@@ -16,6 +16,11 @@ record SimulatedEnvironment(SimulatedProcess process, RandomGenerator random, Co
   }
 
   @Override
+  public long generateSecret() {
+    return nextRandomLong();
+  }
+
+  @Override
   public long nextRandomLong() {
     return random.nextLong();
   }
