@@ -27,5 +27,7 @@ public enum ErrorCode {
   /** See {@link TransactionRolledBackException}. */
   ROLLED_BACK,
   /** See {@link OutcomeUnknownException}. */
-  OUTCOME_UNKNOWN
+  OUTCOME_UNKNOWN,
+  /** The transaction may have read a write that is undone. It rolls back and may be retried. */
+  STALE_READ
 }

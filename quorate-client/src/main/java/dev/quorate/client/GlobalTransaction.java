@@ -12,13 +12,15 @@ public interface GlobalTransaction extends AutoCloseable {
 
   /**
    * Asks for commit, or for rollback if the context is rollback-only, and returns only if the
-   * transaction committed. It is safe to repeat.
+   * transaction committed. It first calls {@link TransactionContext#validateReads}, whose failure
+   * becomes the cause of a rollback. It is safe to repeat.
    *
    * @throws TransactionRolledBackException if the transaction rolled back
    * @throws OutcomeUnknownException if no outcome arrived; the transaction may have committed
    */
   void commit();
 
+  /** Like {@link #commit}. Pending reads are validated on a new thread. */
   CompletableFuture<Void> commitAsync();
 
   /**

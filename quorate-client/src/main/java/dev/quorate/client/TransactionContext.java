@@ -4,10 +4,13 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
 import java.time.Duration;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,9 @@ public final class TransactionContext {
   private final long transactionId;
   private final OptionalLong signature;
   private final long deadlineNanos;
+  private final Map<Resource, ReadValidator> readValidators = new ConcurrentHashMap<>();
   private volatile boolean isRollbackOnly;
+  private volatile boolean isReadValidationDeferred;
 
   private TransactionContext(long transactionId, OptionalLong signature, Duration remainingTime) {
     this.transactionId = transactionId;
@@ -146,6 +151,56 @@ public final class TransactionContext {
 
   public boolean isRollbackOnly() {
     return isRollbackOnly;
+  }
+
+  /**
+   * With {@code isDeferred}, the caller promises to call {@link #validateReads} before this service
+   * responds. Reads are then validated together, and mostly by the request of a later write.
+   * Otherwise each local transaction validates its reads when it ends. An initiator's context
+   * defers them to {@link GlobalTransaction#commit}.
+   */
+  public void setReadValidationDeferred(boolean isDeferred) {
+    isReadValidationDeferred = isDeferred;
+  }
+
+  public boolean isReadValidationDeferred() {
+    return isReadValidationDeferred;
+  }
+
+  /** For participants: returns the validator of the reads in {@code resource}, created once. */
+  public ReadValidator getReadValidator(Resource resource, Supplier<ReadValidator> factory) {
+    return readValidators.computeIfAbsent(resource, ignored -> factory.get());
+  }
+
+  /** Returns whether {@link #validateReads} may block. */
+  public boolean hasPendingReads() {
+    return !isRollbackOnly
+        && !readValidators.isEmpty()
+        && readValidators.values().stream().anyMatch(ReadValidator::hasPendingReads);
+  }
+
+  /**
+   * Waits for the outcome of the transactions whose writes this context has read. It does nothing
+   * if the context is rollback-only.
+   *
+   * @throws QuorateException with {@link ErrorCode#STALE_READ} if such a write is undone, or if
+   *     that cannot be excluded; the context is then rollback-only
+   */
+  public void validateReads() {
+    if (!hasPendingReads()) {
+      return;
+    }
+    try {
+      for (ReadValidator validator : readValidators.values()) {
+        validator.validateReads();
+      }
+    } catch (Exception failure) {
+      markRollbackOnly();
+      throw new QuorateException(
+          ErrorCode.STALE_READ,
+          "Validating the reads of transaction " + this + " failed: " + failure.getMessage(),
+          failure);
+    }
   }
 
   /** Returns the id, as the console and the {@code quorate} command show it. */

@@ -1,6 +1,7 @@
 package dev.quorate.client;
 
 import dev.quorate.protocol.TransactionIds;
+import org.jspecify.annotations.Nullable;
 
 /** The home group has logged a rollback, so every branch is or will be undone. */
 public final class TransactionRolledBackException extends QuorateException {
@@ -21,9 +22,15 @@ public final class TransactionRolledBackException extends QuorateException {
   private final Reason reason;
 
   public TransactionRolledBackException(long transactionId, Reason reason) {
+    this(transactionId, reason, null);
+  }
+
+  public TransactionRolledBackException(
+      long transactionId, Reason reason, @Nullable Throwable cause) {
     super(
         ErrorCode.ROLLED_BACK,
-        "Transaction " + TransactionIds.format(transactionId) + " rolled back, reason " + reason);
+        "Transaction " + TransactionIds.format(transactionId) + " rolled back, reason " + reason,
+        cause);
     this.transactionId = transactionId;
     this.reason = reason;
   }

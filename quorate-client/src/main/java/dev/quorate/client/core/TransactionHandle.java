@@ -1,7 +1,9 @@
 package dev.quorate.client.core;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -36,12 +38,29 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public void commit() {
-    DecideCall.awaitDecision(dispatcher, getId(), this::commitAsync);
+    QuorateException readFailure = null;
+    try {
+      context.validateReads();
+    } catch (QuorateException failure) {
+      readFailure = failure;
+    }
+    try {
+      DecideCall.awaitDecision(dispatcher, getId(), this::requestCommit);
+    } catch (TransactionRolledBackException rollback) {
+      throw readFailure == null
+          ? rollback
+          : new TransactionRolledBackException(getId(), rollback.getReason(), readFailure);
+    }
   }
 
   @Override
   public CompletableFuture<Void> commitAsync() {
-    return decide(context.isRollbackOnly() ? RollbackCause.BRANCH_FAILED : null, Status.COMMITTED);
+    if (!context.hasPendingReads()) {
+      return requestCommit();
+    }
+    endPhaseOne();
+    return CompletableFuture.runAsync(
+        this::commit, task -> new Thread(task, "quorate-read-validation").start());
   }
 
   @Override
@@ -67,6 +86,10 @@ final class TransactionHandle implements GlobalTransaction {
   @Override
   public String toString() {
     return context.toString();
+  }
+
+  private CompletableFuture<Void> requestCommit() {
+    return decide(context.isRollbackOnly() ? RollbackCause.BRANCH_FAILED : null, Status.COMMITTED);
   }
 
   private CompletableFuture<Void> decide(@Nullable RollbackCause cause, Status expectedOutcome) {
