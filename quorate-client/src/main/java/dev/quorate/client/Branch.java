@@ -3,6 +3,7 @@ package dev.quorate.client;
 import dev.quorate.protocol.LockKey;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -48,6 +49,36 @@ public interface Branch {
 
   CompletableFuture<Boolean> tryAcquireAsync(
       Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys);
+
+  /**
+   * Acquires keys and marks, and validates reads, in one round. A branch that uses this method must
+   * use no other acquire method: those declare no marks, so that every reader of a mark depends on
+   * their transaction.
+   *
+   * <p>With a {@code lockWait} of zero, the request is granted only if no key conflicts and every
+   * read is valid. Otherwise it queues for the keys and waits until every dependency has committed
+   * or is undone; it is then granted, and each read is valid or stale. Only a request with a read
+   * that is stale on arrival returns without waiting or a grant. A result that is not granted or
+   * not valid is no failure: the branch may ask again.
+   *
+   * <p>Hold no database lock during a wait, because a dependency's undo may need it. Marks can be
+   * granted before the wait ends, and other readers then depend on this transaction.
+   *
+   * @throws QuorateException for a timeout, a deadlock or any other refusal
+   */
+  AcquireResult acquire(LockRequest request, Duration lockWait);
+
+  CompletableFuture<AcquireResult> acquireAsync(LockRequest request, Duration lockWait);
+
+  /**
+   * Like {@link Resource#check} without a wait, but ignores what this transaction holds. It does
+   * not make the branch a member, may follow the vote, and its failure does not roll the
+   * transaction back. To wait for a dependency, acquire with the reads, which deadlock detection
+   * can follow.
+   */
+  CheckResult check(Collection<LockKey> keys, List<ReadSet> reads);
+
+  CompletableFuture<CheckResult> checkAsync(Collection<LockKey> keys, List<ReadSet> reads);
 
   /**
    * Ends the branch. Does not block; the client repeats the vote until it is acknowledged. The

@@ -2,7 +2,9 @@ package dev.quorate.client;
 
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A participant's handle of one database or other resource. It is thread-safe. */
@@ -20,6 +22,30 @@ public interface Resource extends AutoCloseable {
   boolean areUnlocked(Collection<LockKey> keys);
 
   CompletableFuture<Boolean> areUnlockedAsync(Collection<LockKey> keys);
+
+  /**
+   * Returns the latest log index that this client has seen from the resource group, without
+   * blocking. It covers every undo that a returned result has reported. It is 0 before the group's
+   * first reply, which is safe but may make reads stale; an idle client refreshes it twice a
+   * second.
+   */
+  long getReadPosition();
+
+  /**
+   * Finds which of {@code keys} are held or reserved, and validates {@code reads}, for a caller
+   * outside any global transaction. It costs a quorum round and no log entry.
+   *
+   * <p>It first waits up to {@code maxWait}, which may be zero, for the reads' dependencies and for
+   * the transactions that hold {@code keys} on arrival. Later arrivals do not prolong the wait, but
+   * the result lists the keys that they hold by then. A timeout is no failure: it leaves reads
+   * undecided. Hold no database lock during a wait.
+   *
+   * @throws QuorateException if the resource group refuses or does not answer
+   */
+  CheckResult check(Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait);
+
+  CompletableFuture<CheckResult> checkAsync(
+      Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait);
 
   /**
    * Reports the fencing term stored in the database. The client presents it to the resource group

@@ -58,7 +58,8 @@ public final class GroupCoordinator {
     appliedIndex = index;
     CommandBatch ownCommands =
         leader == null || payload.length == 0 ? null : leader.takeCommands(index, term);
-    state.apply(term, timeMs, ownCommands != null ? ownCommands : parseCommands(index, payload));
+    state.apply(
+        index, term, timeMs, ownCommands != null ? ownCommands : parseCommands(index, payload));
   }
 
   /** Captures the state as of the last applied entry. */
@@ -157,7 +158,8 @@ public final class GroupCoordinator {
         resource.getPendingCount(),
         resource.getParkedIds().size(),
         resource.getLocks().getLockedKeyCount(),
-        resource.getLocks().getQueues().getWaiterCount(),
+        resource.getLocks().getQueues().getWaiterCount()
+            + (leader == null ? 0 : leader.countDependencyWaits(resource)),
         leader == null ? 0 : leader.getInstanceCount(resource),
         leader == null ? null : leader.getLastFailure(resource));
   }

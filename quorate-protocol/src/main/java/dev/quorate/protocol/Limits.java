@@ -1,5 +1,10 @@
 package dev.quorate.protocol;
 
+import com.google.protobuf.ByteString;
+import dev.quorate.protocol.wire.Read;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Limits of the protocol. A client checks them before it sends, and a node checks them again. */
 public final class Limits {
   public static final int MAX_GROUP_COUNT = 1 << TransactionIds.GROUP_BITS;
@@ -13,6 +18,9 @@ public final class Limits {
   /** The size of an encoded {@link LockKey}; a longer key is shortened with a digest. */
   public static final int MAX_KEY_BYTES = 128;
 
+  /** Marks of one transaction in one resource, and marks and mark patterns in one request. */
+  public static final int MAX_MARK_COUNT = 400_000;
+
   public static final int MAX_BRANCH_COUNT = 1_000;
   public static final int MAX_TIMEOUT_MS = 3_600_000;
   public static final int MAX_RESOURCE_NAME_LENGTH = 128;
@@ -21,4 +29,35 @@ public final class Limits {
   public static final int MAX_DESCRIPTION_LENGTH = 8_192;
 
   private Limits() {}
+
+  /** Describes the limit that an acquire or a check exceeds, or returns null. */
+  public static @Nullable String findSizeViolation(
+      List<ByteString> keys, List<ByteString> reservationKeys, int markCount, List<Read> reads) {
+    int keyCount = keys.size() + reservationKeys.size();
+    int keyBytes = Math.max(findMaxSize(keys), findMaxSize(reservationKeys));
+    int hashCount = markCount;
+    for (Read read : reads) {
+      keyCount += read.getLockKeysCount();
+      keyBytes = Math.max(keyBytes, findMaxSize(read.getLockKeysList()));
+      // A read's position and framing take the space of two hashes.
+      hashCount += read.getMarkPatternsCount() + 2;
+    }
+    if (keyCount > MAX_KEY_COUNT) {
+      return "A request has " + keyCount + " keys, and the limit is " + MAX_KEY_COUNT;
+    }
+    if (hashCount > MAX_MARK_COUNT) {
+      return "A request has " + hashCount + " marks, and the limit is " + MAX_MARK_COUNT;
+    }
+    return keyBytes > MAX_KEY_BYTES
+        ? "A key has " + keyBytes + " bytes, and the limit is " + MAX_KEY_BYTES
+        : null;
+  }
+
+  private static int findMaxSize(List<ByteString> keys) {
+    int maxBytes = 0;
+    for (int index = 0; index < keys.size(); index++) {
+      maxBytes = Math.max(maxBytes, keys.get(index).size());
+    }
+    return maxBytes;
+  }
 }

@@ -1,9 +1,12 @@
 package dev.quorate.client.core;
 
+import static dev.quorate.client.core.LockConversions.NO_WAIT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.client.AcquireResult;
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
@@ -13,32 +16,33 @@ import org.jspecify.annotations.Nullable;
 
 /** A branch's request for keys. */
 final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
-  static final int NO_WAIT = 0;
-
   private final BranchHandle branch;
-  private final EncodedKeys writeKeys;
-  private final EncodedKeys reservationKeys;
+  private final AcquireRequest.Builder request;
   private final int waitMs;
-  private final Function<Boolean, T> resultConverter;
+  private final Function<AcquireResult, T> resultConverter;
 
-  /** {@code resultConverter} maps whether the keys were granted to the result. */
+  /** {@code request} has the keys, marks and reads; the call sets the other fields. */
   AcquireCall(
       BranchHandle branch,
-      EncodedKeys writeKeys,
-      EncodedKeys reservationKeys,
+      AcquireRequest.Builder request,
       int waitMs,
       long requestTimeoutNanos,
-      Function<Boolean, T> resultConverter) {
+      Function<AcquireResult, T> resultConverter) {
     super(branch.getResource().groupId(), MILLISECONDS.toNanos(waitMs) + requestTimeoutNanos);
     this.branch = branch;
-    this.writeKeys = writeKeys;
-    this.reservationKeys = reservationKeys;
+    this.request = request;
     this.waitMs = waitMs;
     this.resultConverter = resultConverter;
   }
 
   @Nullable QuorateException findLimitViolation() {
-    return EncodedKeys.findLimitViolation(writeKeys, reservationKeys);
+    String violation =
+        Limits.findSizeViolation(
+            request.getWriteKeysList(),
+            request.getReservationKeysList(),
+            request.getMarksCount(),
+            request.getReadsList());
+    return violation == null ? null : new QuorateException(ErrorCode.LIMIT_EXCEEDED, violation);
   }
 
   @Override
@@ -49,20 +53,12 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
   @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     branch.handleAcquireSent();
-    AcquireRequest.Builder request =
-        AcquireRequest.newBuilder()
-            .setRequestId(requestId)
-            .setResourceId(getResource().id())
-            .setTransactionId(branch.getTransactionId())
-            .setBranchId(branch.getBranchId())
-            .addAllWriteKeys(writeKeys.values());
-    if (!reservationKeys.values().isEmpty()) {
-      request.addAllReservationKeys(reservationKeys.values());
-    }
-    if (waitMs != NO_WAIT) {
-      long remainingMs = waitMs - NANOSECONDS.toMillis(nowNanos - getStartNanos());
-      request.setWaitMs((int) Math.max(1, remainingMs));
-    }
+    request
+        .setRequestId(requestId)
+        .setResourceId(getResource().id())
+        .setTransactionId(branch.getTransactionId())
+        .setBranchId(branch.getBranchId())
+        .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()));
     frame.addRequest(RequestBatch.ACQUIRES_FIELD_NUMBER, request.build());
   }
 
@@ -76,7 +72,9 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
       throw WireConversions.convertRefusal("An acquire of " + branch, reply);
     }
     branch.handleAcquireAnswered(isGranted);
-    return resultConverter.apply(isGranted);
+    return resultConverter.apply(
+        new AcquireResult(
+            isGranted, LockConversions.convertReadResults(reply, request.getReadsCount())));
   }
 
   @Override

@@ -1,16 +1,25 @@
 package dev.quorate.client.core;
 
+import static dev.quorate.client.core.LockConversions.NO_WAIT;
+import static dev.quorate.client.core.LockConversions.convertWaitToMs;
+
+import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
+import dev.quorate.client.LockRequest;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.RollbackCause;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -65,7 +74,7 @@ final class BranchHandle implements Branch {
   public void acquire(
       Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys, Duration lockWait) {
     int waitMs = ClientConfig.convertTimeoutToMs("lockWait", lockWait);
-    awaitAcquire(writeKeys, reservationKeys, waitMs);
+    awaitAcquire(createRequest(writeKeys, reservationKeys), waitMs);
   }
 
   @Override
@@ -79,18 +88,42 @@ final class BranchHandle implements Branch {
   public CompletableFuture<Void> acquireAsync(
       Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys, Duration lockWait) {
     int waitMs = ClientConfig.convertTimeoutToMs("lockWait", lockWait);
-    return startAcquire(writeKeys, reservationKeys, waitMs, isGranted -> null);
+    return startAcquire(createRequest(writeKeys, reservationKeys), waitMs, result -> null);
   }
 
   @Override
   public boolean tryAcquire(Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
-    return awaitAcquire(writeKeys, reservationKeys, AcquireCall.NO_WAIT);
+    return awaitAcquire(createRequest(writeKeys, reservationKeys), NO_WAIT).isGranted();
   }
 
   @Override
   public CompletableFuture<Boolean> tryAcquireAsync(
       Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
-    return startAcquire(writeKeys, reservationKeys, AcquireCall.NO_WAIT, Function.identity());
+    return startAcquire(
+        createRequest(writeKeys, reservationKeys), NO_WAIT, AcquireResult::isGranted);
+  }
+
+  @Override
+  public AcquireResult acquire(LockRequest request, Duration lockWait) {
+    return awaitAcquire(createRequest(request), convertWaitToMs("lockWait", lockWait));
+  }
+
+  @Override
+  public CompletableFuture<AcquireResult> acquireAsync(LockRequest request, Duration lockWait) {
+    int waitMs = convertWaitToMs("lockWait", lockWait);
+    return startAcquire(createRequest(request), waitMs, Function.identity());
+  }
+
+  @Override
+  public CheckResult check(Collection<LockKey> keys, List<ReadSet> reads) {
+    return dispatcher.awaitResult(() -> checkAsync(keys, reads));
+  }
+
+  @Override
+  public CompletableFuture<CheckResult> checkAsync(Collection<LockKey> keys, List<ReadSet> reads) {
+    return new CheckLocksCall<>(
+            dispatcher, getResource(), keys, reads, NO_WAIT, Function.identity())
+        .submit(this);
   }
 
   @Override
@@ -159,11 +192,24 @@ final class BranchHandle implements Branch {
     return "a branch of transaction " + context + " in " + getResource().name();
   }
 
-  private boolean awaitAcquire(
-      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys, int waitMs) {
+  private static AcquireRequest.Builder createRequest(
+      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
+    AcquireRequest.Builder message = AcquireRequest.newBuilder();
+    writeKeys.forEach(key -> message.addWriteKeys(key.encoded()));
+    reservationKeys.forEach(key -> message.addReservationKeys(key.encoded()));
+    return message;
+  }
+
+  private static AcquireRequest.Builder createRequest(LockRequest request) {
+    AcquireRequest.Builder message = createRequest(request.writeKeys(), request.reservationKeys());
+    request.marks().forEach(mark -> message.addMarks(mark.hash()));
+    request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
+    return message.setDeclaresMarks(true);
+  }
+
+  private AcquireResult awaitAcquire(AcquireRequest.Builder request, int waitMs) {
     try {
-      return dispatcher.awaitResult(
-          () -> startAcquire(writeKeys, reservationKeys, waitMs, Function.identity()));
+      return dispatcher.awaitResult(() -> startAcquire(request, waitMs, Function.identity()));
     } catch (QuorateException e) {
       requestRollbackOnce(); // An interrupt ends the wait, but not the call.
       throw e;
@@ -171,22 +217,14 @@ final class BranchHandle implements Branch {
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> startAcquire(
-      Collection<LockKey> writeKeys,
-      Collection<LockKey> reservationKeys,
-      int waitMs,
-      Function<Boolean, T> resultConverter) {
+      AcquireRequest.Builder request, int waitMs, Function<AcquireResult, T> resultConverter) {
     if (isEnded || isAcquireOutstanding) {
       throw new IllegalStateException(
           "Acquire for " + this + (isEnded ? " that has ended" : " with an outstanding acquire"));
     }
     AcquireCall<T> call =
         new AcquireCall<>(
-            this,
-            EncodedKeys.copyOf(writeKeys),
-            EncodedKeys.copyOf(reservationKeys),
-            waitMs,
-            dispatcher.getRequestTimeoutNanos(),
-            resultConverter);
+            this, request, waitMs, dispatcher.getRequestTimeoutNanos(), resultConverter);
     QuorateException refusal = findLocalRefusal(call);
     if (refusal != null) {
       call.handleFailure(refusal);

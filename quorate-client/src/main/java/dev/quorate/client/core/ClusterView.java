@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class ClusterView {
 
   private final Map<ServerAddress, Long> suspicionEndsNanos = new HashMap<>();
   private final GroupRoute[] routes;
+  private final AtomicLongArray appliedIndexes;
   private boolean isAnyLeaderKnown;
 
   ClusterView(ClientConfig config, Welcome welcome) {
@@ -42,6 +44,7 @@ final class ClusterView {
     groupCount = welcome.getTopology().getGroupsCount();
     seeds = config.seeds();
     routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
+    appliedIndexes = new AtomicLongArray(groupCount);
     updateTopology(welcome.getTopology());
   }
 
@@ -55,6 +58,15 @@ final class ClusterView {
 
   int getGroupCount() {
     return groupCount;
+  }
+
+  /** Returns the log index in the group's last frame, or 0. Any thread may call this. */
+  long getAppliedIndex(int groupId) {
+    return appliedIndexes.get(groupId);
+  }
+
+  void setAppliedIndex(int groupId, long index) {
+    appliedIndexes.set(groupId, index);
   }
 
   void updateTopology(Topology topology) {

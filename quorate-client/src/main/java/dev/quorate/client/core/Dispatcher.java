@@ -87,6 +87,10 @@ final class Dispatcher {
     return environment;
   }
 
+  long getAppliedIndex(int groupId) {
+    return view.getAppliedIndex(groupId);
+  }
+
   int getGroupCount() {
     return view.getGroupCount();
   }

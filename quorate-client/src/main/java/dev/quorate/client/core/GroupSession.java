@@ -32,6 +32,7 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private final int groupId;
   private final ClientEnvironment environment;
+  private final ClusterView view;
   private final LeaderTracker tracker;
   private final Consumer<GroupSession> flushScheduler;
   private final int maxPendingCount;
@@ -62,6 +63,7 @@ final class GroupSession implements LeaderTracker.Listener {
       Consumer<GroupSession> flushScheduler) {
     this.groupId = groupId;
     this.environment = environment;
+    this.view = view;
     this.flushScheduler = flushScheduler;
     maxPendingCount = config.maxPendingRequests();
     frameInterval = new FrameInterval(config.maxBatchDelay().toNanos());
@@ -174,6 +176,10 @@ final class GroupSession implements LeaderTracker.Listener {
 
   @Override
   public void handleReplies(ReplyBatch replies) {
+    // A caller that repeats a stale read must find the position that covers the undo.
+    if (replies.hasPosition()) {
+      view.setAppliedIndex(groupId, replies.getPosition().getIndex());
+    }
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
       completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
     }

@@ -1,14 +1,18 @@
 package dev.quorate.client.core;
 
 import dev.quorate.client.Branch;
-import dev.quorate.client.QuorateException;
+import dev.quorate.client.CheckResult;
+import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /** The implementation of {@link Resource}. */
 final class ResourceHandle implements Resource {
@@ -49,12 +53,32 @@ final class ResourceHandle implements Resource {
 
   @Override
   public CompletableFuture<Boolean> areUnlockedAsync(Collection<LockKey> keys) {
-    EncodedKeys encodedKeys = EncodedKeys.copyOf(keys);
-    QuorateException violation = EncodedKeys.findLimitViolation(encodedKeys, EncodedKeys.EMPTY);
-    return violation != null
-        ? CompletableFuture.failedFuture(violation)
-        : new CheckLocksCall(route, encodedKeys, dispatcher.getRequestTimeoutNanos())
-            .submitTo(dispatcher);
+    return new CheckLocksCall<>(
+            dispatcher,
+            route,
+            keys,
+            List.of(),
+            LockConversions.NO_WAIT,
+            result -> result.lockedKeys().isEmpty())
+        .submit(null);
+  }
+
+  @Override
+  public long getReadPosition() {
+    return dispatcher.getAppliedIndex(route.groupId());
+  }
+
+  @Override
+  public CheckResult check(Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait) {
+    return dispatcher.awaitResult(() -> checkAsync(keys, reads, maxWait));
+  }
+
+  @Override
+  public CompletableFuture<CheckResult> checkAsync(
+      Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait) {
+    int waitMs = LockConversions.convertWaitToMs("maxWait", maxWait);
+    return new CheckLocksCall<>(dispatcher, route, keys, reads, waitMs, Function.identity())
+        .submit(null);
   }
 
   @Override

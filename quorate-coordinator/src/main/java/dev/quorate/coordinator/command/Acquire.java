@@ -1,10 +1,15 @@
 package dev.quorate.coordinator.command;
 
+import dev.quorate.protocol.MarkHashes;
+import java.util.Arrays;
+
 /**
  * Keys that a branch needs all at once. The layout is the three ids, a {@link Header} whose flags
- * are {@code mayWait} below {@code priority}, and the two arrays.
+ * are {@code mayWait}, {@code priority} and whether marks are declared, the two arrays of keys, and
+ * for declared marks their count and the marks.
  *
  * @param writeKeys distinct hashes of lock keys, none of which is in {@code reservationKeys}
+ * @param marks as {@link MarkHashes} defines them, or {@link #UNDECLARED_MARKS}
  * @param priority up to {@link #MAX_PRIORITY}; a higher value queues further ahead
  */
 @SuppressWarnings("ArrayRecordComponent") // The arrays are never modified.
@@ -14,10 +19,17 @@ public record Acquire(
     long branchId,
     long[] writeKeys,
     long[] reservationKeys,
+    long[] marks,
     boolean mayWait,
     int priority) {
   public static final int MAX_PRIORITY = 7;
+
+  /** The marks of a branch that declares none, as no branch of format version 1 does. */
+  @SuppressWarnings("MutablePublicArray") // Shared by all such participations, and never modified.
+  public static final long[] UNDECLARED_MARKS = {MarkHashes.UNDECLARED};
+
   private static final int MAY_WAIT = 1;
+  private static final int DECLARES_MARKS = 1 << 4;
 
   public static Acquire readFrom(WordReader input) {
     long resourceId = input.read();
@@ -30,15 +42,21 @@ public record Acquire(
         branchId,
         input.readArray(header.firstLength()),
         input.readArray(header.secondLength()),
+        header.hasFlag(DECLARES_MARKS) ? input.readArray((int) input.read()) : UNDECLARED_MARKS,
         header.hasFlag(MAY_WAIT),
-        header.flags() >> 1);
+        (header.flags() >> 1) & MAX_PRIORITY);
   }
 
   public void writeTo(WordWriter output) {
     output.write(resourceId);
     output.write(transactionId);
     output.write(branchId);
-    Header.writeWithArrays(
-        output, (priority << 1) | (mayWait ? MAY_WAIT : 0), writeKeys, reservationKeys);
+    boolean declaresMarks = !Arrays.equals(marks, UNDECLARED_MARKS);
+    int flags = (declaresMarks ? DECLARES_MARKS : 0) | (priority << 1) | (mayWait ? MAY_WAIT : 0);
+    Header.writeWithArrays(output, flags, writeKeys, reservationKeys);
+    if (declaresMarks) {
+      output.write(marks.length);
+      output.writeAll(marks);
+    }
   }
 }

@@ -6,7 +6,6 @@ import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
-import dev.quorate.coordinator.resource.Waiter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -15,9 +14,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Finds deadlocks across groups by edge chasing. A probe goes from a waiter to the home group of
- * the lock's holder, which knows where that holder has unfinished branches, and from there to the
- * holder's own waits. Nothing is logged: a wrong or lost probe costs a rollback or a delay.
+ * Finds deadlocks across groups by edge chasing. A probe goes from a waiter to the home group of a
+ * lock's holder or a read's dependency, which knows where that holder has unfinished branches, and
+ * from there to the holder's own waits. Nothing is logged: a wrong or lost probe costs a rollback
+ * or a delay.
  */
 final class DeadlockDetector {
   /** Longer cycles, and holders beyond the first few, are left to the lock wait timeout. */
@@ -47,9 +47,9 @@ final class DeadlockDetector {
     this.resources = resources;
   }
 
-  void startProbe(AttachedResource resource, Waiter waiter) {
+  void startProbe(PendingAcquire waiter) {
     sendToBlockers(
-        resource, waiter, Probe.newBuilder().setOriginTransactionId(waiter.getTransactionId()));
+        waiter, Probe.newBuilder().setOriginTransactionId(waiter.message.getTransactionId()));
   }
 
   void handleProbe(Probe probe) {
@@ -59,12 +59,7 @@ final class DeadlockDetector {
     if (!probe.hasTargetResourceId()) {
       sendToMembers(probe);
     } else if (resources.find(probe.getTargetResourceId()) instanceof AttachedResource resource) {
-      for (Waiter waiter :
-          resource.state.getLocks().getQueues().copyWaitersOf(probe.getTargetTransactionId())) {
-        if (resource.waiting.containsKey(waiter.id())) {
-          followWait(resource, waiter, probe);
-        }
-      }
+      resource.listWaits(probe.getTargetTransactionId()).forEach(each -> followWait(each, probe));
     }
   }
 
@@ -88,29 +83,30 @@ final class DeadlockDetector {
     }
   }
 
-  private void followWait(AttachedResource resource, Waiter waiter, Probe probe) {
+  private void followWait(PendingAcquire waiter, Probe probe) {
     Probe.Builder extended =
         probe.toBuilder()
             .clearTargetResourceId()
             .addPath(
                 WaitStep.newBuilder()
-                    .setTransactionId(waiter.getTransactionId())
+                    .setTransactionId(probe.getTargetTransactionId())
                     .setAgeMs(probe.getTargetAgeMs())
                     .setGroupId(context.groupId)
-                    .setResourceId(resource.id)
-                    .setWaiterId(waiter.id()));
-    if (waiter.getTransactionId() == probe.getOriginTransactionId()) {
+                    .setResourceId(waiter.resource.id)
+                    .setWaiterId(waiter.id));
+    if (probe.getTargetTransactionId() == probe.getOriginTransactionId()) {
       WaitStep victim = Collections.min(extended.getPathList(), VICTIM_ORDER);
       context.channels.get(victim.getGroupId()).getMessage().addDeadlockVictims(victim);
     } else if (extended.getPathCount() < MAX_PATH_LENGTH) {
-      sendToBlockers(resource, waiter, extended);
+      sendToBlockers(waiter, extended);
     }
   }
 
-  private void sendToBlockers(AttachedResource resource, Waiter waiter, Probe.Builder probe) {
+  private void sendToBlockers(PendingAcquire waiter, Probe.Builder probe) {
+    AttachedResource resource = waiter.resource;
     Resource state = resource.state;
     List<WaitStep> path = probe.getPathList();
-    for (long blocker : state.getLocks().findBlockers(waiter, MAX_BLOCKER_COUNT).toLongArray()) {
+    for (long blocker : waiter.findBlockers(MAX_BLOCKER_COUNT).toLongArray()) {
       if (state.find(blocker) instanceof Participation.Pending) {
         resource.dispatcher.expedite(blocker);
       } else if (path.stream().noneMatch(step -> step.getTransactionId() == blocker)) {

@@ -3,7 +3,6 @@ package dev.quorate.coordinator.leader;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
-import dev.quorate.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -19,15 +18,6 @@ final class KeyHashes {
 
   static long hash(ByteString key) {
     return XXH3.hashBytesToLong(key.toByteArray());
-  }
-
-  static boolean areWithinSizeLimit(List<ByteString> keys) {
-    for (int index = 0; index < keys.size(); index++) {
-      if (keys.get(index).size() > Limits.MAX_KEY_BYTES) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Returns the sorted, distinct hashes of {@code keys} that {@code sortedExclusions} lacks. */

@@ -73,7 +73,7 @@ public final class Leader {
             + handleEach(session, batch.getVotesList(), resource.votes::handleVote)
             + handleEach(session, batch.getDecidesList(), home::handleDecide)
             + handleEach(session, batch.getOutcomeQueriesList(), home::handleOutcomeQuery)
-            + handleEach(session, batch.getLockChecksList(), resource.locks::handleLockCheck)
+            + handleEach(session, batch.getLockChecksList(), resource.checks::handleCheck)
             + handleEach(session, batch.getOrderReportsList(), resource::handleReport)
             + handleEach(session, batch.getPollsList(), resource::handlePoll);
     if (requestCount == 0) {
@@ -123,6 +123,12 @@ public final class Leader {
   public GroupInspector createInspector() {
     context.updateTime();
     return new LeaderInspector(context, resource);
+  }
+
+  /** Counts the requests that wait for dependencies and are not queued for a key. */
+  public int countDependencyWaits(Resource state) {
+    AttachedResource attached = resource.resources.find(state.getId());
+    return attached == null ? 0 : attached.countDependencyWaits();
   }
 
   public int getInstanceCount(Resource state) {

@@ -3,17 +3,13 @@ package dev.quorate.coordinator.leader;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.leader.QueueAdmission.HotKey;
-import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
-import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Status;
@@ -104,7 +100,12 @@ final class LeaderInspector implements GroupInspector {
   @Override
   public List<LockWaitView> listLockWaits(int maxCount) {
     return leader.resources.getAll().stream()
-        .flatMap(resource -> resource.waiting.values().stream().limit(maxCount))
+        .flatMap(
+            resource ->
+                resource.waitsByTransaction.values().stream()
+                    .flatMap(List::stream)
+                    .filter(PendingAcquire::isWaiting)
+                    .limit(maxCount))
         .sorted(comparingLong(pending -> pending.arrivalMs))
         .limit(maxCount)
         .map(this::describeWait)
@@ -181,18 +182,11 @@ final class LeaderInspector implements GroupInspector {
   }
 
   private LockWaitView describeWait(PendingAcquire pending) {
-    Resource resource = pending.resource.state;
-    LockTable locks = resource.getLocks();
-    Waiter waiter = requireNonNull(pending.waiter);
-    ByteString key = pending.findBlockedKey(locks, waiter, /* isWrite= */ true);
-    if (key == null) {
-      key = pending.findBlockedKey(locks, waiter, /* isWrite= */ false);
-    }
     return new LockWaitView(
-        resource.getName().value(),
-        new LockKey(requireNonNullElse(key, ByteString.EMPTY)).toString(),
-        waiter.getTransactionId(),
-        List.copyOf(locks.findBlockers(waiter, MAX_BLOCKER_COUNT)),
+        pending.resource.state.getName().value(),
+        pending.describeAwaitedKey(),
+        pending.message.getTransactionId(),
+        List.copyOf(pending.findBlockers(MAX_BLOCKER_COUNT)),
         context.nowMs - pending.arrivalMs);
   }
 

@@ -7,16 +7,16 @@ import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.leader.QueueAdmission.HotKey;
 import dev.quorate.coordinator.resource.LockTable;
+import dev.quorate.coordinator.resource.LongArraySets;
+import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.AcquireRequest;
-import dev.quorate.protocol.wire.CheckLocksRequest;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /** Serves lock requests: admits or refuses them, appends them, and matches the results to them. */
 final class LockService {
@@ -24,6 +24,7 @@ final class LockService {
   private final WaitMonitor waitMonitor;
   private final PriorityQueries priorityQueries;
   private final ArrayDeque<PendingAcquire> unapplied = new ArrayDeque<>();
+  private long nextAcquireId;
 
   LockService(LeaderContext context, WaitMonitor waitMonitor, PriorityQueries priorityQueries) {
     this.context = context;
@@ -35,12 +36,34 @@ final class LockService {
     Request request = new Request(session, acquire.getRequestId());
     AttachedResource resource = AttachedResources.authorize(request, acquire.getResourceId());
     if (resource == null
-        || !checkKeys(request, acquire.getWriteKeysList(), acquire.getReservationKeysList())
+        || !RequestLimits.checkSize(
+            request,
+            acquire.getWriteKeysList(),
+            acquire.getReservationKeysList(),
+            acquire.getMarksCount(),
+            acquire.getReadsList())
+        || !checkMarkCount(request, resource, acquire)
         || !checkCapacity(request, resource, acquire.getTransactionId())) {
       return;
     }
+    PendingAcquire pending =
+        new PendingAcquire(nextAcquireId++, request, resource, acquire, context);
+    ReadValidation validation = pending.validation;
+    if (validation == null || validation.isValid()) {
+      requestKeys(pending);
+    } else if (acquire.getWaitMs() == 0 || validation.isAnyReadStale()) {
+      context.runtime.runAfterReadBarrier(() -> pending.setLockStatus(Status.LOCK_CONFLICT));
+      sendSync(pending);
+    } else if (RequestLimits.checkWaitCount(request, resource)) {
+      validation.startWait(pending::answerIfComplete);
+      waitMonitor.watch(pending);
+      requestKeys(pending);
+    }
+  }
+
+  private void requestKeys(PendingAcquire pending) {
+    AcquireRequest acquire = pending.message;
     long[] writeKeys = KeyHashes.hashAll(acquire.getWriteKeysList(), LongArrays.EMPTY_ARRAY);
-    PendingAcquire pending = new PendingAcquire(request, resource, acquire, context.nowMs);
     if (acquire.getWaitMs() != 0 && isContended(pending, writeKeys)) {
       priorityQueries.findPriority(
           acquire.getTransactionId(), priority -> handlePriority(pending, writeKeys, priority));
@@ -50,12 +73,15 @@ final class LockService {
   }
 
   private void handlePriority(PendingAcquire pending, long[] writeKeys, int priority) {
+    if (pending.isAnswered()) {
+      return; // Its wait for dependencies has timed out.
+    }
     pending.priority = priority;
     if (admitToQueues(pending, writeKeys)) {
       submitAcquire(pending, writeKeys);
     } else {
       context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
-      pending.answer(Status.LOCK_QUEUE_FULL);
+      pending.refuse(Status.LOCK_QUEUE_FULL, "The predicted wait for a contended key is too long");
     }
   }
 
@@ -68,11 +94,19 @@ final class LockService {
             acquire.getBranchId(),
             writeKeys,
             KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys),
+            acquire.getDeclaresMarks()
+                ? LongArraySets.copyElements(acquire.getMarksCount(), acquire::getMarks)
+                : Acquire.UNDECLARED_MARKS,
             acquire.getWaitMs() != 0,
             pending.priority));
     unapplied.add(pending);
     // The sync leaves after the append and does not wait for the commit. Any outcome that follows
     // its acceptance therefore comes later in this log than the branch does (R1).
+    sendSync(pending);
+  }
+
+  private void sendSync(PendingAcquire pending) {
+    AcquireRequest acquire = pending.message;
     Sync sync =
         new Sync(acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId());
     context
@@ -80,35 +114,22 @@ final class LockService {
         .sendSync(sync, result -> handleSyncResult(pending, sync, result));
   }
 
-  void handleLockCheck(ClientSession session, CheckLocksRequest check) {
-    Request request = new Request(session, check.getRequestId());
-    AttachedResource resource = AttachedResources.authorize(request, check.getResourceId());
-    if (resource != null && checkKeys(request, check.getKeysList(), List.of())) {
-      context.runtime.runAfterReadBarrier(
-          () -> {
-            boolean isLocked =
-                check.getKeysList().stream()
-                    .anyMatch(key -> resource.state.getLocks().isLocked(KeyHashes.hash(key)));
-            request.reply(isLocked ? Status.LOCK_CONFLICT : Status.OK);
-          });
-    }
-  }
-
   void onAcquireAnswered(Status status) {
     PendingAcquire pending = unapplied.remove();
-    if (status == Status.OK) {
-      pending.markGranted();
-    } else {
-      pending.answer(status);
+    switch (status) {
+      case OK, LOCK_CONFLICT -> pending.setLockStatus(status);
+      case LOCK_QUEUE_FULL -> pending.refuse(status, RequestLimits.WAITER_LIMIT_DETAIL);
+      case LIMIT_EXCEEDED ->
+          pending.refuse(status, describeHoldingLimit(Limits.MAX_KEY_COUNT, "keys"));
+      default -> pending.refuse(status);
     }
   }
 
   void onAcquireQueued(Waiter waiter) {
     PendingAcquire pending = unapplied.remove();
     if (pending.isAnswered()) {
-      return; // The home group refused the branch, so a resolve or a discard removes the waiter.
+      return; // The branch has failed, so a resolve or a discard removes the waiter.
     }
-    context.counters.increment(Counter.LOCK_WAITS);
     AttachedResource resource = pending.resource;
     pending.waiter = waiter;
     resource.waiting.put(waiter.id(), pending);
@@ -128,13 +149,13 @@ final class LockService {
       return;
     }
     if (result != WaitResult.GRANTED) {
-      pending.answer(Status.TRANSACTION_CLOSED);
+      pending.refuse(Status.TRANSACTION_CLOSED);
       return;
     }
     if (pending.hotKey != null) {
       pending.hotKey.recordGrant(context.nowMs);
     }
-    pending.markGranted();
+    pending.setLockStatus(Status.OK);
   }
 
   private void handleSyncResult(PendingAcquire pending, Sync sync, SyncResult result) {
@@ -143,24 +164,25 @@ final class LockService {
       waitMonitor.startProbe(pending);
       return;
     }
-    pending.answer(Status.TRANSACTION_CLOSED);
+    pending.refuse(Status.TRANSACTION_CLOSED);
     if (result == SyncResult.NOT_MEMBER) {
       context.proposals.add().addDiscardedBranches(sync.toBranch());
     }
   }
 
-  private static boolean checkKeys(Request request, List<ByteString> keys, List<ByteString> more) {
-    boolean isValid =
-        keys.size() + more.size() <= Limits.MAX_KEY_COUNT
-            && KeyHashes.areWithinSizeLimit(keys)
-            && KeyHashes.areWithinSizeLimit(more);
-    if (!isValid) {
-      request.refuse(
-          Status.LIMIT_EXCEEDED,
-          "A request has at most %d keys of at most %d bytes each; this one has %d keys"
-              .formatted(Limits.MAX_KEY_COUNT, Limits.MAX_KEY_BYTES, keys.size() + more.size()));
+  private static boolean checkMarkCount(
+      Request request, AttachedResource resource, AcquireRequest acquire) {
+    if (acquire.getMarksCount() > 0
+        && resource.state.find(acquire.getTransactionId()) instanceof Participation holder
+        && holder.marks().length >= Limits.MAX_MARK_COUNT) {
+      request.refuse(Status.LIMIT_EXCEEDED, describeHoldingLimit(Limits.MAX_MARK_COUNT, "marks"));
+      return false;
     }
-    return isValid;
+    return true;
+  }
+
+  private static String describeHoldingLimit(int limit, String unit) {
+    return "The transaction has reached the limit of " + limit + " " + unit + " in one resource";
   }
 
   private boolean checkCapacity(Request request, AttachedResource resource, long transactionId) {

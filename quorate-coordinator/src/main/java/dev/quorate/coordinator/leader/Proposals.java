@@ -53,7 +53,8 @@ final class Proposals {
   }
 
   void addAcquire(Acquire acquire) {
-    int keyCount = acquire.writeKeys().length + acquire.reservationKeys().length;
+    int keyCount =
+        acquire.writeKeys().length + acquire.reservationKeys().length + acquire.marks().length;
     reserveBytes(SMALL_COMMAND_BYTES + keyCount * Long.BYTES);
     acquire.writeTo(acquires);
   }

@@ -3,6 +3,7 @@ package dev.quorate.coordinator.leader;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.Waiter;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 final class ResourceLeader implements ResourceObserver {
   final AttachedResources resources;
   final LockService locks;
+  final CheckService checks;
   final VoteRelay votes;
 
   private final LeaderContext context;
@@ -32,6 +34,7 @@ final class ResourceLeader implements ResourceObserver {
     this.waitMonitor = new WaitMonitor(context, resources, deadlockDetector);
     this.priorityQueries = new PriorityQueries(context);
     this.locks = new LockService(context, waitMonitor, priorityQueries);
+    this.checks = new CheckService(context);
     this.votes = new VoteRelay(context);
     this.orphanSweep = new OrphanSweep(context);
   }
@@ -64,6 +67,7 @@ final class ResourceLeader implements ResourceObserver {
   void flush() {
     priorityQueries.flush();
     waitMonitor.flush();
+    checks.flush();
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {
       resource.dispatcher.flush();
@@ -84,6 +88,21 @@ final class ResourceLeader implements ResourceObserver {
   public void onWaitEnded(Resource state, Waiter waiter, WaitResult result) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       locks.onWaitEnded(resource, waiter, result);
+    }
+  }
+
+  @Override
+  public void onKeysGranted(
+      Resource state, long transactionId, long[] writeKeys, long[] reservationKeys, long[] marks) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      resource.dependencies.onKeysGranted(transactionId, writeKeys, reservationKeys, marks);
+    }
+  }
+
+  @Override
+  public void onKeysReleased(Resource state, Participation holder, boolean isUndone) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      resource.dependencies.onKeysReleased(holder, isUndone);
     }
   }
 

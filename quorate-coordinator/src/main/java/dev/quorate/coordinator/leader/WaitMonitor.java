@@ -29,28 +29,33 @@ final class WaitMonitor {
     this.detector = detector;
   }
 
-  /** Starts to watch a request that was just queued. */
+  /** Watches a request that was just queued, or has started to wait for dependencies. */
   void watch(PendingAcquire pending) {
+    if (pending.markWatched()) {
+      context.counters.increment(Counter.LOCK_WAITS);
+      scheduleCheck(pending, FIRST_PROBE_INTERVAL_MS);
+    }
     startProbe(pending);
-    scheduleCheck(pending, FIRST_PROBE_INTERVAL_MS);
   }
 
   /**
-   * Probes if {@code pending} is both queued and a member. Of the waiters in a cycle, the last to
+   * Probes if {@code pending} both waits and is a member. Of the waiters in a cycle, the last to
    * reach that state finds all the others.
    */
   void startProbe(PendingAcquire pending) {
-    if (pending.isWaitingMember() && pending.waiter instanceof Waiter waiter) {
-      detector.startProbe(pending.resource, waiter);
+    if (pending.isWaitingMember()) {
+      detector.startProbe(pending);
     }
   }
 
   void handleVictim(WaitStep victim) {
-    if (resources.find(victim.getResourceId()) instanceof AttachedResource resource
-        && resource.waiting.get(victim.getWaiterId()) instanceof PendingAcquire pending
-        && pending.waiter instanceof Waiter waiter) {
-      context.counters.increment(Counter.DEADLOCK_VICTIMS);
-      cancel(pending, waiter, Status.DEADLOCK_VICTIM);
+    if (resources.find(victim.getResourceId()) instanceof AttachedResource resource) {
+      for (PendingAcquire pending : resource.listWaits(victim.getTransactionId())) {
+        if (pending.id == victim.getWaiterId()) {
+          context.counters.increment(Counter.DEADLOCK_VICTIMS);
+          cancel(pending, Status.DEADLOCK_VICTIM);
+        }
+      }
     }
   }
 
@@ -58,12 +63,13 @@ final class WaitMonitor {
     while (!checks.isEmpty() && checks.element().dueMs() <= context.nowMs) {
       Check check = checks.remove();
       PendingAcquire pending = check.pending();
-      if (!(pending.waiter instanceof Waiter waiter)) {
+      if (!pending.isWaiting()) {
+        pending.markUnwatched();
         continue;
       }
       if (context.nowMs >= pending.getDeadlineMs()) {
         context.counters.increment(Counter.LOCK_WAIT_TIMEOUTS);
-        cancel(pending, waiter, Status.LOCK_WAIT_TIMEOUT);
+        cancel(pending, Status.LOCK_WAIT_TIMEOUT);
       } else {
         startProbe(pending);
         scheduleCheck(pending, Math.min(2 * check.intervalMs(), MAX_PROBE_INTERVAL_MS));
@@ -77,12 +83,14 @@ final class WaitMonitor {
   }
 
   /** Replies before the entry commits. If a grant precedes it, the outcome frees the keys. */
-  private void cancel(PendingAcquire pending, Waiter waiter, Status status) {
-    context
-        .proposals
-        .add()
-        .addCancelledWaits(
-            CancelWait.newBuilder().setResourceId(pending.resource.id).setWaiterId(waiter.id()));
-    pending.answer(status);
+  private void cancel(PendingAcquire pending, Status status) {
+    if (pending.waiter instanceof Waiter waiter) {
+      context
+          .proposals
+          .add()
+          .addCancelledWaits(
+              CancelWait.newBuilder().setResourceId(pending.resource.id).setWaiterId(waiter.id()));
+    }
+    pending.refuse(status);
   }
 }

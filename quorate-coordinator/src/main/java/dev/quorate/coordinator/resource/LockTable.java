@@ -3,24 +3,24 @@ package dev.quorate.coordinator.resource;
 import dev.quorate.coordinator.command.Acquire;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 
 /**
  * Who holds each key of one resource. A write lock excludes every other transaction. Reservations
- * are compatible with each other. Both are re-entrant within a transaction.
+ * are compatible with each other. Both are re-entrant within a transaction. Marks conflict with
+ * nothing (V1).
  */
 public final class LockTable {
   /** No transaction has this id. */
   public static final long NO_TRANSACTION = 0;
 
   private final Long2LongMap writerByKey = new Long2LongOpenHashMap(64);
-  private final Long2ObjectMap<LongSet> reserversByKey = new Long2ObjectOpenHashMap<>();
+  private final SharedKeys reservations = new SharedKeys();
+  private final SharedKeys marks = new SharedKeys();
+  private final MarkIndex markIndex = new MarkIndex();
   private final WaitQueues queues = new WaitQueues();
 
   public WaitQueues getQueues() {
@@ -28,11 +28,36 @@ public final class LockTable {
   }
 
   public int getLockedKeyCount() {
-    return writerByKey.size() + reserversByKey.size();
+    return writerByKey.size() + reservations.getKeyCount();
   }
 
   public boolean isLocked(long key) {
     return writerByKey.containsKey(key) || !getReservers(key).isEmpty();
+  }
+
+  public boolean isLockedByOther(long key, long transactionId) {
+    return countOtherHolders(KeyMode.WRITE, key, transactionId) > 0
+        || countOtherHolders(KeyMode.RESERVATION, key, transactionId) > 0;
+  }
+
+  public int countOtherHolders(KeyMode mode, long key, long transactionId) {
+    LongSet holders = getHolders(mode, key);
+    return holders.size() - (holders.contains(transactionId) ? 1 : 0);
+  }
+
+  /** Returns a set that is valid until the next change, and that the caller must not modify. */
+  public LongSet getHolders(KeyMode mode, long key) {
+    return switch (mode) {
+      case WRITE ->
+          writerByKey.containsKey(key) ? LongSets.singleton(getWriter(key)) : LongSets.EMPTY_SET;
+      case RESERVATION -> getReservers(key);
+      case MARK -> marks.getHolders(key);
+    };
+  }
+
+  /** Returns a superset of the held marks that {@code pattern} matches, and no other held mark. */
+  public long[] expandPattern(long pattern) {
+    return markIndex.expandPattern(pattern);
   }
 
   public boolean isHeldBy(long key, long transactionId) {
@@ -101,9 +126,15 @@ public final class LockTable {
 
   /** Takes reservations, which must be grantable, and returns the keys that were not held yet. */
   long[] reserve(long transactionId, long[] keys) {
-    return LongArraySets.filter(
-        keys,
-        key -> reserversByKey.computeIfAbsent(key, _ -> new LongOpenHashSet(1)).add(transactionId));
+    return LongArraySets.filter(keys, key -> reservations.addHolder(key, transactionId));
+  }
+
+  /** Takes marks, and returns those that were not held yet. */
+  long[] addMarks(long transactionId, long[] requestedMarks) {
+    for (long mark : requestedMarks) {
+      markIndex.addMark(mark);
+    }
+    return LongArraySets.filter(requestedMarks, mark -> marks.addHolder(mark, transactionId));
   }
 
   void release(Participation holder) {
@@ -111,10 +142,11 @@ public final class LockTable {
       writerByKey.remove(key);
     }
     for (long key : holder.reservationKeys()) {
-      LongSet reservers = getReservers(key);
-      reservers.remove(holder.transactionId());
-      if (reservers.isEmpty()) {
-        reserversByKey.remove(key);
+      reservations.removeHolder(key, holder.transactionId());
+    }
+    for (long mark : holder.marks()) {
+      if (marks.removeHolder(mark, holder.transactionId())) {
+        markIndex.removeMark(mark);
       }
     }
   }
@@ -153,9 +185,6 @@ public final class LockTable {
   }
 
   private LongSet getReservers(long key) {
-    // Most resources have no reservable column, and probing an empty table costs a cache miss.
-    return reserversByKey.isEmpty()
-        ? LongSets.EMPTY_SET
-        : reserversByKey.getOrDefault(key, LongSets.EMPTY_SET);
+    return reservations.getHolders(key);
   }
 }

@@ -22,12 +22,17 @@ public final class LongArraySets {
   }
 
   static boolean contains(long[] set, long element) {
-    for (long candidate : set) {
-      if (candidate == element) {
-        return true;
+    return findIndex(set, element) >= 0;
+  }
+
+  /** Returns the index of {@code element}, or -1. */
+  static int findIndex(long[] set, long element) {
+    for (int index = 0; index < set.length; index++) {
+      if (set[index] == element) {
+        return index;
       }
     }
-    return false;
+    return -1;
   }
 
   public static long[] add(long[] set, long element) {

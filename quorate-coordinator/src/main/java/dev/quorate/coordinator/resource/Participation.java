@@ -3,6 +3,8 @@ package dev.quorate.coordinator.resource;
 import static dev.quorate.coordinator.resource.LongArraySets.EMPTY;
 
 import dev.quorate.protocol.wire.UndoOrder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ public sealed interface Participation {
 
   long[] reservationKeys();
 
+  long[] marks();
+
   /** Branches that voted after the rollback. Their barriers are deleted after the undo (R3). */
   long[] endedBranchIds();
 
@@ -28,27 +32,47 @@ public sealed interface Participation {
    *
    * @param firstBranchId the branch that registered it, which a later sync names (R6)
    * @param grantedBranchIds the only branches that can have written
+   * @param grantIndexes the log index of the last grant to each of them. Snapshots omit it, and
+   *     restore 0, so no applied result may depend on it
    */
   record Open(
       long transactionId,
       long[] writeKeys,
       long[] reservationKeys,
+      long[] marks,
       long[] endedBranchIds,
       long firstBranchId,
-      long[] grantedBranchIds)
+      long[] grantedBranchIds,
+      long[] grantIndexes)
       implements Participation {
     static Open register(long transactionId, long branchId) {
-      return new Open(transactionId, EMPTY, EMPTY, EMPTY, branchId, EMPTY);
+      return new Open(transactionId, EMPTY, EMPTY, EMPTY, EMPTY, branchId, EMPTY, EMPTY);
     }
 
-    Open withGrant(long branchId, long[] newWriteKeys, long[] newReservationKeys) {
+    /** Returns whether a branch other than {@code branchId} had a grant after {@code logIndex}. */
+    public boolean hasOtherGrantAfter(long branchId, long logIndex) {
+      return IntStream.range(0, grantedBranchIds.length)
+          .anyMatch(index -> grantedBranchIds[index] != branchId && grantIndexes[index] > logIndex);
+    }
+
+    Open withGrant(
+        long branchId,
+        long logIndex,
+        long[] newWriteKeys,
+        long[] newReservationKeys,
+        long[] newMarks) {
+      long[] newBranchIds = LongArraySets.add(grantedBranchIds, branchId);
+      long[] newGrantIndexes = Arrays.copyOf(grantIndexes, newBranchIds.length);
+      newGrantIndexes[LongArraySets.findIndex(newBranchIds, branchId)] = logIndex;
       return new Open(
           transactionId,
           LongArraySets.join(writeKeys, newWriteKeys),
           LongArraySets.join(reservationKeys, newReservationKeys),
+          LongArraySets.join(marks, newMarks),
           endedBranchIds,
           firstBranchId,
-          LongArraySets.add(grantedBranchIds, branchId));
+          newBranchIds,
+          newGrantIndexes);
     }
 
     Open withEndedBranch(long branchId) {
@@ -56,9 +80,11 @@ public sealed interface Participation {
           transactionId,
           writeKeys,
           reservationKeys,
+          marks,
           LongArraySets.add(endedBranchIds, branchId),
           firstBranchId,
-          grantedBranchIds);
+          grantedBranchIds,
+          grantIndexes);
     }
 
     Pending toPending(boolean isCommitted, int preparedBranchCount, long[] unvotedBranchIds) {
@@ -66,6 +92,7 @@ public sealed interface Participation {
           transactionId,
           writeKeys,
           reservationKeys,
+          marks,
           endedBranchIds,
           isCommitted,
           preparedBranchCount,
@@ -84,6 +111,7 @@ public sealed interface Participation {
       long transactionId,
       long[] writeKeys,
       long[] reservationKeys,
+      long[] marks,
       long[] endedBranchIds,
       boolean isCommitted,
       int preparedBranchCount,
@@ -108,6 +136,7 @@ public sealed interface Participation {
           transactionId,
           writeKeys,
           reservationKeys,
+          marks,
           newEndedIds,
           isCommitted,
           preparedBranchCount,

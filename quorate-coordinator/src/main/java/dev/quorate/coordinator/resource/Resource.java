@@ -19,7 +19,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the phase two that it is owed. This is a deterministic state machine.
  */
 public final class Resource {
-  private static final int MAX_WAITER_COUNT = 50_000;
+  /** It decides applied results, so it is part of the stored format. */
+  public static final int MAX_WAITER_COUNT = 50_000;
 
   private final ResourceName name;
   private final long id;
@@ -36,6 +41,7 @@ public final class Resource {
   private final Long2ObjectOpenHashMap<Open> open = new Long2ObjectOpenHashMap<>(64);
   private final Long2ObjectOpenHashMap<Pending> pending = new Long2ObjectOpenHashMap<>();
   private final LongSortedSet parkedIds = new LongRBTreeSet();
+  private final UndoHistory undoHistory = new UndoHistory();
   private final LongQueue cleanupQueue;
   private final LongQueue barrierCleanupQueue;
 
@@ -43,6 +49,7 @@ public final class Resource {
   private final LongArrayFIFOQueue changedKeys = new LongArrayFIFOQueue();
 
   private ResourceObserver observer = ResourceObserver.NONE;
+  private LongSupplier logIndexSupplier = () -> 0;
   private long nextWaiterId;
 
   public Resource(
@@ -58,21 +65,26 @@ public final class Resource {
     this.observer = observer;
   }
 
+  /** Sets the source of the index of the entry that is being applied. */
+  public void setLogIndexSupplier(LongSupplier logIndexSupplier) {
+    this.logIndexSupplier = logIndexSupplier;
+  }
+
   /**
    * Adds all participations that were read from a snapshot, with their locks. They are in the order
-   * of a hash table, in which filling another one takes quadratic time unless it is sized first.
+   * of a hash table, in which filling another one takes quadratic time unless they are shuffled.
    */
   public void restoreParticipations(List<Participation> participations) {
-    int openCount = (int) participations.stream().filter(Open.class::isInstance).count();
-    open.ensureCapacity(openCount);
-    pending.ensureCapacity(participations.size() - openCount);
-    participations.forEach(this::restoreParticipation);
+    List<Participation> shuffled = new ArrayList<>(participations);
+    Collections.shuffle(shuffled, new SplittableRandom(id));
+    shuffled.forEach(this::restoreParticipation);
   }
 
   private void restoreParticipation(Participation participation) {
     long transactionId = participation.transactionId();
     locks.lock(transactionId, participation.writeKeys());
     locks.reserve(transactionId, participation.reservationKeys());
+    locks.addMarks(transactionId, participation.marks());
     switch (participation) {
       case Open restored -> open.put(transactionId, restored);
       case Pending restored -> putPending(restored);
@@ -212,6 +224,10 @@ public final class Resource {
     return locks;
   }
 
+  public UndoHistory getUndoHistory() {
+    return undoHistory;
+  }
+
   public long getNextWaiterId() {
     return nextWaiterId;
   }
@@ -281,6 +297,11 @@ public final class Resource {
 
   private void release(Participation holder) {
     locks.release(holder);
+    boolean isUndone = holder instanceof Pending settled && !settled.isCommitted();
+    if (isUndone) {
+      undoHistory.recordUndo(holder, logIndexSupplier.getAsLong());
+    }
+    observer.onKeysReleased(this, holder, isUndone);
     markChanged(holder.writeKeys());
     markChanged(holder.reservationKeys());
     for (long branchId : holder.endedBranchIds()) {
@@ -290,12 +311,14 @@ public final class Resource {
 
   private void grant(Open holder, Acquire request) {
     long transactionId = request.transactionId();
+    long[] writeKeys = locks.lock(transactionId, request.writeKeys());
+    long[] reservationKeys = locks.reserve(transactionId, request.reservationKeys());
+    long[] marks = locks.addMarks(transactionId, request.marks());
+    long logIndex = logIndexSupplier.getAsLong();
     open.put(
         transactionId,
-        holder.withGrant(
-            request.branchId(),
-            locks.lock(transactionId, request.writeKeys()),
-            locks.reserve(transactionId, request.reservationKeys())));
+        holder.withGrant(request.branchId(), logIndex, writeKeys, reservationKeys, marks));
+    observer.onKeysGranted(this, transactionId, writeKeys, reservationKeys, marks);
   }
 
   private void endWait(Waiter waiter, WaitResult result) {

@@ -14,6 +14,19 @@ public interface ResourceObserver {
 
   default void onWaitEnded(Resource resource, Waiter waiter, WaitResult result) {}
 
+  /** The transaction now holds these keys and marks, and did not before. */
+  default void onKeysGranted(
+      Resource resource,
+      long transactionId,
+      long[] writeKeys,
+      long[] reservationKeys,
+      long[] marks) {}
+
+  /**
+   * Precedes the grants that the release allows. {@code isUndone} means that rows may have changed.
+   */
+  default void onKeysReleased(Resource resource, Participation holder, boolean isUndone) {}
+
   /** Called once for each command that ends a branch, in log order. */
   default void onBranchEnded() {}
 

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.state;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.coordinator.command.Acquire;
@@ -19,6 +20,7 @@ import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
+import dev.quorate.coordinator.resource.UndoHistory;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.UndoOrder;
@@ -37,9 +39,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupState {
   /** The version of log entries and snapshots that this code writes, and the highest it reads. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final int MAX_RETAINED_RESOLUTION_COUNT = 1_000;
+
+  /** The keys in the undo histories of all resources together, at about 50 bytes each. */
+  private static final int MAX_UNDONE_KEY_COUNT = 100_000;
 
   private final TransactionTable transactions;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectLinkedOpenHashMap<>();
@@ -47,6 +52,9 @@ public final class GroupState {
   private final ArrayDeque<ConflictResolution> conflictResolutions = new ArrayDeque<>();
   private ResourceObserver resourceObserver = ResourceObserver.NONE;
   private DeliveryObserver deliveryObserver = DeliveryObserver.NONE;
+  private long snapshotIndex;
+  private long appliedIndex;
+  private int undoneKeyCount;
 
   /** Creates the state of a group before its first entry. */
   public GroupState(int groupId) {
@@ -65,9 +73,13 @@ public final class GroupState {
     deliveryObserver = delivery;
   }
 
-  /** Applies the commands of the committed entry with {@code term} and {@code timeMs}. */
-  public void apply(long term, long timeMs, CommandBatch commands) {
+  /** Applies the commands of the committed entry at {@code index}. */
+  public void apply(long index, long term, long timeMs, CommandBatch commands) {
     checkFormatVersion("log entry", commands.getFormatVersion());
+    if (appliedIndex == 0) {
+      snapshotIndex = index - 1;
+    }
+    appliedIndex = index;
     transactions.advance(term, timeMs);
     for (String name : commands.getRegisteredResourceNamesList()) {
       Resource resource = prepareResource(new ResourceName(name));
@@ -79,6 +91,15 @@ public final class GroupState {
     }
     applyHomeCommands(commands);
     applyResourceCommands(commands);
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Returns the index of the last entry that this replica knows only from a snapshot, or 0. */
+  public long getSnapshotIndex() {
+    return snapshotIndex;
   }
 
   public TransactionTable getTransactions() {
@@ -117,6 +138,7 @@ public final class GroupState {
 
   void addResource(Resource resource) {
     resource.setObserver(resourceObserver);
+    resource.setLogIndexSupplier(this::getAppliedIndex);
     resources.putIfAbsent(resource.getId(), resource);
   }
 
@@ -186,7 +208,7 @@ public final class GroupState {
 
   private void applyResourceCommands(CommandBatch commands) {
     for (PhaseTwoDone result : commands.getPhaseTwoResultsList()) {
-      getResource(result.getResourceId()).completePhaseTwo(result);
+      completePhaseTwo(result);
     }
     for (ConflictResolution resolution : commands.getConflictResolutionsList()) {
       UndoOrder.Mode mode = requireNonNull(UndoOrder.Mode.forNumber(resolution.getMode()));
@@ -209,6 +231,24 @@ public final class GroupState {
     while (acquires.hasNext()) {
       Acquire acquire = Acquire.readFrom(acquires);
       getResource(acquire.resourceId()).acquire(acquire);
+    }
+  }
+
+  /**
+   * Evicts from the largest undo history, so that one resource's undos do not displace another's.
+   */
+  private void completePhaseTwo(PhaseTwoDone result) {
+    Resource resource = getResource(result.getResourceId());
+    undoneKeyCount -= resource.getUndoHistory().getKeyCount();
+    resource.completePhaseTwo(result);
+    undoneKeyCount += resource.getUndoHistory().getKeyCount();
+    while (undoneKeyCount > MAX_UNDONE_KEY_COUNT) {
+      undoneKeyCount -=
+          resources.values().stream()
+              .map(Resource::getUndoHistory)
+              .max(comparingInt(UndoHistory::getKeyCount))
+              .orElseThrow()
+              .evictOlderHalf();
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.command.WordWriter;
+import dev.quorate.coordinator.format.StoredMarks;
 import dev.quorate.coordinator.format.StoredMember;
 import dev.quorate.coordinator.format.StoredOpenState;
 import dev.quorate.coordinator.format.StoredOutcomeSegment;
@@ -17,6 +18,7 @@ import dev.quorate.coordinator.format.StoredWaiter;
 import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.OutcomeHistory.Segment;
 import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -70,6 +72,8 @@ final class SnapshotRecords {
             .setTransactionId(participation.transactionId())
             .addAllWriteKeys(LongArrayList.wrap(participation.writeKeys()))
             .addAllReservationKeys(LongArrayList.wrap(participation.reservationKeys()))
+            .setMarks(
+                StoredMarks.newBuilder().addAllHashes(LongArrayList.wrap(participation.marks())))
             .addAllEndedBranchIds(LongArrayList.wrap(participation.endedBranchIds()));
     switch (participation) {
       case Participation.Open open ->
@@ -134,15 +138,18 @@ final class SnapshotRecords {
           stored.getTransactionId(),
           writeKeys,
           reservationKeys,
+          decodeMarks(stored),
           endedBranchIds,
           open.getFirstBranchId(),
-          copyElements(open.getGrantedBranchIdsCount(), open::getGrantedBranchIds));
+          copyElements(open.getGrantedBranchIdsCount(), open::getGrantedBranchIds),
+          new long[open.getGrantedBranchIdsCount()]);
     }
     StoredPendingState pending = stored.getPending();
     return new Participation.Pending(
         stored.getTransactionId(),
         writeKeys,
         reservationKeys,
+        decodeMarks(stored),
         endedBranchIds,
         pending.getIsCommitted(),
         pending.getPreparedBranchCount(),
@@ -153,6 +160,14 @@ final class SnapshotRecords {
 
   static Waiter decode(StoredWaiter stored) {
     return new Waiter(stored.getWaiterId(), Acquire.readFrom(new WordReader(stored.getRequest())));
+  }
+
+  private static long[] decodeMarks(StoredParticipation stored) {
+    if (!stored.hasMarks()) {
+      boolean hasGrant = !stored.hasOpen() || stored.getOpen().getGrantedBranchIdsCount() > 0;
+      return hasGrant ? Acquire.UNDECLARED_MARKS : LongArraySets.EMPTY;
+    }
+    return copyElements(stored.getMarks().getHashesCount(), stored.getMarks()::getHashes);
   }
 
   private static Member decode(StoredMember stored) {

@@ -19,6 +19,7 @@ class LargeSnapshotTest {
   private static final int PENDING_COUNT = 1_250_000;
 
   private static final long[] NONE = {};
+  private static final long[] TABLE_MARKS = {-1};
 
   /** Compares CPU times, so that neither the machine's speed nor its load decides. */
   @Test
@@ -44,7 +45,7 @@ class LargeSnapshotTest {
 
   private static Participation createUndo(long transactionId) {
     return new Participation.Pending(
-        transactionId, NONE, NONE, NONE, false, 1, NONE, UndoOrder.Mode.VERIFY, null);
+        transactionId, NONE, NONE, TABLE_MARKS, NONE, false, 1, NONE, UndoOrder.Mode.VERIFY, null);
   }
 
   private static long getThreadCpuNanos() {

@@ -43,7 +43,8 @@ final class RandomLog {
     RandomLog generator = new RandomLog(seed);
     List<CommandBatch> log = new ArrayList<>();
     for (int index = 0; index < entryCount; index++) {
-      CommandBatch.Builder entry = CommandBatch.newBuilder().setFormatVersion(1);
+      CommandBatch.Builder entry =
+          CommandBatch.newBuilder().setFormatVersion(GroupState.FORMAT_VERSION);
       log.add(
           (index == 0
                   ? entry.addRegisteredResourceNames(RESOURCE.value())
@@ -56,7 +57,7 @@ final class RandomLog {
 
   /** Applies one entry of {@code log}. Entries are 100 ms apart. */
   static void apply(GroupState state, List<CommandBatch> log, int index) {
-    state.apply(1, 100L * index, log.get(index));
+    state.apply(index + 1, 1, 100L * index, log.get(index));
   }
 
   private CommandBatch.Builder addCommand(CommandBatch.Builder entry) {
@@ -119,6 +120,9 @@ final class RandomLog {
         branchId,
         LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 0).toArray(),
         LongStream.range(0, KEY_COUNT).filter(key -> modes[(int) key] == 1).toArray(),
+        random.nextInt(4) == 0
+            ? Acquire.UNDECLARED_MARKS
+            : random.longs(random.nextInt(3), -KEY_COUNT, KEY_COUNT).toArray(),
         random.nextInt(5) > 0,
         random.nextInt(3));
   }

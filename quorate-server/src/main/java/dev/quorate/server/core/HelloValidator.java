@@ -13,7 +13,12 @@ public final class HelloValidator {
   /** Returns why the node refuses {@code hello}, if it does. */
   public static Optional<String> findRefusal(Hello hello, NodeConfig config) {
     String clusterId = config.cluster().id();
-    if (hello.getProtocolVersion() != Framing.PROTOCOL_VERSION) {
+    int minVersion =
+        hello.getPurpose() == Hello.Purpose.PEER
+            ? Framing.PROTOCOL_VERSION
+            : Framing.MIN_CLIENT_PROTOCOL_VERSION;
+    if (hello.getProtocolVersion() < minVersion
+        || hello.getProtocolVersion() > Framing.PROTOCOL_VERSION) {
       return Optional.of(
           "The node speaks protocol version %d, not %d"
               .formatted(Framing.PROTOCOL_VERSION, hello.getProtocolVersion()));

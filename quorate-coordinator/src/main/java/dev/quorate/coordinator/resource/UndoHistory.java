@@ -1,0 +1,59 @@
+package dev.quorate.coordinator.resource;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+
+/**
+ * The log index at which an undo last released each write lock and mark of one resource (V5).
+ *
+ * <p>Every replica keeps it, so that a change of leader makes no read stale. It is not in snapshots
+ * and differs between replicas, so no applied result may depend on it.
+ */
+public final class UndoHistory {
+  /** Oldest first. A lock and a mark with equal hashes can only make a read needlessly stale. */
+  private final Long2LongLinkedOpenHashMap logIndexByKey = new Long2LongLinkedOpenHashMap();
+
+  private final MarkIndex markIndex = new MarkIndex();
+  private long floorIndex;
+
+  public int getKeyCount() {
+    return logIndexByKey.size();
+  }
+
+  /** Returns the index of the last evicted undo. The history says nothing about lower positions. */
+  public long getFloorIndex() {
+    return floorIndex;
+  }
+
+  public boolean isKeyUndoneAfter(long key, long position) {
+    return logIndexByKey.get(key) > position;
+  }
+
+  public boolean isPatternUndoneAfter(long pattern, long position) {
+    for (long mark : markIndex.expandPattern(pattern)) {
+      if (isKeyUndoneAfter(mark, position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the number of evicted keys. */
+  public int evictOlderHalf() {
+    int evictedCount = Math.ceilDiv(getKeyCount(), 2);
+    for (int count = 0; count < evictedCount; count++) {
+      markIndex.removeMark(logIndexByKey.firstLongKey());
+      floorIndex = logIndexByKey.removeFirstLong();
+    }
+    return evictedCount;
+  }
+
+  void recordUndo(Participation undone, long logIndex) {
+    for (long key : undone.writeKeys()) {
+      logIndexByKey.putAndMoveToLast(key, logIndex);
+    }
+    for (long mark : undone.marks()) {
+      logIndexByKey.putAndMoveToLast(mark, logIndex);
+      markIndex.addMark(mark);
+    }
+  }
+}
