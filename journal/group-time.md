@@ -32,3 +32,14 @@ a new leader dies within it, time jumps and undecided transactions roll back, wh
 
 A bound counts only if it derives from the term of the last entry or a later one. An isolated replica's older bound may
 have missed a jump.
+
+## One crash after a change of leader
+
+That safe side was too wide. A review killed the new leader of an idle group 0 and 20 ms after a transfer, and time jumped in 20 of 20
+seeds: its first entry carries no bound, and the next heartbeat was 50 ms away.
+
+| Option | Verdict |
+|---|---|
+| A heartbeat as soon as the first sample exists | Shortens the window to a round trip, but leaves it |
+| The voter's clock reading in the vote | Changes the wire format, and misses the follower whose vote came late |
+| **Require a bound from the term of the last command, not of the last entry** | A leader's first entry is empty and starts no timeout. It proposes commands only after a majority has answered, so they carry bounds to that majority |

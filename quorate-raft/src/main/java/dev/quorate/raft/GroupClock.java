@@ -62,8 +62,9 @@ final class GroupClock {
 
   /** Makes this the clock of the leader of {@code term}, after its voters' offsets are merged. */
   void startTerm(long term, RaftLog log) {
-    // An estimate from before the last entry's term may have missed a jump.
-    boolean isContinuous = sourceTerm >= log.getLastPosition().term();
+    // An estimate from before the last command's term may have missed a jump. Later entries start
+    // no timeout, and a leader's first entry arrives before any bound of its clock.
+    boolean isContinuous = sourceTerm >= log.findLastCommandTerm();
     long minimumTimeMs = log.getTimeMs(log.getLastIndex()) + (isContinuous ? 0 : JUMP_MS);
     raiseOffset(term, minimumTimeMs - host.getMonotonicTimeMs());
   }

@@ -85,6 +85,15 @@ final class RaftLog {
     return new LogPosition(getTerm(index), index);
   }
 
+  /** Returns an upper bound of the term of the last command with a payload. */
+  long findLastCommandTerm() {
+    long index = getLastIndex();
+    while (index > getBaseIndex() && getEntry(index).payload().length == 0) {
+      index--;
+    }
+    return getTerm(index);
+  }
+
   LogPosition getLastPosition() {
     return getPosition(getLastIndex());
   }

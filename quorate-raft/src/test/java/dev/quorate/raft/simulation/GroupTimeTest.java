@@ -69,6 +69,22 @@ class GroupTimeTest {
     assertThat(measureOffsetMs(cluster) - offsetMs).isGreaterThan(1L << 31);
   }
 
+  @Property(seed = "5")
+  void timeContinuesIfANewLeaderCrashesAtOnce(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    cluster.commitEntries(1);
+    long offsetMs = measureOffsetMs(cluster);
+
+    cluster.getNode(1).submit(replica -> replica.transferLeadership(2));
+    for (int elapsedMs = 0; !cluster.getNode(2).isLeading(); elapsedMs++) {
+      assertThat(elapsedMs).isLessThan(100);
+      cluster.runFor(1);
+    }
+    cluster.getNode(2).kill();
+
+    assertThat(measureOffsetMs(cluster) - offsetMs).isBetween(0L, 10L);
+  }
+
   private static long measureOffsetMs(SimulatedCluster cluster) {
     return cluster.waitForLeader().getReplica().getTimeMs() - cluster.getScheduler().getNowMs();
   }
