@@ -17,7 +17,19 @@ These options were compared by reasoning; the chosen one is tested on the real f
 | `ctime` of the segments | Nothing, but the node's own writes change it, and a crash leaves the recorded value behind. |
 | **A marker file, new at each start, whose inode and `ctime` are in every batch header, with the segment's inode** | A block-level restore; an in-place overwrite of segments from the same run. |
 
-The cost is a false alarm after `chown -R`, which `docs/storage.md` warns about.
+We first accepted a false alarm after `chown -R` and documented it. That was wrong: Kubernetes changes ownership at every mount, so one
+restart of all nodes left no group with a leader.
+
+| Replacement for `ctime` | Verdict |
+|---|---|
+| Birth time alone | Misses a backup of the running node that overwrites the marker in place |
+| Birth time while it equals the modification time | Detects `cp -r` in place. `cp -a` in place still leaves exactly what a crash and `chmod` leave, so no attribute can tell them apart |
+| Resume if all replicas have the same log | Accepts a restore of the whole cluster, and needs every replica |
+| Rename a file after every batch | Exact, but a `chmod -R` or `cp` of a running node would fail on the vanishing name |
+| **That birth time, and a new marker each second while the log grows** | Chosen. A restore must create the deleted marker, which gives it a new birth time |
+
+The renewal costs two background fsyncs per second. It newly detects `rsync --inplace` of any older backup of the same run. It newly misses
+`cp -a` in place of a backup from the node's last second of writing. Markers of 0.1 recorded the `ctime` of a new file, which is its birth time.
 
 ## Torn tail or damage
 

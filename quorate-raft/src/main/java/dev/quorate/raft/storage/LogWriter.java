@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,11 @@ final class LogWriter implements Closeable {
   /** The memory of a submission besides its records, so that tiny ones are bounded too. */
   private static final int SUBMISSION_OVERHEAD_BYTES = 512;
 
+  /** A backup that is older than this names a marker that no longer exists. */
+  private static final long MARKER_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final SegmentWriter segmentWriter;
+  private final MarkerRenewal markers;
   private final SegmentPool pool;
   private final LogRetention retention;
   private final Lifecycle lifecycle;
@@ -51,12 +56,14 @@ final class LogWriter implements Closeable {
   LogWriter(
       SegmentWriter segmentWriter,
       LogState state,
+      MarkerRenewal markers,
       SegmentPool pool,
       LogRetention retention,
       Lifecycle lifecycle,
       long maxPendingBytes) {
     this.segmentWriter = segmentWriter;
     this.state = state;
+    this.markers = markers;
     this.pool = pool;
     this.retention = retention;
     this.lifecycle = lifecycle;
@@ -164,6 +171,7 @@ final class LogWriter implements Closeable {
   }
 
   private void runLoop() {
+    long renewalTimeNs = System.nanoTime();
     while (!threadStopping && !lifecycle.isStopped()) {
       if (queue.isEmpty()) {
         LockSupport.park(this);
@@ -171,6 +179,10 @@ final class LogWriter implements Closeable {
         long startTimeNs = System.nanoTime();
         runStep();
         writeTimeNs.addAndGet(System.nanoTime() - startTimeNs);
+        if (startTimeNs - renewalTimeNs >= 0) {
+          renewalTimeNs = startTimeNs + MARKER_LIFETIME_NS;
+          markers.startRenewal();
+        }
       }
     }
   }
@@ -203,8 +215,10 @@ final class LogWriter implements Closeable {
   }
 
   private BatchHeader writeBatch(long firstSegment, boolean sealed) throws IOException {
-    state = new LogState(state.logId(), state.marker(), firstSegment, unknownGroupReason);
+    state =
+        new LogState(state.logId(), markers.getNewestMarker(), firstSegment, unknownGroupReason);
     BatchHeader header = segmentWriter.writeBatch(buffers, state, sealed);
+    markers.handleRecorded(state.marker());
     batchCount.incrementAndGet();
     writtenBytes.addAndGet(header.getEndOffset() - header.offset());
     return header;
@@ -217,6 +231,7 @@ final class LogWriter implements Closeable {
       retention.addSealedSegment(currentSegment, sizeBytes);
       currentSegment = segmentWriter.getSegment().number();
       pool.prepareSuccessor(segmentWriter.getSegment());
+      markers.startRenewal();
     }
     retention.updateLogBytes(segmentWriter.getOffset());
     // A full log seals no segment for long, and a replica may have had to ignore the last request.

@@ -8,8 +8,9 @@ import java.io.IOException;
  * An empty file whose identity every batch header records, to detect a restored copy.
  *
  * <p>The node never modifies a marker, so a changed identity means that another program wrote it.
- * Each start creates a marker with a new name, so a restore that skips unchanged files must still
- * recreate it, and a log that is restored alone names a marker that no longer exists.
+ * Each start and each {@link MarkerRenewal} creates a marker with a new name, so a restore that
+ * skips unchanged files must still recreate it, and a log that is restored alone names a marker
+ * that no longer exists.
  */
 record Marker(long number, FileIdentity identity) {
   /** Creates a durable marker that is newer than {@code previousNumber} and all existing ones. */

@@ -40,9 +40,18 @@ record OpenStorage(
     SegmentPool pool = new SegmentPool(segments, settings, new TaskQueue(background, lifecycle));
     LogRetention retention = createRetention(segments, log, settings, pool);
     SegmentWriter segmentWriter = new SegmentWriter(segments, log.segmentNumber(), log.offset());
+    MarkerRenewal markers =
+        new MarkerRenewal(
+            directory.getMarkerFiles(), log.state().marker(), new TaskQueue(background, lifecycle));
     LogWriter writer =
         new LogWriter(
-            segmentWriter, log.state(), pool, retention, lifecycle, settings.maxPendingBytes());
+            segmentWriter,
+            log.state(),
+            markers,
+            pool,
+            retention,
+            lifecycle,
+            settings.maxPendingBytes());
     retention.releaseSegments(log.state().firstSegment());
     retention.updateLogBytes(log.offset());
     retention.requestSnapshots();

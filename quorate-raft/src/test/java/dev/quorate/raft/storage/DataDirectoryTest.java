@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -161,6 +162,46 @@ class DataDirectoryTest {
     assertThat(readRecoveryReason()).contains(RecoveryReason.RESTORED_COPY);
   }
 
+  /** Kubernetes does this at each mount of a volume with {@code fsGroup}. */
+  @Test
+  void changedPermissionsAreNotARestore() throws IOException {
+    appendEntry(1);
+    waitUntilChangeTimeAdvances();
+    appendEntry(2);
+    waitUntilChangeTimeAdvances();
+
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxrwx---"));
+      }
+    }
+
+    assertThat(readRecoveryReason()).isEmpty();
+  }
+
+  /** With the times preserved, overwriting a marker in place looks like {@code chmod}. */
+  @Test
+  void backupOfRunningNodeRestoredWithItsTimesIsDetected() throws Exception {
+    NumberedFiles markers = new DataDirectory(disk, directory).getMarkerFiles();
+    Path backup = temporaryDirectory.resolve("backup");
+    try (TestNode node = openNode()) {
+      GroupStorage group = node.channel.openGroup(0);
+      node.runUntilIdle();
+      copyWithTimes(directory, backup);
+      long savedMarkerNumber = markers.findLastNumber();
+      for (int index = 1; index <= 100; index++) {
+        group.appendEntry(createEntry(index, 1, 10));
+        node.runUntilIdle();
+      }
+      assertThat(markers.listNumbers()).doesNotContain(savedMarkerNumber);
+    }
+    waitUntilChangeTimeAdvances();
+
+    copyWithTimes(backup, directory);
+
+    assertThat(readRecoveryReason()).isPresent();
+  }
+
   @Test
   void logRestoredAloneIsDetected() throws IOException {
     appendEntry(1);
@@ -199,6 +240,11 @@ class DataDirectoryTest {
     }
 
     assertThat(readRecoveryReason()).contains(RecoveryReason.DAMAGED_LOG);
+  }
+
+  private static void copyWithTimes(Path source, Path target) throws Exception {
+    assertThat(new ProcessBuilder("cp", "-a", source + "/.", target.toString()).start().waitFor())
+        .isZero();
   }
 
   /** Copies like {@code cp -r}: existing files keep their inodes. */

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
@@ -83,8 +84,17 @@ public final class FileSystemDisk implements Disk {
   @Override
   public FileIdentity getFileIdentity(Path file) throws IOException {
     long inode = (Long) Files.getAttribute(file, "unix:ino");
-    FileTime changeTime = (FileTime) Files.getAttribute(file, "unix:ctime");
+    // Where the JDK has no birth time it reports the modification time, for the directory too.
+    boolean useBirthTime =
+        isUnmodified(file) && !isUnmodified(file.toAbsolutePath().resolveSibling(""));
+    FileTime changeTime =
+        (FileTime) Files.getAttribute(file, useBirthTime ? "creationTime" : "unix:ctime");
     return new FileIdentity(inode, changeTime.to(TimeUnit.NANOSECONDS));
+  }
+
+  private static boolean isUnmodified(Path path) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    return attributes.creationTime().equals(attributes.lastModifiedTime());
   }
 
   @Override
