@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import java.security.Security;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -32,6 +33,9 @@ public final class QuorateCommand {
   private QuorateCommand() {}
 
   public static void main(String[] arguments) {
+    // The defaults of 30 and 10 s would outlast the restart of a node under a new address.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     System.exit(createCommandLine().execute(arguments));
   }
 

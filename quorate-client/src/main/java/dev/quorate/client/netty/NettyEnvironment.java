@@ -81,13 +81,16 @@ final class NettyEnvironment implements ClientEnvironment {
     NettyConnection connection = new NettyConnection(this, address, hello, credentials, listener);
     String host = address.host();
     boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-    // A name lookup blocks, so it must not run on the loop.
-    (isLiteral ? this : resolver)
-        .execute(
-            () -> {
-              InetSocketAddress resolved = new InetSocketAddress(host, address.port());
-              execute(() -> connection.open(bootstrap, resolved));
-            });
+    if (isLiteral) {
+      execute(() -> connection.open(bootstrap, new InetSocketAddress(host, address.port())));
+    } else {
+      // A name lookup blocks, so it must not run on the loop.
+      resolver.execute(
+          () -> {
+            InetSocketAddress resolved = HostResolver.resolveAddress(address, getTimeNanos());
+            execute(() -> connection.open(bootstrap, resolved));
+          });
+    }
     return connection;
   }
 
