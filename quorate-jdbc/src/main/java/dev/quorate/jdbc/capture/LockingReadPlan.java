@@ -21,6 +21,14 @@ public final class LockingReadPlan implements Plan {
     this.hasRowLocks = hasRowLocks;
   }
 
+  public LockingRead getStatement() {
+    return statement;
+  }
+
+  List<RowSelector> getSelectors() {
+    return selectors;
+  }
+
   /** Returns the query to send instead, if the database does not accept a locking clause. */
   public Optional<SqlFragment> getReplacementQuery() {
     return hasRowLocks ? Optional.empty() : Optional.of(statement.query());
@@ -63,7 +71,7 @@ public final class LockingReadPlan implements Plan {
     }
   }
 
-  private List<Tuple> queryRows(Capture capture, RowSelector selector, Parameters parameters)
+  List<Tuple> queryRows(Capture capture, RowSelector selector, Parameters parameters)
       throws SQLException {
     String lockingClause = hasRowLocks ? " " + statement.lockingClause().text() : "";
     return selector.queryRows(

@@ -54,6 +54,22 @@ final class RowSelector {
     }
   }
 
+  /** Returns a selector that queries with {@code predicate} instead of the statement's. */
+  RowSelector replacePredicate(SqlFragment predicate) {
+    RowSelection replaced =
+        new RowSelection(
+            selection.prefix(),
+            selection.sources(),
+            selection.tables(),
+            selection.isJoin(),
+            predicate,
+            selection.equalities(),
+            selection.predicateNames(),
+            selection.orderClause(),
+            selection.limitClause());
+    return new RowSelector(table, reference, replaced, selectList);
+  }
+
   Table getTable() {
     return table;
   }

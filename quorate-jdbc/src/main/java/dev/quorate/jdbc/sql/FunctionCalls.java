@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,21 @@ public record FunctionCalls(
         RelationScanner.findRelations(tokens),
         tokens.containsMatch(index -> tokens.isKeyword(index, "DEFAULT")),
         sessionUse);
+  }
+
+  /** Returns whether the statement takes an advisory lock that lasts as long as its transaction. */
+  public boolean takesTransactionLock() {
+    return hasCall(name -> name.contains("advisory_xact_lock"));
+  }
+
+  /** Returns whether the statement changes what {@code currval} returns. */
+  public boolean advancesSequence() {
+    return hasCall("nextval"::equals);
+  }
+
+  private boolean hasCall(Predicate<String> test) {
+    return !calls.isEmpty()
+        && calls.stream().anyMatch(call -> test.test(call.name.text().toLowerCase(Locale.ROOT)));
   }
 
   /** Returns whether the word before a parenthesis belongs to the grammar. */

@@ -34,10 +34,25 @@ public sealed interface ParsedStatement {
    *
    * @param query the statement without its locking clause
    * @param selectList what ORDER BY may refer to, if the query limits its rows; otherwise empty
+   * @param head the statement up to its WHERE clause
+   * @param tail the clauses between the predicate and the limit of {@code selection}
    */
   record LockingRead(
-      SqlFragment query, SqlFragment selectList, RowSelection selection, SqlFragment lockingClause)
+      SqlFragment query,
+      SqlFragment selectList,
+      RowSelection selection,
+      SqlFragment lockingClause,
+      SqlFragment head,
+      SqlFragment tail,
+      WaitPolicy waitPolicy)
       implements ParsedStatement {}
+
+  /** What a locking read does about a row that another transaction has locked. */
+  enum WaitPolicy {
+    WAIT,
+    NOWAIT,
+    SKIP_LOCKED
+  }
 
   /**
    * An UPDATE or a DELETE.

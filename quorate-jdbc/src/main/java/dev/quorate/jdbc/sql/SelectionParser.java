@@ -9,6 +9,7 @@ import dev.quorate.jdbc.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.sql.ParsedStatement.WaitPolicy;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +65,22 @@ final class SelectionParser {
         tokens.slice(0, lockIndex).toFragment(),
         tokens.slice(verbIndex + 1, isLimited ? fromIndex : 0).toFragment(),
         selection,
-        tokens.slice(lockIndex, lockEnd).toFragment());
+        tokens.slice(lockIndex, lockEnd).toFragment(),
+        tokens.slice(0, Math.min(sourcesEnd, groupIndex)).toFragment(),
+        tokens
+            .slice(predicateEnd, isLimited ? Math.min(limitIndex, lockIndex) : lockIndex)
+            .toFragment(),
+        findWaitPolicy(tokens.slice(lockIndex, lockEnd)));
+  }
+
+  private static WaitPolicy findWaitPolicy(Tokens clause) {
+    if (clause.containsMatch(
+        index -> clause.isKeyword(index, "SKIP") && clause.isKeyword(index + 1, "LOCKED"))) {
+      return WaitPolicy.SKIP_LOCKED;
+    }
+    return clause.containsMatch(index -> clause.isKeyword(index, "NOWAIT"))
+        ? WaitPolicy.NOWAIT
+        : WaitPolicy.WAIT;
   }
 
   ParsedStatement parseUpdate() throws SQLException {
