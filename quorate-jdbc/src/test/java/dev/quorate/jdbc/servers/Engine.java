@@ -9,8 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * A database product with a driver. MySQL, which Debian does not package, is tested only with
- * {@code -Dquorate.test.mysql=true}.
+ * A database product with a driver. {@code -Dquorate.test.mysql=false} omits MySQL, which Debian
+ * does not package.
  */
 public enum Engine {
   SQLITE(null, "sqlite"),
@@ -32,7 +32,9 @@ public enum Engine {
 
   public static Stream<Engine> listAll() {
     return Stream.of(values())
-        .filter(engine -> !engine.isMysql() || Boolean.getBoolean("quorate.test.mysql"));
+        .filter(
+            engine ->
+                !engine.isMysql() || !"false".equals(System.getProperty("quorate.test.mysql")));
   }
 
   public static Stream<Engine> listServers() {
