@@ -159,8 +159,9 @@ public record DataSourceOptions(
     }
 
     /**
-     * Sets the time after which the database ends an idle transaction, so that a paused instance
-     * cannot block phase two; 10 s by default. SQLite has no such timeout.
+     * Sets the time after which the database ends an idle transaction of phase two, so that a
+     * paused instance cannot block the others; 10 s by default. That of a branch is the remaining
+     * time of its global transaction. SQLite has no such timeout.
      */
     public Builder setIdleTransactionTimeout(Duration timeout) {
       idleTransactionTimeout = timeout;

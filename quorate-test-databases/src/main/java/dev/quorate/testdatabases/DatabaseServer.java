@@ -49,13 +49,15 @@ public final class DatabaseServer implements AutoCloseable {
   private final Path directory;
   private final Path logFile;
   private final Watchdog watchdog;
-  private final String password = UUID.randomUUID().toString();
+  private final String password;
   private volatile int port;
   private volatile @Nullable Process process;
 
-  private DatabaseServer(DatabaseProduct product) throws IOException {
+  private DatabaseServer(DatabaseProduct product, ServerCommands commands, String password)
+      throws IOException {
     this.product = product;
-    commands = Installations.findCommands(product);
+    this.commands = commands;
+    this.password = password;
     directory = Files.createTempDirectory("quorate-database-");
     logFile = directory.resolve("server.log");
     watchdog = new Watchdog(directory, commands.getStopSignal());
@@ -64,7 +66,24 @@ public final class DatabaseServer implements AutoCloseable {
   /** Initializes a server and returns once it accepts connections. */
   public static DatabaseServer start(DatabaseProduct product)
       throws IOException, InterruptedException {
-    DatabaseServer server = new DatabaseServer(product);
+    return startServer(
+        new DatabaseServer(
+            product, Installations.findCommands(product), UUID.randomUUID().toString()));
+  }
+
+  /**
+   * Starts PgBouncer for the system database of this PostgreSQL server. The transactions of all its
+   * clients share one session, whose search path is {@code schema}.
+   */
+  public DatabaseServer startPgbouncer(String schema) throws IOException, InterruptedException {
+    Path binary = Installations.findBinary("pgbouncer", "pgbouncer");
+    return startServer(
+        new DatabaseServer(
+            product, new PgbouncerCommands(binary, commands, port, schema), password));
+  }
+
+  private static DatabaseServer startServer(DatabaseServer server)
+      throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "quorate-database-shutdown"));
     try {
       server.initialize();

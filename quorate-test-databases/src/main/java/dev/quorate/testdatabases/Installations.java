@@ -31,7 +31,10 @@ final class Installations {
           case MARIADB -> "mariadbd";
           case MYSQL -> "mysqld";
         };
-    String productName = product.name().toLowerCase(Locale.ROOT);
+    return findBinary(product.name().toLowerCase(Locale.ROOT), binaryName);
+  }
+
+  static Path findBinary(String productName, String binaryName) throws IOException {
     List<Path> directories = listSearchDirectories(productName);
     for (Path directory : directories) {
       Path binary = directory.resolve(binaryName);

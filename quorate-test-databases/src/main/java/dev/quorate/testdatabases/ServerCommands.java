@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The command lines and URLs of one {@link DatabaseProduct}. */
-sealed interface ServerCommands permits PostgresqlCommands, MysqlCommands {
+sealed interface ServerCommands permits PostgresqlCommands, MysqlCommands, PgbouncerCommands {
   String USER = "quorate";
 
   /**
@@ -15,7 +15,7 @@ sealed interface ServerCommands permits PostgresqlCommands, MysqlCommands {
   List<String> prepareInitialization(Path directory, String password) throws IOException;
 
   /** Returns the command that runs the server in the foreground, with durable commits. */
-  List<String> getServerCommand(Path directory, int port);
+  List<String> getServerCommand(Path directory, int port) throws IOException;
 
   /** Returns the signal that ends the server at once without leaking kernel resources. */
   String getStopSignal();

@@ -47,6 +47,7 @@ public final class Capture implements SessionSupplier {
   private final Schema schema;
   private final @Nullable BranchState branch;
   private final LockSet locks = new LockSet();
+  private final List<Change> changes = new ArrayList<>();
   private @Nullable PendingCredits pendingCredits;
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
@@ -76,6 +77,11 @@ public final class Capture implements SessionSupplier {
   /** Returns the global locks that the attempt needs. The caller confirms them afterwards. */
   public LockSet getLocks() {
     return locks;
+  }
+
+  /** Returns the attempt's changes in order, also without a branch. */
+  public List<Change> getChanges() {
+    return changes;
   }
 
   /** Returns whether a write has succeeded, so that a failure leaves the attempt half applied. */
@@ -178,6 +184,7 @@ public final class Capture implements SessionSupplier {
   }
 
   void addChange(Change change) {
+    changes.add(change);
     if (branch != null) {
       if (statementChanges == null) {
         statementChanges = new ArrayList<>();

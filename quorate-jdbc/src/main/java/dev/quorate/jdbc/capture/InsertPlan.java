@@ -213,11 +213,10 @@ final class InsertPlan implements Plan.Write {
       Capture capture, SqlBuilder sql, InsertRow row, Parameters parameters) throws SQLException {
     Session session = capture.getSession();
     WriteResult inserted =
-        session.executeStatement(
+        session.executeWithGeneratedKeys(
             sql,
-            true,
             insert -> {
-              int updateCount = insert.executeUpdate();
+              int updateCount = insert.getUpdateCount();
               capture.markWritten();
               return new WriteResult(updateCount, BufferedRows.readAll(insert.getGeneratedKeys()));
             });

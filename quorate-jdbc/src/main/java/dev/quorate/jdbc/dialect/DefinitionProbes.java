@@ -2,7 +2,9 @@ package dev.quorate.jdbc.dialect;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects DDL on a database whose writes cannot return a {@linkplain
@@ -22,6 +24,12 @@ public interface DefinitionProbes {
   /** Creates or replaces the connection's probe with the number {@code probeNumber}. */
   void prepareProbe(Connection connection, int probeNumber, TableName table) throws SQLException;
 
+  /** Lets any statement {@code sql} run wherever the probe with {@code probeNumber} would. */
+  void prepareStatement(Connection connection, int probeNumber, String sql) throws SQLException;
+
+  /** Returns a statement that sets the session's idle timeout; null restores the pool's value. */
+  String formatIdleTimeout(@Nullable Duration timeout);
+
   void runChecks(SqlExecutor executor, Checks checks) throws SQLException;
 
   /**
@@ -29,8 +37,8 @@ public interface DefinitionProbes {
    */
   boolean canBeginTransaction(int probeNumber);
 
-  /** Returns a statement that leaves autocommit mode and runs a probe. */
-  String formatBegin(int probeNumber);
+  /** Returns a statement that leaves autocommit mode and runs {@code checks}. */
+  String formatBegin(Checks checks);
 
   /** Follows a failure of that statement, and returns whether the driver should begin instead. */
   boolean recordBeginFailure(SQLException failure);

@@ -179,20 +179,32 @@ public interface Dialect {
   Optional<String> findDurabilityRisk(Connection connection) throws SQLException;
 
   /**
-   * Makes the server end a transaction that is idle for {@code idleTransactionTimeout}. Called once
-   * per physical connection, in autocommit mode.
+   * Returns a statement that makes the server end the open transaction, and no later one, once it
+   * has been idle for as many milliseconds as its parameter says. The driver must be able to send
+   * it ahead of another statement. Null if the database has none.
    */
-  void initializeSession(Connection connection, Duration idleTransactionTimeout)
-      throws SQLException;
+  default @Nullable String getLocalIdleTimeoutSql() {
+    return null;
+  }
 
   /**
-   * Sets READ COMMITTED and a lock timeout on the connection that phase two retains. Called in
-   * autocommit mode.
+   * Returns the statements that begin a transaction of phase two under READ COMMITTED and a lock
+   * timeout; none if {@link #configurePhaseTwoSession} sets those.
+   */
+  default List<String> listPhaseTwoBeginStatements(Duration lockTimeout) {
+    return List.of();
+  }
+
+  /**
+   * Applies those settings of phase two that cannot be local to a transaction. Called in autocommit
+   * mode.
    *
    * @return the action that restores the settings before the connection returns to its pool
    */
-  SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
-      throws SQLException;
+  default SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
+      throws SQLException {
+    return () -> {};
+  }
 
   /** Returns how to take the write lock of a database that has only one. */
   default Optional<SingleWriter> getSingleWriter() {

@@ -122,7 +122,7 @@ public final class PhaseTwoSession implements AutoCloseable {
 
   private static RetainedSession retainSession(SessionSource sessions) throws SQLException {
     Session session = sessions.openSession();
-    session.expectManyTransactions();
+    session.configureForPhaseTwo(LOCK_TIMEOUT);
     try {
       return new RetainedSession(
           session,

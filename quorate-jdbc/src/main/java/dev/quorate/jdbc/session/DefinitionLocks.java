@@ -111,19 +111,21 @@ public final class DefinitionLocks {
       return;
     }
     try {
-      session.beginWithSql(probes.formatBegin(probe.number));
+      session.getIdleTimeout().scheduleSetting();
+      session.beginWithSql(probes.formatBegin(createChecks(probe)));
       verifiedTables.add(table);
     } catch (SQLException failure) {
       if (!probes.recordBeginFailure(failure)) {
         throw failure;
       }
-      probe.signature = null;
+      recordCheckFailure(probe);
       session.getWrittenTables().ensureProbe(table);
     }
   }
 
   /** Follows a rollback to a savepoint, which can release locks. */
   public void clearLocks() {
+    session.getIdleTimeout().recordPartialRollback();
     verifiedTables.clear();
     readTables.clear();
     endStatement();
@@ -217,17 +219,26 @@ public final class DefinitionLocks {
     for (int attemptCount = 0; attemptCount < MAX_PROBE_ATTEMPT_COUNT; attemptCount++) {
       Probe probe = session.getWrittenTables().getCurrentProbe(check.table, check.outsideReader);
       try {
-        T result = sender.sendChecks(new Checks(List.of(probe.number), List.of()));
+        T result = sender.sendChecks(createChecks(probe));
         verifiedTables.add(check.table);
         return result;
       } catch (SQLException failure) {
         if (!probes.isCheckFailure(failure)) {
           throw failure;
         }
-        probe.signature = null;
+        recordCheckFailure(probe);
       }
     }
     throw new StaleSchemaException(check.table.name());
+  }
+
+  private Checks createChecks(Probe probe) throws SQLException {
+    return session.getIdleTimeout().addSetting(new Checks(List.of(probe.number), List.of()));
+  }
+
+  private void recordCheckFailure(Probe probe) throws SQLException {
+    probe.signature = null;
+    session.getIdleTimeout().recordCheckFailure();
   }
 
   private ScheduledCheck takeScheduledCheck() {

@@ -26,6 +26,14 @@ final class PreparedProbes {
     }
   }
 
+  private static final int FIRST_TABLE_NUMBER = 2;
+
+  /**
+   * Numbered like probes, so that whatever runs probes can run them. Their signature is their SQL.
+   */
+  private final Probe timeoutReset = new Probe(0);
+
+  private final Probe timeoutSetting = new Probe(1);
   private final Map<TableName, Probe> probes = new HashMap<>();
 
   private PreparedProbes() {}
@@ -35,6 +43,14 @@ final class PreparedProbes {
   }
 
   Probe getProbe(TableName table) {
-    return probes.computeIfAbsent(table, absent -> new Probe(probes.size()));
+    return probes.computeIfAbsent(table, absent -> new Probe(FIRST_TABLE_NUMBER + probes.size()));
+  }
+
+  Probe getTimeoutSetting() {
+    return timeoutSetting;
+  }
+
+  Probe getTimeoutReset() {
+    return timeoutReset;
   }
 }

@@ -11,10 +11,9 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,16 +34,18 @@ public final class Session implements SqlExecutor, AutoCloseable {
     T readResult(ResultSet rows) throws SQLException;
   }
 
-  /** Executes a statement whose parameters are bound. */
+  /** Reads the results of an executed statement, and closes those that it opens. */
   @FunctionalInterface
-  public interface StatementAction<T extends @Nullable Object> {
-    T runStatement(PreparedStatement statement) throws SQLException;
+  public interface StatementReader<T extends @Nullable Object> {
+    T readResults(Statement statement) throws SQLException;
   }
 
   private final Connection connection;
   private final Dialect dialect;
   private final @Nullable SingleWriter singleWriter;
-  private final @Nullable StatementCache statementCache;
+  private final StatementSender sender;
+  private final IdleTimeout idleTimeout;
+  private final Duration phaseTwoIdleTimeout;
   private final WrittenTables writtenTables;
   private final DefinitionLocks definitionLocks;
   private final boolean isPoolAutoCommit;
@@ -55,16 +56,24 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private boolean hasBegunWithSql;
 
   private State state = State.IDLE;
-  private int queryTimeoutSeconds;
-  private @Nullable SqlBuilder deferredWrite;
-  private volatile @Nullable Statement activeStatement;
 
-  Session(Connection connection, Dialect dialect, @Nullable StatementCache statementCache)
+  /** Unless empty, they begin each transaction while the driver stays in autocommit mode. */
+  private List<String> beginStatements = List.of();
+
+  private @Nullable SqlBuilder deferredWrite;
+
+  Session(
+      Connection connection,
+      Dialect dialect,
+      @Nullable StatementCache statementCache,
+      Duration phaseTwoIdleTimeout)
       throws SQLException {
     this.connection = connection;
     this.dialect = dialect;
     this.singleWriter = dialect.getSingleWriter().orElse(null);
-    this.statementCache = statementCache;
+    this.phaseTwoIdleTimeout = phaseTwoIdleTimeout;
+    idleTimeout = new IdleTimeout(this, dialect);
+    sender = new StatementSender(connection, statementCache, idleTimeout);
     writtenTables = new WrittenTables(this, dialect);
     definitionLocks = new DefinitionLocks(this, dialect.getDefinitionProbes());
     isPoolAutoCommit = connection.getAutoCommit();
@@ -87,9 +96,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
 
   /** Returns the connection, in autocommit mode unless a transaction is open. */
   public Connection getConnection() throws SQLException {
-    if (state == State.IDLE) {
-      setAutoCommit(true);
-    }
+    restoreIdleMode();
+    sender.sendLeadingStatements();
     return connection;
   }
 
@@ -106,9 +114,24 @@ public final class Session implements SqlExecutor, AutoCloseable {
     return state == State.WRITING;
   }
 
-  /** Stays out of autocommit mode between transactions, which saves MySQL a round trip in each. */
-  public void expectManyTransactions() {
-    commitsByAutoCommit = false;
+  /** Gives each write transaction the settings of phase two that can be local to it. */
+  public void configureForPhaseTwo(Duration lockTimeout) {
+    commitsByAutoCommit = false; // That saves MySQL a round trip in each transaction.
+    beginStatements = dialect.listPhaseTwoBeginStatements(lockTimeout);
+    setIdleTimeout(phaseTwoIdleTimeout);
+  }
+
+  /** Lets the server end write transactions that are idle for {@code timeout}; null for never. */
+  public void setIdleTimeout(@Nullable Duration timeout) {
+    idleTimeout.setTimeout(timeout);
+  }
+
+  IdleTimeout getIdleTimeout() {
+    return idleTimeout;
+  }
+
+  PreparedProbes getPreparedProbes() throws SQLException {
+    return PreparedProbes.forConnection(connection.unwrap(Connection.class));
   }
 
   boolean commitsByAutoCommit() {
@@ -136,7 +159,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
   public void beginRead() throws SQLException {
     if (state == State.IDLE) {
       if (singleWriter == null) {
-        setAutoCommit(false);
+        setAutoCommit(!beginStatements.isEmpty());
+        beginStatements.forEach(sql -> sender.addLeadingStatement(new SqlBuilder(sql)));
       } else {
         executeUpdate(new SqlBuilder("BEGIN"));
       }
@@ -154,9 +178,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
     if (singleWriter == null || state == State.WRITING) {
       beginRead();
       state = State.WRITING;
+      idleTimeout.scheduleSetting();
       return true;
     }
-    acquireWriterPermit(singleWriter, timeout);
+    singleWriter.acquirePermit(timeout);
     try {
       executeUpdate(
           new SqlBuilder(
@@ -214,6 +239,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
       // Restoring the pool's mode commits, which saves MySQL a round trip.
       setAutoCommit(true);
     } else {
+      setAutoCommit(false);
       connection.commit();
     }
     endTransaction();
@@ -244,29 +270,34 @@ public final class Session implements SqlExecutor, AutoCloseable {
 
   /** Applies to the statements that follow; 0 means no timeout. */
   public void setQueryTimeout(int seconds) {
-    queryTimeoutSeconds = seconds;
+    sender.setQueryTimeout(seconds);
   }
 
   @Override
   public boolean hasQueryTimeout() {
-    return queryTimeoutSeconds > 0;
+    return sender.hasQueryTimeout();
   }
 
   /** Publishes the statement that {@link #cancelStatement} cancels. */
   public void setActiveStatement(@Nullable Statement statement) {
-    activeStatement = statement;
+    sender.setActiveStatement(statement);
   }
 
   /** May be called by any thread. */
   public void cancelStatement() throws SQLException {
-    Statement statement = activeStatement;
-    if (statement != null) {
-      statement.cancel();
-    }
+    sender.cancelStatement();
   }
 
   public long executeUpdate(SqlBuilder sql) throws SQLException {
-    return executeStatement(sql, false, PreparedStatement::executeUpdate);
+    return executeStatement(sql, StatementSender.Kind.UPDATE, Statement::getUpdateCount);
+  }
+
+  /**
+   * Runs a write, and passes its statement to {@code reader} for the count and the generated keys.
+   */
+  public <T> T executeWithGeneratedKeys(SqlBuilder sql, StatementReader<T> reader)
+      throws SQLException {
+    return executeStatement(sql, StatementSender.Kind.UPDATE_WITH_KEYS, reader);
   }
 
   /** Runs a statement that returns rows and may write. */
@@ -289,10 +320,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
       throws SQLException {
     return executeStatement(
         sql,
-        false,
+        StatementSender.Kind.QUERY,
         statement -> {
-          // Connector/J's executeQuery rejects a write with RETURNING.
-          statement.execute();
           for (int index = 0; index < resultIndex; index++) {
             statement.getMoreResults();
           }
@@ -304,68 +333,38 @@ public final class Session implements SqlExecutor, AutoCloseable {
 
   @Override
   public boolean executeSql(String sql, String... parameters) throws SQLException {
-    if (parameters.length > 0) {
-      SqlBuilder bound = new SqlBuilder(sql);
-      for (String parameter : parameters) {
-        bound.addBinding((statement, index) -> statement.setString(index, parameter));
-      }
-      return executeStatement(
-          bound, false, statement -> hasLastRow(statement, statement.execute()));
+    if (parameters.length == 0 && dialect.getDefinitionProbes() != null) {
+      restoreIdleMode();
+      return sender.executeText(sql); // MySQL cannot prepare PREPARE or EXECUTE.
     }
-    // MySQL cannot prepare PREPARE or EXECUTE.
-    try (Statement statement = getConnection().createStatement()) {
-      statement.setQueryTimeout(queryTimeoutSeconds);
-      activeStatement = statement;
-      return hasLastRow(statement, statement.execute(sql));
-    } finally {
-      activeStatement = null;
+    SqlBuilder bound = new SqlBuilder(sql);
+    for (String parameter : parameters) {
+      bound.addBinding((statement, index) -> statement.setString(index, parameter));
     }
-  }
-
-  /** Runs {@code action}, which must close the results that it opens. */
-  public <T extends @Nullable Object> T executeStatement(
-      SqlBuilder sql, boolean returnsGeneratedKeys, StatementAction<T> action) throws SQLException {
-    definitionLocks.runScheduledCheck();
-    String text = sql.getText();
-    boolean isReusable = !returnsGeneratedKeys && queryTimeoutSeconds == 0;
-    PreparedStatement statement =
-        returnsGeneratedKeys
-            ? getConnection().prepareStatement(text, Statement.RETURN_GENERATED_KEYS)
-            : prepareStatement(text);
-    boolean hasSucceeded = false;
-    try {
-      if (queryTimeoutSeconds > 0) {
-        statement.setQueryTimeout(queryTimeoutSeconds);
-      }
-      sql.bindAll(statement);
-      activeStatement = statement;
-      T result = action.runStatement(statement);
-      hasSucceeded = true;
-      return result;
-    } finally {
-      activeStatement = null;
-      if (hasSucceeded && isReusable) {
-        releaseStatement(text, statement);
-      } else {
-        statement.close();
-      }
-    }
+    return executeStatement(bound, StatementSender.Kind.QUERY, StatementSender::hasLastRow);
   }
 
   /** Returns a statement that the caller passes to {@link #releaseStatement}, or closes. */
   public PreparedStatement prepareStatement(String sql) throws SQLException {
-    Connection current = getConnection();
-    return statementCache == null
-        ? current.prepareStatement(sql)
-        : statementCache.takeStatement(sql);
+    getConnection();
+    return sender.prepareStatement(sql);
   }
 
   /** Takes back a statement that has default settings and no open result, and has not failed. */
   public void releaseStatement(String sql, PreparedStatement statement) throws SQLException {
-    if (statementCache == null) {
-      statement.close();
-    } else {
-      statementCache.returnStatement(sql, statement);
+    sender.releaseStatement(sql, statement);
+  }
+
+  private <T extends @Nullable Object> T executeStatement(
+      SqlBuilder sql, StatementSender.Kind kind, StatementReader<T> reader) throws SQLException {
+    definitionLocks.runScheduledCheck();
+    restoreIdleMode();
+    return sender.executeStatement(sql, kind, reader);
+  }
+
+  private void restoreIdleMode() throws SQLException {
+    if (state == State.IDLE) {
+      setAutoCommit(true);
     }
   }
 
@@ -403,6 +402,13 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
     state = State.IDLE;
     hasBegunWithSql = false;
+    sender.discardLeadingStatements();
+    try {
+      idleTimeout.endTransaction();
+    } catch (SQLException failure) {
+      LOGGER.debug("Resetting the idle timeout failed", failure);
+      abortConnection();
+    }
     writtenTables.endTransaction();
     definitionLocks.endTransaction();
     deferredWrite = null;
@@ -412,33 +418,6 @@ public final class Session implements SqlExecutor, AutoCloseable {
     if (isAutoCommit != isEnabled) {
       connection.setAutoCommit(isEnabled);
       isAutoCommit = isEnabled;
-    }
-  }
-
-  /** Returns whether the last result set of the executed {@code statement} has a row. */
-  private static boolean hasLastRow(Statement statement, boolean hasResultSet) throws SQLException {
-    boolean hasRow = false;
-    for (boolean hasMore = hasResultSet; hasMore; hasMore = statement.getMoreResults()) {
-      try (ResultSet rows = statement.getResultSet()) {
-        hasRow = rows.next();
-      }
-    }
-    return hasRow;
-  }
-
-  private static void acquireWriterPermit(SingleWriter writer, Duration timeout)
-      throws SQLException {
-    try {
-      // The untimed attempt ignores the interrupt status, as an uncontended database would.
-      if (!writer.writerPermit().tryAcquire()
-          && !writer.writerPermit().tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-        throw new SQLTimeoutException(
-            "The database's write lock was not free within " + timeout.toMillis() + " ms", "HYT00");
-      }
-    } catch (InterruptedException interrupted) {
-      Thread.currentThread().interrupt();
-      throw new SQLException(
-          "Interrupted while waiting for the database's write lock", "HY008", interrupted);
     }
   }
 }

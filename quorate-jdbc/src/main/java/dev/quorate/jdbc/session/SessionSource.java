@@ -65,7 +65,8 @@ public final class SessionSource {
     Connection connection = null;
     try {
       connection = pool.getConnection();
-      return new Session(connection, dialect, initializeOnce(connection).orElse(null));
+      return new Session(
+          connection, dialect, initializeOnce(connection).orElse(null), idleTransactionTimeout);
     } catch (SQLException failure) {
       if (!isPoolExhausted(failure)) {
         connectionFailure = failure;
@@ -163,10 +164,7 @@ public final class SessionSource {
     if (known != null) {
       return known;
     }
-    boolean isAutoCommit = connection.getAutoCommit();
-    connection.setAutoCommit(true);
-    dialect.initializeSession(connection, idleTransactionTimeout);
-    connection.setAutoCommit(isAutoCommit);
+
     if (knownConnections.size() >= MAX_KNOWN_CONNECTION_COUNT) {
       knownConnections.clear();
     }

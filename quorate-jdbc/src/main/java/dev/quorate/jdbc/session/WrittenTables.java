@@ -10,7 +10,6 @@ import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.support.Queries;
 import dev.quorate.jdbc.session.PreparedProbes.Probe;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,7 +128,7 @@ public final class WrittenTables {
       checks = collectChecks(probes, outsideReader);
       try {
         if (undoInsert != null && probes.canPrecedeUndoInsert(checks)) {
-          undoInsert.runStatement(checks);
+          session.getIdleTimeout().runUndoInsert(undoInsert, checks);
           entries.clear();
           return;
         } else if (!checks.isEmpty()) {
@@ -223,8 +222,7 @@ public final class WrittenTables {
   }
 
   private Probe getProbe(TableName table) throws SQLException {
-    return PreparedProbes.forConnection(session.getConnectionForSettings().unwrap(Connection.class))
-        .getProbe(table);
+    return session.getPreparedProbes().getProbe(table);
   }
 
   private <T> T readCatalog(

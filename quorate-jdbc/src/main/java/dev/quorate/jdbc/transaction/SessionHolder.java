@@ -101,7 +101,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
             && current
                 .getDialect()
                 .hidesNewDefinitions(
-                    current.getConnection(), isSessionModified ? null : isolationLevel);
+                    current.getConnectionForSettings(), isSessionModified ? null : isolationLevel);
     return isHidden ? participant.outsideReader() : null;
   }
 

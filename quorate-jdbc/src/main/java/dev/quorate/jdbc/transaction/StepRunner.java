@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.catalog.LockSet;
@@ -8,6 +9,7 @@ import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.StaleSchemaException;
 import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.transaction.Step.Access;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +137,8 @@ final class StepRunner {
   /** Returns false if the database transaction was rolled back and another attempt is due. */
   private boolean attemptStep() throws SQLException {
     Session session = holder.getSession();
+    TransactionContext context = branch == null ? null : TransactionContext.getCurrent();
+    session.setIdleTimeout(context == null ? null : context.getRemainingTime());
     if (!session.isInTransaction() && !isReplayPending) {
       step.prepareSession(capture);
     }

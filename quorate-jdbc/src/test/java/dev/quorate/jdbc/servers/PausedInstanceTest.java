@@ -129,7 +129,7 @@ class PausedInstanceTest {
     assumeFalse(commitsWithUndoRecord(), "No branch can pause between its record and its commit");
     int rowId = insertRow();
     createVotedUndo(insertRow()); // Loads the table's definition.
-    GlobalTransaction transaction = wrapped.beginTransaction();
+    GlobalTransaction transaction = pausing.getClient().beginAsync(Duration.ofSeconds(3)).join();
     pausing.getPausePoint().pauseBeforeCommit();
     CompletableFuture<Void> branch = startBranch(transaction, rowId);
     assertThat(pausing.getPausePoint().waitUntilPaused(branch)).isTrue();
@@ -169,11 +169,6 @@ class PausedInstanceTest {
             pool -> {
               pool.setTransactionIsolation("TRANSACTION_REPEATABLE_READ");
               pool.setAutoCommit(false);
-              if (engine.isMysql()) {
-                // The wrapper keeps a wait_timeout below its own minimum of three minutes.
-                pool.setConnectionInitSql(
-                    "SET wait_timeout = " + idleTransactionTimeout.toSeconds());
-              }
             },
             DataSourceOptions.builder().setIdleTransactionTimeout(idleTransactionTimeout));
     pausing = wrapped.getInstance();
@@ -184,9 +179,9 @@ class PausedInstanceTest {
     assertThat(isApplied(pausing.applyBatch(createBatch(TERM)))).isTrue();
   }
 
-  /** MariaDB's driver sends both in one statement, and nothing for the later call of commit. */
+  /** One statement inserts the record and commits. */
   private boolean commitsWithUndoRecord() {
-    return engine.isMysqlFamily() && !engine.usesConnectorJ();
+    return engine.isMysqlFamily();
   }
 
   private int insertRow() throws SQLException {

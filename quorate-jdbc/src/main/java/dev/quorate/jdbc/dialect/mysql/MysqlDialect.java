@@ -5,6 +5,7 @@ import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.DefinitionProbes;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.Dialect.SessionReset;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlSyntax;
@@ -24,19 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL fragments and session settings of MariaDB and MySQL. */
 final class MysqlDialect implements Dialect {
-  private static final int MAX_PARAMETER_COUNT = Short.MAX_VALUE;
+  private static final int MAX_PARAMETER_COUNT = 65_535;
 
   private static final String ROW_COUNT_CHECK =
       MysqlProbes.formatCheck("ROW_COUNT() <> 1", "The write did not count one row");
 
   /** Space in a packet for the text of the undo insert. */
   private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
-
-  /**
-   * MySQL has no timeout for idle transactions, only one for idle connections. A shorter one would
-   * close healthy pooled connections; HikariCP pings those every two minutes.
-   */
-  private static final Duration MIN_IDLE_CONNECTION_TIMEOUT = Duration.ofMinutes(3);
 
   private final ServerSettings settings;
   private final SqlSyntax syntax;
@@ -202,10 +197,10 @@ final class MysqlDialect implements Dialect {
         .toString();
   }
 
-  /** Connector/J would gain nothing: it ignores the server's status and commits again. */
+  /** Connector/J commits again if it has begun the transaction, which is harmless. */
   @Override
   public boolean canCommitWithUndo() {
-    return settings.usesMariadbDriver();
+    return true;
   }
 
   @Override
@@ -241,18 +236,6 @@ final class MysqlDialect implements Dialect {
     return binaryLogSync.equals("1")
         ? Optional.empty()
         : Optional.of("log_bin is on and sync_binlog is " + binaryLogSync);
-  }
-
-  @Override
-  public void initializeSession(Connection connection, Duration idleTransactionTimeout)
-      throws SQLException {
-    long timeoutS = roundUpToSeconds(idleTransactionTimeout);
-    Queries.executeSql(
-        connection,
-        settings.isMariadb()
-            ? "SET idle_transaction_timeout = " + timeoutS
-            : "SET wait_timeout = CAST(LEAST(@@wait_timeout, %d) AS UNSIGNED)"
-                .formatted(Math.max(timeoutS, MIN_IDLE_CONNECTION_TIMEOUT.toSeconds())));
   }
 
   /**
@@ -292,7 +275,7 @@ final class MysqlDialect implements Dialect {
     return Queries.queryString(connection, "SELECT @@" + name);
   }
 
-  private static long roundUpToSeconds(Duration duration) {
+  static long roundUpToSeconds(Duration duration) {
     return duration.plusSeconds(1).minusNanos(1).toSeconds();
   }
 

@@ -1,14 +1,17 @@
 package dev.quorate.jdbc.dialect.mysql;
 
 import dev.quorate.jdbc.dialect.DefinitionProbes;
+import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.SqlExecutor;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Both servers parse a prepared statement again once the definition of one of its tables has left
@@ -68,10 +71,7 @@ final class MysqlProbes implements DefinitionProbes {
    */
   static StringBuilder beginCompoundStatement(String writeSql, Checks checks) {
     StringBuilder sql = new StringBuilder(512).append("BEGIN NOT ATOMIC ");
-    for (int number : checks.probeNumbers()) {
-      sql.append("EXECUTE ").append(NAME_PREFIX).append(number).append("; ");
-    }
-    sql.append(writeSql);
+    appendProbes(sql, checks).append(writeSql);
     for (String check : checks.referenceChecks()) {
       sql.append(check).append("; ");
     }
@@ -89,12 +89,24 @@ final class MysqlProbes implements DefinitionProbes {
         connection,
         "SET @quorate_collation = @@collation_connection, collation_connection = 'binary'");
     try {
-      Queries.executeSql(
-          connection,
-          "PREPARE " + NAME_PREFIX + probeNumber + " FROM " + settings.quoteString(probe));
+      prepareStatement(connection, probeNumber, probe);
     } finally {
       Queries.executeSql(connection, "SET collation_connection = @quorate_collation");
     }
+  }
+
+  @Override
+  public void prepareStatement(Connection connection, int probeNumber, String sql)
+      throws SQLException {
+    Queries.executeSql(
+        connection, "PREPARE " + NAME_PREFIX + probeNumber + " FROM " + settings.quoteString(sql));
+  }
+
+  /** MySQL has no timeout for idle transactions, and that for idle connections includes them. */
+  @Override
+  public String formatIdleTimeout(@Nullable Duration timeout) {
+    return "SET wait_timeout = "
+        + (timeout == null ? settings.waitTimeoutS() : MysqlDialect.roundUpToSeconds(timeout));
   }
 
   @Override
@@ -102,6 +114,17 @@ final class MysqlProbes implements DefinitionProbes {
     if (settings.isMariadb()) {
       executor.executeSql(beginCompoundStatement("", checks).append("END").toString());
       return;
+    }
+    if (checks.probeNumbers().size() > 1 && hasBeginProcedure && canPrecedeUndoInsert(checks)) {
+      try {
+        executor.executeSql(formatBegin(checks)); // The open transaction continues.
+        return;
+      } catch (SQLException failure) {
+        if (!UNAVAILABLE_PROCEDURE_ERRORS.contains(failure.getErrorCode())) {
+          throw failure;
+        }
+        hasBeginProcedure = false;
+      }
     }
     for (int number : checks.probeNumbers()) {
       executor.executeSql("EXECUTE " + NAME_PREFIX + number);
@@ -119,13 +142,13 @@ final class MysqlProbes implements DefinitionProbes {
 
   /** MySQL never commits a transaction whose SET autocommit statement has also read a table. */
   @Override
-  public String formatBegin(int probeNumber) {
+  public String formatBegin(Checks checks) {
     return settings.isMariadb()
-        ? "BEGIN NOT ATOMIC SET autocommit = 0; EXECUTE " + NAME_PREFIX + probeNumber + "; END"
+        ? appendProbes(new StringBuilder("BEGIN NOT ATOMIC SET autocommit = 0; "), checks) + "END"
         : "CALL "
             + MysqlDialect.quoteName(settings.homeSchema())
             + ".quorate_begin_branch("
-            + (1L << probeNumber)
+            + computeMask(checks)
             + ")";
   }
 
@@ -163,5 +186,12 @@ final class MysqlProbes implements DefinitionProbes {
   @Override
   public boolean isCheckFailure(SQLException failure) {
     return failure.getErrorCode() == CHECK_FAILED || failure.getErrorCode() == UNKNOWN_STATEMENT;
+  }
+
+  private static StringBuilder appendProbes(StringBuilder sql, Checks checks) {
+    for (int number : checks.probeNumbers()) {
+      sql.append("EXECUTE ").append(NAME_PREFIX).append(number).append("; ");
+    }
+    return sql;
   }
 }

@@ -8,17 +8,15 @@ import java.util.Set;
 
 /** The two servers. Either driver connects to both, and reports its own vendor as the product. */
 enum ServerProduct {
-  MARIADB("MariaDB", 10, 6),
-  MYSQL("MySQL", 8, 0);
+  MARIADB("MariaDB", "10.6.0"),
+  MYSQL("MySQL", "8.0.29");
 
   private final String displayName;
-  private final int minMajorVersion;
-  private final int minMinorVersion;
+  private final String minVersion;
 
-  ServerProduct(String displayName, int minMajorVersion, int minMinorVersion) {
+  ServerProduct(String displayName, String minVersion) {
     this.displayName = displayName;
-    this.minMajorVersion = minMajorVersion;
-    this.minMinorVersion = minMinorVersion;
+    this.minVersion = minVersion;
   }
 
   boolean matchesDatabase(DatabaseMetaData database) throws SQLException {
@@ -29,13 +27,14 @@ enum ServerProduct {
 
   /** Refuses an old {@code version}, which is the result of {@code VERSION()}. */
   void checkVersion(String version) throws SQLException {
-    String[] parts = version.split("\\D", -1);
-    int[] actual = {Integer.parseInt(parts[0]), Integer.parseInt(parts[1])};
-    if (Arrays.compare(actual, new int[] {minMajorVersion, minMinorVersion}) < 0) {
+    if (Arrays.compare(parseVersion(version), parseVersion(minVersion)) < 0) {
       throw new SQLFeatureNotSupportedException(
-          "Quorate needs %s %d.%d or later, not %s"
-              .formatted(displayName, minMajorVersion, minMinorVersion, version),
+          "Quorate needs %s %s or later, not %s".formatted(displayName, minVersion, version),
           "0A000");
     }
+  }
+
+  private static int[] parseVersion(String version) {
+    return Arrays.stream(version.split("\\D+", -1)).limit(3).mapToInt(Integer::parseInt).toArray();
   }
 }

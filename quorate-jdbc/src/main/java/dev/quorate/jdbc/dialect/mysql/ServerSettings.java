@@ -20,6 +20,7 @@ record ServerSettings(
     Set<String> sqlModes,
     boolean hasCaseSensitiveTableNames,
     long maxPacketBytes,
+    long waitTimeoutS,
     boolean rollsBackOnLockTimeout,
     boolean usesMariadbDriver,
     boolean keepsServerSession) {
@@ -36,7 +37,7 @@ record ServerSettings(
         Queries.queryRows(
                 connection,
                 "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
-                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION()",
+                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout",
                 row ->
                     new ServerSettings(
                         product,
@@ -45,6 +46,7 @@ record ServerSettings(
                         Set.of(row.getString(2).split(",", -1)),
                         row.getInt(3) == 0,
                         row.getLong(4),
+                        row.getLong(7),
                         row.getBoolean(5),
                         usesMariadbDriver,
                         keepsServerSession))

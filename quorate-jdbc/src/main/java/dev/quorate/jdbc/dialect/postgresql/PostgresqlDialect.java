@@ -19,9 +19,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL fragments and session settings of PostgreSQL. */
 final class PostgresqlDialect implements Dialect {
-  private static final int MAX_PARAMETER_COUNT = Short.MAX_VALUE;
+  private static final int MAX_PARAMETER_COUNT = 65_535;
 
   /** The server sends a value as hexadecimal text, in a message of at most 1 GiB. */
   private static final long MAX_UNDO_PAYLOAD_BYTES = 256L << 20;
@@ -239,30 +237,25 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
-  public void initializeSession(Connection connection, Duration idleTransactionTimeout)
-      throws SQLException {
-    Queries.executeSql(
-        connection,
-        "SET idle_in_transaction_session_timeout = " + idleTransactionTimeout.toMillis());
+  public String getLocalIdleTimeoutSql() {
+    return "SELECT pg_catalog.set_config('idle_in_transaction_session_timeout', CAST(? AS text), true)";
   }
 
-  /** The last three settings determine how the text of an image value is parsed. */
+  /**
+   * Behind a pooler, each transaction may run in another session. The last three settings determine
+   * how the text of an image value is parsed.
+   */
   @Override
-  public SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
-      throws SQLException {
-    Map<String, String> settings =
-        Map.of(
-            "default_transaction_isolation", "read committed",
-            "lock_timeout", Long.toString(lockTimeout.toMillis()),
-            "lc_monetary", "C",
-            "array_nulls", "on",
-            "xmloption", "content");
-    Map<String, String> previousSettings = new HashMap<>();
-    for (String name : settings.keySet()) {
-      previousSettings.put(name, readSetting(connection, name));
-    }
-    writeSettings(connection, settings);
-    return () -> writeSettings(connection, previousSettings);
+  public List<String> listPhaseTwoBeginStatements(Duration lockTimeout) {
+    return List.of(
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        """
+        SELECT pg_catalog.set_config('lock_timeout', '%d', true),
+          pg_catalog.set_config('lc_monetary', 'C', true),
+          pg_catalog.set_config('array_nulls', 'on', true),
+          pg_catalog.set_config('xmloption', 'content', true)\
+        """
+            .formatted(lockTimeout.toMillis()));
   }
 
   private static String readSetting(Connection connection, String name) throws SQLException {
@@ -272,12 +265,5 @@ final class PostgresqlDialect implements Dialect {
   private static void writeSetting(Connection connection, String name, String value)
       throws SQLException {
     Queries.queryString(connection, "SELECT set_config(?, ?, false)", name, value);
-  }
-
-  private static void writeSettings(Connection connection, Map<String, String> settings)
-      throws SQLException {
-    for (Map.Entry<String, String> setting : settings.entrySet()) {
-      writeSetting(connection, setting.getKey(), setting.getValue());
-    }
   }
 }

@@ -2,7 +2,9 @@ package dev.quorate.jdbc.dialect.postgresql;
 
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.DialectProvider;
+import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.dialect.support.SqlStates;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
@@ -65,6 +67,7 @@ public final class PostgresqlDialectProvider implements DialectProvider {
           "Quorate needs PostgreSQL " + MIN_MAJOR_VERSION + " or later, not " + majorVersion,
           "0A000");
     }
+    checkLogPosition(connection);
     // An existing undo table anywhere on the search path wins, so that services whose paths start
     // with different schemas share one resource.
     String homeSchema =
@@ -81,5 +84,23 @@ public final class PostgresqlDialectProvider implements DialectProvider {
     boolean hasBackslashEscapes =
         Queries.queryString(connection, "SHOW standard_conforming_strings").equals("off");
     return new PostgresqlDialect(homeSchema, hasBackslashEscapes);
+  }
+
+  /**
+   * Some compatible servers lack the function that orders undo records, and a standby refuses it.
+   */
+  private static void checkLogPosition(Connection connection) throws SQLException {
+    try {
+      Queries.executeSql(
+          connection, "SELECT pg_current_wal_insert_lsn() WHERE NOT pg_is_in_recovery()");
+    } catch (SQLException failure) {
+      if (SqlStates.classifyFailure(failure) == FailureKind.CONNECTION) {
+        throw failure;
+      }
+      throw new SQLFeatureNotSupportedException(
+          "Quorate needs pg_current_wal_insert_lsn(), which failed: " + failure.getMessage(),
+          "0A000",
+          failure);
+    }
   }
 }

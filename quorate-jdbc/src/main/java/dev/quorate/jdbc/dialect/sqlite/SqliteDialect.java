@@ -19,7 +19,6 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -231,17 +230,6 @@ final class SqliteDialect implements Dialect {
     }
     int level = Integer.parseInt(Queries.queryString(connection, "PRAGMA main.synchronous"));
     return level < SYNCHRONOUS_FULL ? Optional.of("synchronous is below FULL") : Optional.empty();
-  }
-
-  @Override
-  public void initializeSession(Connection connection, Duration idleTransactionTimeout) {
-    // SQLite has no server that could end the transaction of a paused process.
-  }
-
-  /** A write transaction sees the latest commit, and the pool's busy timeout limits its wait. */
-  @Override
-  public SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout) {
-    return () -> {};
   }
 
   @Override

@@ -1,0 +1,64 @@
+package dev.quorate.jdbc.servers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.testdatabases.DatabaseServer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The application, phase two and another client share one session through PgBouncer. */
+class PgbouncerTest {
+  private static final String SETTINGS_SQL =
+      """
+      concat_ws(' ', current_setting('transaction_isolation'), current_setting('lock_timeout'),
+        current_setting('idle_in_transaction_session_timeout') <> '0')\
+      """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&autosave=always&cleanupSavepoints=true"})
+  void settingsApplyToEachTransactionAndToNoOtherClient(String urlOptions) throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    database.execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+        "INSERT INTO stock VALUES (1, 10)",
+        "CREATE TABLE observation (id SERIAL PRIMARY KEY, settings TEXT)",
+        """
+        CREATE FUNCTION record_settings() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN INSERT INTO observation (settings) VALUES (%s); RETURN NULL; END $$
+        """
+            .formatted(SETTINGS_SQL),
+        "CREATE TRIGGER observer AFTER UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION record_settings()");
+    try (DatabaseServer pgbouncer =
+            Engine.POSTGRESQL.getServer().startPgbouncer(database.getName());
+        Connection otherClient = DriverManager.getConnection(pgbouncer.getJdbcUrl("postgres"))) {
+      try (WrappedDatabase wrapped =
+          new WrappedDatabase(
+              database,
+              pool -> pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres") + urlOptions),
+              DataSourceOptions.builder().declareTriggersSafe("stock"))) {
+
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        wrapped.execute(transaction, "UPDATE stock SET quantity = 9 WHERE id = 1");
+        assertThat(readSettings(otherClient)).isEqualTo("read committed 0 f");
+
+        Queries.executeSql(otherClient, "SET default_transaction_isolation = serializable");
+        wrapped.rollBack(transaction);
+
+        assertThat(readSettings(otherClient)).isEqualTo("serializable 0 f");
+        assertThat(database.queryRows("SELECT settings FROM observation ORDER BY id"))
+            .containsExactly("read committed 0 t", "read committed 250ms t");
+        assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("10");
+      }
+    }
+  }
+
+  private static String readSettings(Connection connection) throws SQLException {
+    return Queries.queryString(connection, "SELECT " + SETTINGS_SQL);
+  }
+}
