@@ -80,10 +80,11 @@ final class ModificationPlan implements Plan.Write {
     Tuple after = before;
     if (statement.kind() == WriteKind.DELETE) {
       after = null;
-    } else if (table.getLockKeyFormat().hasValueKeys()) {
+    } else if (table.getLockKeyFormat().hasValueKeys() || table.getMarkFormat().hasIndexMarks()) {
       after = assignments.applyTo(before, parameters);
     }
     table.getLockKeyFormat().addLocks(before, after, capture.getLocks());
+    table.getMarkFormat().predictMarks(before, after, capture.getLocks());
   }
 
   private List<Tuple> lockRows(Session session, @Nullable List<Tuple> keys, Parameters parameters)

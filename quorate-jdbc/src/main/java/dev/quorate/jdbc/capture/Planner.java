@@ -1,7 +1,6 @@
 package dev.quorate.jdbc.capture;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Table;
@@ -22,6 +21,7 @@ import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.SqlFragment;
+import dev.quorate.jdbc.sql.StatementCaches;
 import dev.quorate.jdbc.sql.StatementParser;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses a statement once, and plans it once per generation of the schema. Thread-safe. */
 public final class Planner {
-  private static final long MAX_CACHED_CHARACTER_COUNT = 1_000_000;
-  private static final int ENTRY_OVERHEAD_CHARACTER_COUNT = 200;
-
   /**
    * A statement with its plan for one namespace and one generation of the schema.
    *
@@ -83,13 +80,7 @@ public final class Planner {
 
   private final Dialect dialect;
   private final Catalog catalog;
-  private final Cache<String, PlannedStatement> entries =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
-          .<String, PlannedStatement>weigher(
-              (sql, entry) -> sql.length() + ENTRY_OVERHEAD_CHARACTER_COUNT)
-          .build();
+  private final Cache<String, PlannedStatement> entries = StatementCaches.createCache();
 
   public Planner(Dialect dialect, Catalog catalog) {
     this.dialect = dialect;

@@ -12,7 +12,9 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ public final class ImageFormat {
   private final List<String> visibleNames = new ArrayList<>();
   private final List<String> selections = new ArrayList<>(List.of("*"));
   private final List<Slot> slots = new ArrayList<>();
+  private final Map<String, Integer> addedSlots = new HashMap<>();
+  private int requiredSlotCount;
   private String selection = "*";
   private volatile int @Nullable [] expectedTypes;
 
@@ -54,14 +58,27 @@ public final class ImageFormat {
       if (index < visibleNames.size() && codec.formatSelection(sql).equals(sql)) {
         slots.add(new Slot(codec, index + 1));
       } else {
-        addSelectedSlot(index, codec);
+        appendSlot(codec.formatSelection(sql), codec);
       }
     }
+    requiredSlotCount = slots.size();
   }
 
   /** Adds a slot for a column as {@code codec} selects it, while the table is being built. */
   int addSelectedSlot(int columnIndex, ValueCodec codec) {
-    selections.add(codec.formatSelection(columnSql.get(columnIndex)));
+    int slot = addOptionalSlot(columnIndex, codec);
+    requiredSlotCount = slots.size();
+    return slot;
+  }
+
+  /** Like {@link #addSelectedSlot}, for a last slot that only images from the database have. */
+  int addOptionalSlot(int columnIndex, ValueCodec codec) {
+    return addedSlots.computeIfAbsent(
+        codec.formatSelection(columnSql.get(columnIndex)), sql -> appendSlot(sql, codec));
+  }
+
+  private int appendSlot(String sql, ValueCodec codec) {
+    selections.add(sql);
     selection = String.join(", ", selections);
     slots.add(new Slot(codec, getResultColumnCount()));
     return slots.size() - 1;
@@ -76,8 +93,9 @@ public final class ImageFormat {
     return columnSql.get(columnIndex);
   }
 
+  /** Returns the number of slots that are not optional. */
   public int getSlotCount() {
-    return slots.size();
+    return requiredSlotCount;
   }
 
   public int getResultColumnCount() {

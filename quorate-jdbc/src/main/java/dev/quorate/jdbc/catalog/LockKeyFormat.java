@@ -120,6 +120,10 @@ public final class LockKeyFormat {
     return !valueShapes.isEmpty() || !referenceShapes.isEmpty();
   }
 
+  static String formatValueNamespace(TableName table, List<String> columns) {
+    return table + "(" + String.join(",", columns.stream().sorted().toList()) + ")";
+  }
+
   private static void addChangedKeys(
       KeyShape shape, @Nullable Tuple before, @Nullable Tuple after, Consumer<LockKey> sink) {
     LockKey oldKey = shape.createKey(before);
@@ -142,7 +146,7 @@ public final class LockKeyFormat {
   private KeyShape createValueShape(
       List<String> columns, TableMetadata owner, List<String> ownerColumns) {
     return new KeyShape(
-        owner.name() + "(" + String.join(",", ownerColumns.stream().sorted().toList()) + ")",
+        formatValueNamespace(owner.name(), ownerColumns),
         IntStream.range(0, columns.size())
             .boxed()
             .sorted(Comparator.comparing(ownerColumns::get))

@@ -1,13 +1,15 @@
 package dev.quorate.jdbc.catalog;
 
+import dev.quorate.client.Mark;
 import dev.quorate.protocol.LockKey;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** Write locks and reservations. A write lock covers a reservation of the same key. */
+/** Write locks, reservations and marks. A write lock covers a reservation of the same key. */
 public final class LockSet {
   private final Set<LockKey> writeKeys = new LinkedHashSet<>();
   private final Set<LockKey> reservationKeys = new LinkedHashSet<>();
+  private final Set<Mark> marks = new LinkedHashSet<>();
 
   public void addWriteKey(LockKey key) {
     writeKeys.add(key);
@@ -20,7 +22,12 @@ public final class LockSet {
     }
   }
 
+  public void addMark(Mark mark) {
+    marks.add(mark);
+  }
+
   public void addAll(LockSet other) {
+    marks.addAll(other.marks);
     other.writeKeys.forEach(this::addWriteKey);
     other.reservationKeys.forEach(this::addReservationKey);
   }
@@ -33,8 +40,20 @@ public final class LockSet {
     return reservationKeys;
   }
 
+  public Set<Mark> getMarks() {
+    return marks;
+  }
+
+  /** Returns whether there is no write lock and no reservation, whatever the marks. */
   public boolean isEmpty() {
     return writeKeys.isEmpty() && reservationKeys.isEmpty();
+  }
+
+  public LockSet withoutMarks() {
+    LockSet locks = new LockSet();
+    locks.writeKeys.addAll(writeKeys);
+    locks.reservationKeys.addAll(reservationKeys);
+    return locks;
   }
 
   /** Returns the locks of this set that {@code held} does not cover. */
@@ -48,6 +67,11 @@ public final class LockSet {
     for (LockKey key : reservationKeys) {
       if (!held.writeKeys.contains(key) && !held.reservationKeys.contains(key)) {
         missing.reservationKeys.add(key);
+      }
+    }
+    for (Mark mark : marks) {
+      if (!held.marks.contains(mark)) {
+        missing.marks.add(mark);
       }
     }
     return missing;

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.catalog;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.session.SessionSupplier;
@@ -32,6 +33,7 @@ public final class Schema {
   private final Declarations declarations;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
+  private final Map<String, List<StoredCode.Function>> routines = new ConcurrentHashMap<>();
 
   /** Concurrent catalog queries slow each other down on MariaDB, so one thread loads at a time. */
   private final Lock loadLock = new ReentrantLock();
@@ -47,17 +49,41 @@ public final class Schema {
   /** Returns the table that {@code reference} means in the session's {@code namespace}. */
   public Optional<Table> resolveTable(
       SessionSupplier sessions, String namespace, TableReference reference) throws SQLException {
-    Spelling spelling = new Spelling(namespace, reference.schema(), reference.name());
-    TableName name = resolvedNames.get(spelling);
-    if (name == null) {
-      Connection connection = sessions.getSession().getConnection();
-      name = dialect.resolveTable(connection, reference.schema(), reference.name()).orElse(null);
-      if (name == null) {
-        return Optional.empty();
-      }
-      resolvedNames.put(spelling, name);
+    Optional<TableName> name =
+        resolveName(sessions, namespace, reference.schema(), reference.name());
+    return name.isEmpty() ? Optional.empty() : findTable(sessions, name.get());
+  }
+
+  /** Like {@link #resolveTable}, without loading the definition. */
+  public Optional<TableName> resolveName(
+      SessionSupplier sessions, String namespace, @Nullable Identifier schema, Identifier name)
+      throws SQLException {
+    Spelling spelling = new Spelling(namespace, schema, name);
+    Optional<TableName> resolved = Optional.ofNullable(resolvedNames.get(spelling));
+    if (resolved.isEmpty()) {
+      resolved = dialect.resolveTable(sessions.getSession().getConnection(), schema, name);
+      resolved.ifPresent(tableName -> resolvedNames.put(spelling, tableName));
     }
-    return findTable(sessions, name);
+    return resolved;
+  }
+
+  /** Returns the functions and procedures, in any schema, that have the folded {@code name}. */
+  public List<StoredCode.Function> findRoutines(SessionSupplier sessions, String name)
+      throws SQLException {
+    List<StoredCode.Function> found = routines.get(name);
+    if (found == null) {
+      StoredCode storedCode = dialect.getStoredCode();
+      found =
+          storedCode == null
+              ? List.of()
+              : storedCode.findFunctions(sessions.getSession().getConnection(), List.of(name));
+      routines.put(name, found);
+    }
+    return found;
+  }
+
+  public boolean isSafeFunction(String name) {
+    return declarations.isSafeFunction(name);
   }
 
   public CallInspector getCallInspector() {

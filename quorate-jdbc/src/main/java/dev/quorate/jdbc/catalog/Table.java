@@ -2,6 +2,7 @@ package dev.quorate.jdbc.catalog;
 
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.Comparison;
 import dev.quorate.jdbc.dialect.DefinitionVersion;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.ForeignKey;
@@ -36,6 +37,7 @@ public final class Table {
   private final Map<String, Integer> columnIndexes = new HashMap<>();
   private final ImageFormat imageFormat;
   private final LockKeyFormat lockKeyFormat;
+  private final MarkFormat markFormat;
   private final String sqlName;
   private final ColumnList key;
   private final ColumnList storedColumns;
@@ -61,6 +63,7 @@ public final class Table {
     imageFormat = new ImageFormat(metadata, dialect);
     lockKeyFormat = new LockKeyFormat(metadata, policy.keyColumns(), parents, imageFormat);
     key = createColumnList(policy.keyColumns());
+    markFormat = new MarkFormat(this);
     storedColumns = createKeyedColumnList(IntStream.range(0, metadata.columns().size()));
     childKeys =
         metadata.foreignKeys().stream()
@@ -115,6 +118,10 @@ public final class Table {
     return lockKeyFormat;
   }
 
+  public MarkFormat getMarkFormat() {
+    return markFormat;
+  }
+
   /** Returns the columns that identify a row. */
   public ColumnList getKey() {
     return key;
@@ -141,6 +148,11 @@ public final class Table {
 
   public Column getColumn(int columnIndex) {
     return metadata.columns().get(columnIndex);
+  }
+
+  /** Returns null if the equality of the column cannot be reproduced. */
+  public @Nullable Comparison findComparison(int columnIndex) {
+    return metadata.readDefinition().comparisons().get(getColumn(columnIndex).name());
   }
 
   public boolean hasTriggers() {

@@ -35,7 +35,8 @@ public record TableMetadata(
     List<String> deniedPrivileges,
     List<String> writingDefaultFunctions,
     @Nullable ValidityCondition validityCondition,
-    @Nullable DefinitionVersion version) {
+    @Nullable DefinitionVersion version,
+    ReadDefinition readDefinition) {
   /** Returns the implicit calls of any write to the table, such as those of its constraints. */
   public List<ImplicitCall> listImplicitCalls() {
     if (validityCondition == null || validityCondition.getImplicitCalls().isEmpty()) {

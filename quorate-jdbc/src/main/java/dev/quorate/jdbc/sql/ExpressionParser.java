@@ -2,7 +2,6 @@ package dev.quorate.jdbc.sql;
 
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlSyntax;
-import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
 import dev.quorate.jdbc.sql.Operand.ColumnReference;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.Equality;
@@ -79,30 +78,10 @@ final class ExpressionParser {
 
   /** Returns equalities that hold for every row that {@code predicate} matches. */
   static List<Equality> findEqualities(Tokens predicate, SqlSyntax syntax) throws SQLException {
-    String weakSymbols = syntax.hasFeature(Feature.PIPES_AS_OR) ? "|@" : "";
-    int weakOperatorIndex =
-        predicate.findIndex(
-            0,
-            index ->
-                predicate.isKeyword(index, "OR", "XOR", "CASE", "SELECT", "WITH")
-                    || predicate.isSymbol(index, weakSymbols));
     List<Equality> equalities = new ArrayList<>();
-    if (weakOperatorIndex < predicate.size()) {
-      return equalities;
+    for (Tokens conjunct : new ConditionParser(syntax).splitConjuncts(predicate)) {
+      equalities.addAll(parseConjunct(conjunct));
     }
-    int conjunctStart = 0;
-    int openBetweenCount = 0;
-    for (int index = 0; index < predicate.size(); index = predicate.skipToken(index)) {
-      if (predicate.isKeyword(index, "BETWEEN")) {
-        openBetweenCount++;
-      } else if (predicate.isKeyword(index, "AND") && openBetweenCount > 0) {
-        openBetweenCount--;
-      } else if (predicate.isKeyword(index, "AND")) {
-        equalities.addAll(parseConjunct(predicate.slice(conjunctStart, index), syntax));
-        conjunctStart = index + 1;
-      }
-    }
-    equalities.addAll(parseConjunct(predicate.sliceFrom(conjunctStart), syntax));
     return equalities;
   }
 
@@ -116,11 +95,7 @@ final class ExpressionParser {
     return identifiers;
   }
 
-  private static List<Equality> parseConjunct(Tokens conjunct, SqlSyntax syntax)
-      throws SQLException {
-    if (conjunct.isParenthesized()) {
-      return findEqualities(conjunct.getGroup(0), syntax);
-    }
+  private static List<Equality> parseConjunct(Tokens conjunct) throws SQLException {
     int operatorIndex =
         conjunct.findIndex(
             0, index -> conjunct.isSymbol(index, "=") || conjunct.isKeyword(index, "IN"));
@@ -141,7 +116,7 @@ final class ExpressionParser {
     return List.of(new Equality(column, values));
   }
 
-  private static @Nullable ColumnReference parseColumn(Tokens tokens) throws SQLException {
+  static @Nullable ColumnReference parseColumn(Tokens tokens) throws SQLException {
     int last = tokens.size() - 1;
     for (int index = 0; index <= last; index++) {
       if (index % 2 == 0 ? !tokens.isIdentifier(index) : !tokens.isSymbol(index, ".")) {
@@ -155,7 +130,7 @@ final class ExpressionParser {
         last == 0 ? null : tokens.getIdentifier(last - 2), tokens.getIdentifier(last));
   }
 
-  private static @Nullable Operand parseValue(Tokens tokens) {
+  static @Nullable Operand parseValue(Tokens tokens) {
     int last = tokens.size() - 1;
     if (tokens.hasType(last, Token.Type.NUMBER)
         && (last == 0 || (last == 1 && tokens.isSymbol(0, "-")))) {

@@ -78,7 +78,7 @@ public record FunctionCalls(
     }
     return new FunctionCalls(
         List.copyOf(calls),
-        RelationScanner.findRelations(tokens),
+        new RelationScanner(tokens, Set.of()).getReadNames(),
         tokens.containsMatch(index -> tokens.isKeyword(index, "DEFAULT")),
         sessionUse);
   }

@@ -30,12 +30,17 @@ final class InsertParser {
     return new InsertParser(tokens).parseFromVerb(verbIndex);
   }
 
+  /** Returns the index of the table's name. */
+  static int findTarget(Tokens tokens, int verbIndex) {
+    return tokens.findIndex(verbIndex + 1, index -> !tokens.isKeyword(index, MODIFIERS));
+  }
+
   private ParsedStatement parseFromVerb(int verbIndex) throws SQLException {
     if (tokens.isKeyword(verbIndex + 1, "ALL", "FIRST")
         && tokens.isKeyword(verbIndex + 2, "INTO")) {
       return StatementParser.createUnsupported("a multi-table INSERT");
     }
-    int tableIndex = tokens.findIndex(verbIndex + 1, index -> !tokens.isKeyword(index, MODIFIERS));
+    int tableIndex = findTarget(tokens, verbIndex);
     int tableEnd = TableParser.skipName(tokens, tableIndex);
     tableEnd += tokens.isKeyword(tableEnd, "AS") ? 2 : 0;
     TableReference table = TableParser.parseTable(tokens.slice(tableIndex, tableEnd));

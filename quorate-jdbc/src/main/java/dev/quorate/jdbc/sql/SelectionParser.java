@@ -30,11 +30,11 @@ final class SelectionParser {
     if (tokens.containsMatch(
         index -> tokens.isKeyword(index, "INTO") && !tokens.isSymbol(index + 1, "@"))) {
       return StatementParser.createUnsupported("SELECT INTO");
-    } else if (!tokens.containsMatch(this::isLockingClause)) {
+    } else if (!tokens.containsMatch(index -> isLockingClause(tokens, index))) {
       return new Direct(Direct.Kind.READ, "SELECT");
     }
-    int lockIndex = tokens.findIndex(verbIndex, this::isLockingClause);
-    int fromIndex = findFrom(verbIndex);
+    int lockIndex = tokens.findIndex(verbIndex, index -> isLockingClause(tokens, index));
+    int fromIndex = findFrom(tokens, verbIndex);
     int sourcesEnd = Math.min(findTail(fromIndex), lockIndex);
     if (fromIndex > lockIndex
         || lockIndex == tokens.size()
@@ -87,7 +87,7 @@ final class SelectionParser {
     int targetIndex = skipModifiers(tokens.isKeyword(verbIndex + 1, "OR") ? 3 : 1);
     int setIndex = tokens.findKeyword(targetIndex, "SET");
     int tailIndex = findTail(setIndex);
-    int fromIndex = Math.min(findFrom(setIndex), tailIndex);
+    int fromIndex = Math.min(findFrom(tokens, setIndex), tailIndex);
     Tokens targetSources = tokens.slice(targetIndex, setIndex);
     List<TableReference> targets = TableParser.parseSources(targetSources);
     if (tokens.isKeyword(verbIndex + 1, "OR")
@@ -231,20 +231,20 @@ final class SelectionParser {
         fromIndex, index -> tokens.isKeyword(index, "ORDER") && tokens.isKeyword(index + 1, "BY"));
   }
 
-  /** OFFSET and FETCH are also legal column names, which no count or FIRST follows. */
   private int findLimit(int fromIndex) {
-    return tokens.findIndex(
-        fromIndex,
-        index ->
-            tokens.isKeyword(index, "LIMIT")
-                || (tokens.isKeyword(index, "FETCH")
-                    && tokens.isKeyword(index + 1, "FIRST", "NEXT"))
-                || (tokens.isKeyword(index, "OFFSET")
-                    && (tokens.hasType(index + 1, Token.Type.NUMBER)
-                        || tokens.hasType(index + 1, Token.Type.PARAMETER))));
+    return tokens.findIndex(fromIndex, index -> isLimit(tokens, index));
   }
 
-  private int findFrom(int fromIndex) {
+  /** OFFSET and FETCH are also legal column names, which no count or FIRST follows. */
+  static boolean isLimit(Tokens tokens, int index) {
+    return tokens.isKeyword(index, "LIMIT")
+        || (tokens.isKeyword(index, "FETCH") && tokens.isKeyword(index + 1, "FIRST", "NEXT"))
+        || (tokens.isKeyword(index, "OFFSET")
+            && (tokens.hasType(index + 1, Token.Type.NUMBER)
+                || tokens.hasType(index + 1, Token.Type.PARAMETER)));
+  }
+
+  static int findFrom(Tokens tokens, int fromIndex) {
     return tokens.findIndex(
         fromIndex,
         index ->
@@ -257,7 +257,7 @@ final class SelectionParser {
     return tokens.findKeyword(fromIndex, "JOIN") < usingIndex;
   }
 
-  private boolean isLockingClause(int index) {
+  static boolean isLockingClause(Tokens tokens, int index) {
     return (tokens.isKeyword(index, "FOR")
             && tokens.isKeyword(index + 1, "UPDATE", "SHARE", "NO", "KEY"))
         || (tokens.isKeyword(index, "LOCK") && tokens.isKeyword(index + 1, "IN"));

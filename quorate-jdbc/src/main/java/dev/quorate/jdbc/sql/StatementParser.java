@@ -69,6 +69,24 @@ public final class StatementParser {
     return escaped.toString();
   }
 
+  /** Returns {@code sql} for a log, with a question mark in place of each literal. */
+  public static String removeLiterals(String sql, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      StringBuilder text = new StringBuilder();
+      int copiedOffset = 0;
+      for (int index = 0; index < tokens.size(); index++) {
+        if (!tokens.isIdentifier(index) && !tokens.hasType(index, Token.Type.SYMBOL)) {
+          text.append(sql, copiedOffset, tokens.getToken(index).startOffset()).append('?');
+          copiedOffset = tokens.getToken(index).endOffset();
+        }
+      }
+      return text.append(sql, copiedOffset, sql.length()).toString();
+    } catch (SQLException malformed) {
+      return "a malformed statement";
+    }
+  }
+
   /** Parses a table name with an optional schema. */
   public static TableReference parseTableName(String name, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(name, syntax);

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.Comparison;
 import dev.quorate.jdbc.dialect.DefinitionVersion;
 import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.ReadDefinition;
+import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.ValueCodec;
@@ -17,6 +20,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +53,8 @@ final class MysqlCatalog {
       int prefixLength,
       @Nullable String expression) {}
 
+  private record Trigger(String name, SqlBody body) {}
+
   record Constraint(
       TableName childTable,
       String name,
@@ -58,10 +64,12 @@ final class MysqlCatalog {
 
   private final ServerSettings settings;
   private final MysqlCodecs codecs;
+  private final MysqlComparisons comparisons;
 
   MysqlCatalog(ServerSettings settings) {
     this.settings = settings;
     codecs = new MysqlCodecs(settings);
+    comparisons = new MysqlComparisons(codecs);
   }
 
   Optional<TableName> resolveTable(Connection connection, TableName spelling) throws SQLException {
@@ -91,6 +99,7 @@ final class MysqlCatalog {
         .forEach(key -> keyColumnNames.addAll(key.childColumns()));
 
     Map<String, Column> columns = new LinkedHashMap<>();
+    Map<String, Comparison> columnComparisons = new HashMap<>();
     for (ColumnRow row : columnRows) {
       ValueCodec codec = codecs.createCodec(row.type(), keyColumnNames.contains(row.name()));
       if (codec == null) {
@@ -98,6 +107,10 @@ final class MysqlCatalog {
         codec = codecs.getWeightCodec();
       }
       columns.put(row.name(), createColumn(row, codec));
+      Comparison comparison = comparisons.findComparison(connection, row.type(), codec);
+      if (comparison != null) {
+        columnComparisons.put(row.name(), comparison);
+      }
     }
 
     List<String> primaryKey = List.of();
@@ -112,7 +125,8 @@ final class MysqlCatalog {
       }
     }
     List<String> checkConstraints = readCheckConstraints(connection, name);
-    List<String> triggerNames = readTriggerNames(connection, name);
+    List<Trigger> triggers = readTriggers(connection, name);
+    List<String> triggerNames = triggers.stream().map(Trigger::name).toList();
     DefinitionVersion version =
         new DefinitionVersion(
             Arrays.asList(
@@ -121,7 +135,7 @@ final class MysqlCatalog {
                     allIndexParts,
                     foreignKeys,
                     checkConstraints,
-                    triggerNames,
+                    triggers,
                     referenceCheck)
                 .toString(),
             referenceCheck,
@@ -144,7 +158,13 @@ final class MysqlCatalog {
             grants.listDeniedWritePrivileges(name),
             List.of(),
             null,
-            version));
+            version,
+            new ReadDefinition(
+                CatalogRows.listIndexColumns(
+                    allIndexParts, IndexPart::indexName, IndexPart::columnName),
+                columnComparisons,
+                table.get().type().equals("VIEW") ? readViewQueries(connection, name) : List.of(),
+                triggers.stream().map(Trigger::body).toList())));
   }
 
   /** With {@code seesAllCascades}, no table that is hidden from the account has an action. */
@@ -162,14 +182,23 @@ final class MysqlCatalog {
     return problems.isEmpty() ? null : String.join(", and ", problems);
   }
 
-  private List<String> readTriggerNames(Connection connection, TableName table)
-      throws SQLException {
+  private List<SqlBody> readViewQueries(Connection connection, TableName view) throws SQLException {
     return queryTableRows(
         connection,
-        "SELECT event_object_schema, event_object_table, trigger_name"
+        "SELECT table_schema, table_name, NULLIF(view_definition, '') FROM information_schema.views"
+            + TABLE_FILTER,
+        row -> new SqlBody(row.getString(3), List.of(view.schema())),
+        view);
+  }
+
+  private List<Trigger> readTriggers(Connection connection, TableName table) throws SQLException {
+    return queryTableRows(
+        connection,
+        "SELECT event_object_schema, event_object_table, trigger_name, action_statement"
             + " FROM information_schema.triggers"
             + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
-        row -> row.getString(3),
+        row ->
+            new Trigger(row.getString(3), new SqlBody(row.getString(4), List.of(table.schema()))),
         table);
   }
 

@@ -41,16 +41,25 @@ final class MysqlCodecs {
           "a JSON document that differs from its own text, as one with a DATE or a BLOB does",
           null);
 
+  private final SqlTemplate weight;
   private final ValueCodec weightCodec;
 
   MysqlCodecs(ServerSettings settings) {
     // Padding is removed by its weight, which several characters have. MariaDB pads each level.
-    String level = settings.isMariadb() ? " LEVEL 1" : "";
+    weight =
+        new SqlTemplate(settings.isMariadb() ? "WEIGHT_STRING({} LEVEL 1)" : "WEIGHT_STRING({})");
     weightCodec =
         BinaryCodec.createOpaque(
             new SqlTemplate(
-                "TRIM(TRAILING WEIGHT_STRING(CONCAT(LEFT({}, 0), ' ')%s) FROM WEIGHT_STRING(CONCAT({})%s))"
-                    .formatted(level, level)));
+                "TRIM(TRAILING %s FROM %s)"
+                    .formatted(
+                        weight.formatSql("CONCAT(LEFT({}, 0), ' ')"),
+                        weight.formatSql("CONCAT({})"))));
+  }
+
+  /** Returns the weights of a text, of which {@link #getWeightCodec} removes the padding. */
+  SqlTemplate getWeight() {
+    return weight;
   }
 
   /** Returns a codec for lock keys alone, which accepts an expression of any type. */

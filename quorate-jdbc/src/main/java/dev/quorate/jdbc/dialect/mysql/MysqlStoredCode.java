@@ -2,6 +2,7 @@ package dev.quorate.jdbc.dialect.mysql;
 
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.dialect.SqlExecutor;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.support.Queries;
@@ -57,11 +58,17 @@ final class MysqlStoredCode implements StoredCode {
         connection,
         """
         SELECT routine_name,
-          routine_schema <> 'sys' AND sql_data_access NOT IN ('NO SQL', 'READS SQL DATA')
+          routine_schema <> 'sys' AND sql_data_access NOT IN ('NO SQL', 'READS SQL DATA'),
+          IF(routine_schema = 'sys', '', routine_definition), routine_schema
         FROM information_schema.routines WHERE routine_type = 'FUNCTION' AND routine_name IN (?%s)
         """
             .formatted(", ?".repeat(names.size() - 1)),
-        row -> new Function(row.getString(1).toLowerCase(Locale.ROOT), row.getBoolean(2), null),
+        row ->
+            new Function(
+                row.getString(1).toLowerCase(Locale.ROOT),
+                row.getBoolean(2),
+                null,
+                new SqlBody(row.getString(3), List.of(row.getString(4)))),
         names.toArray(String[]::new));
   }
 

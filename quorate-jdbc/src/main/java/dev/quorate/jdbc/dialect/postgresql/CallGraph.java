@@ -48,11 +48,7 @@ final class CallGraph {
         pronargs - pronargdefaults <= 1
           AND (SELECT typtype IN ('c', 'p') FROM pg_type WHERE oid = proargtypes[0]) AS takes_row,
         prosqlbody IS NOT NULL AS has_parse_tree,
-        CASE WHEN prosqlbody IS NOT NULL
-            THEN concat(%3$s, CASE WHEN CAST(prosqlbody AS text) ~ ':commandType [^1]' THEN ' update' END)
-          ELSE (SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN prosrc
-            WHEN lanname IN ('c', 'internal') THEN '' END FROM pg_language WHERE oid = prolang)
-        END AS body,
+        %3$s AS body,
         concat((SELECT string_agg(pg_describe_object(refclassid, refobjid, 0), ' ') FROM pg_depend
           WHERE classid = 'pg_proc'::regclass AND objid = routine.oid
             AND refclassid = ANY ('{pg_proc, pg_operator, pg_class}'::regclass[]))) AS dependencies
@@ -61,7 +57,7 @@ final class CallGraph {
           .formatted(
               PostgresqlStoredCode.MAY_WRITE_SQL,
               USES_SQL,
-              ParseTrees.formatUsedNames("prosqlbody"),
+              PostgresqlBodies.ROUTINE_TEXT_SQL,
               IS_USER_DEFINED_SQL);
 
   private static final Pattern WRITE_KEYWORD =

@@ -2,7 +2,9 @@ package dev.quorate.jdbc.dialect.postgresql;
 
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.Comparison;
 import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.ReadDefinition;
 import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
@@ -16,6 +18,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +92,14 @@ final class PostgresqlCatalog {
       ORDER BY i.indexrelid, part
       """;
 
+  /** The plain columns of each index. */
+  private static final String INDEX_COLUMNS_SQL =
+      """
+      SELECT ARRAY(SELECT CAST(attname AS text) FROM generate_series(0, indnkeyatts - 1) AS part
+        JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[part] ORDER BY part)
+      FROM pg_index WHERE indrelid = CAST(? AS oid)
+      """;
+
   private static final String FOREIGN_KEYS_SQL =
       """
       SELECT child_schema.nspname, child.relname,
@@ -140,6 +151,8 @@ final class PostgresqlCatalog {
 
   private record Relation(String oid, @Nullable String refusalReason) {}
 
+  private record Attribute(Column column, @Nullable Comparison comparison) {}
+
   private record IndexPart(
       String indexOid,
       boolean isPrimary,
@@ -156,14 +169,21 @@ final class PostgresqlCatalog {
     this.storedCode = storedCode;
   }
 
-  /** Resolves {@code tableSql}, a quoted name, through the session's search path. */
+  /**
+   * Resolves {@code tableSql}, a quoted name, through the session's search path. For a schema that
+   * the role may not use, {@code to_regclass} would abort the transaction.
+   */
   static Optional<TableName> resolveTable(Connection connection, String tableSql)
       throws SQLException {
     return Queries.queryRows(
             connection,
             """
             SELECT n.nspname, c.relname FROM pg_class c
-            JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = to_regclass(?)
+            JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = (
+              SELECT CASE WHEN cardinality(part) = 1 OR part[1] = 'pg_temp'
+                OR has_schema_privilege(to_regnamespace(quote_ident(part[1])), 'USAGE')
+                THEN to_regclass(spelling) END
+              FROM CAST(? AS text) AS spelling, parse_ident(spelling) AS part)
             """,
             row -> new TableName(row.getString(1), row.getString(2)),
             tableSql)
@@ -184,10 +204,16 @@ final class PostgresqlCatalog {
     }
     String oid = relations.get(0).oid();
     // Read first, so that DDL during the other queries makes the condition false.
-    PostgresqlValidity validity =
-        PostgresqlValidity.readCondition(connection, oid, storedCode.readImplicitCalls(connection));
+    PostgresqlImplicitCalls implicitCalls = storedCode.readImplicitCalls(connection);
+    PostgresqlValidity validity = PostgresqlValidity.readCondition(connection, oid, implicitCalls);
     Map<String, Column> columns = new LinkedHashMap<>();
-    readAttributes(connection, oid).forEach(column -> columns.put(column.name(), column));
+    Map<String, Comparison> comparisons = new HashMap<>();
+    for (Attribute attribute : readAttributes(connection, oid)) {
+      columns.put(attribute.column.name(), attribute.column);
+      if (attribute.comparison != null) {
+        comparisons.put(attribute.column.name(), attribute.comparison);
+      }
+    }
     List<String> primaryKey = List.of();
     List<List<String>> uniqueKeys = new ArrayList<>();
     for (List<IndexPart> parts : readUniqueIndexes(connection, oid)) {
@@ -212,7 +238,16 @@ final class PostgresqlCatalog {
             Queries.queryStrings(connection, DENIED_PRIVILEGES_SQL, oid),
             validity.writingDefaultFunctions(),
             validity,
-            null));
+            null,
+            new ReadDefinition(
+                Queries.queryRows(
+                    connection,
+                    INDEX_COLUMNS_SQL,
+                    row -> List.of((String[]) row.getArray(1).getArray()),
+                    oid),
+                comparisons,
+                PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
+                PostgresqlBodies.readWriteBodies(connection, oid))));
   }
 
   /** Returns the column names of one index, and adds its expressions to {@code columns}. */
@@ -223,7 +258,8 @@ final class PostgresqlCatalog {
     for (IndexPart part : parts) {
       Column column = columns.get(Objects.requireNonNullElse(part.columnName(), part.expression()));
       if (column == null) {
-        ValueCodec codec = readAttributes(connection, part.indexOid()).get(key.size()).codec();
+        ValueCodec codec =
+            readAttributes(connection, part.indexOid()).get(key.size()).column.codec();
         column = Column.createExpression(escapeQuestionMarks(part.expression()), codec);
       }
       columns.put(column.name(), part.hasEqualNulls() ? markEqualNulls(column) : column);
@@ -250,21 +286,22 @@ final class PostgresqlCatalog {
         column.name(), column.codec(), traits, column.expression(), column.conversion());
   }
 
-  private List<Column> readAttributes(Connection connection, String relationOid)
+  private List<Attribute> readAttributes(Connection connection, String relationOid)
       throws SQLException {
-    return Queries.queryRows(connection, ATTRIBUTES_SQL, this::mapColumn, relationOid, relationOid);
+    return Queries.queryRows(
+        connection, ATTRIBUTES_SQL, this::mapAttribute, relationOid, relationOid);
   }
 
-  private Column mapColumn(ResultSet row) throws SQLException {
-    ValueCodec codec =
-        codecs.createCodec(
-            new PostgresqlType(
-                row.getString("typname"),
-                row.getString("type_sql"),
-                row.getString("typtype").charAt(0),
-                row.getInt("modifier"),
-                row.getString("element_name"),
-                row.getBoolean("is_deterministic")));
+  private Attribute mapAttribute(ResultSet row) throws SQLException {
+    PostgresqlType type =
+        new PostgresqlType(
+            row.getString("typname"),
+            row.getString("type_sql"),
+            row.getString("typtype").charAt(0),
+            row.getInt("modifier"),
+            row.getString("element_name"),
+            row.getBoolean("is_deterministic"));
+    ValueCodec codec = codecs.createCodec(type);
     String castType = row.getString(row.getInt("modifier") < 0 ? "type_sql" : "modified_type_sql");
     SqlTemplate conversion = new SqlTemplate("CAST({} AS " + castType + ")");
     Map<Trait, Boolean> hasTrait =
@@ -274,7 +311,9 @@ final class PostgresqlCatalog {
             Trait.AUTO_INCREMENT, row.getBoolean("is_auto_increment"),
             Trait.GENERATED, row.getBoolean("is_generated"),
             Trait.EXACT_NUMERIC, PostgresqlCodecs.isExactNumeric(codec));
-    return CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait);
+    return new Attribute(
+        CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait),
+        PostgresqlCodecs.findComparison(type, codec));
   }
 
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)

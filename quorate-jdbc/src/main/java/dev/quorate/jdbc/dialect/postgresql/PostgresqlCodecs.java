@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.Comparison;
 import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.dialect.support.BinaryCodec;
@@ -8,6 +9,7 @@ import dev.quorate.jdbc.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.dialect.support.ParameterConverter;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the codec of a type. Most values travel as text, which every type can parse back. Text
@@ -72,6 +74,27 @@ final class PostgresqlCodecs {
               ParameterConverter.NONE,
               null);
       default -> createOtherCodec(type);
+    };
+  }
+
+  static @Nullable Comparison findComparison(PostgresqlType type, ValueCodec codec) {
+    if (!type.hasDeterministicCollation()) {
+      return null;
+    } else if (isExactNumeric(codec)) {
+      return Comparison.compareIntegers(codec);
+    }
+    return switch (type.isEnum() ? "enum" : type.name()) {
+      case "text", "varchar", "bpchar" ->
+          new Comparison("text", ParameterConverter.acceptStrings(text -> true)::convertParameter);
+      case "enum", "uuid", "bytea", "bool" -> new Comparison(type.sql(), codec::convertParameter);
+      case "date" -> Comparison.compareDates();
+      case "citext" ->
+          new Comparison(
+              type.sql(),
+              value -> null,
+              "SELECT %s FROM %s AS content"
+                  .formatted(HASH_CODEC.formatSelection("content"), formatPlaceholder(type)));
+      default -> null;
     };
   }
 

@@ -98,11 +98,19 @@ final class PostgresqlStoredCode implements StoredCode {
     return runLookup(
         connection,
         """
-        SELECT proname, %s, concat(oid, ':', xmin) FROM pg_catalog.pg_proc routine
+        SELECT proname, %s, concat(oid, ':', xmin), %s FROM pg_catalog.pg_proc routine
         WHERE proname IN (CAST(? AS name)%s) AND (pronamespace <> 'pg_catalog'::regnamespace OR %1$s)
         """
-            .formatted(MAY_WRITE_SQL, ", CAST(? AS name)".repeat(names.size() - 1)),
-        row -> new Function(row.getString(1), row.getBoolean(2), row.getString(3)),
+            .formatted(
+                MAY_WRITE_SQL,
+                PostgresqlBodies.ROUTINE_BODY_SQL,
+                ", CAST(? AS name)".repeat(names.size() - 1)),
+        row ->
+            new Function(
+                row.getString(1),
+                row.getBoolean(2),
+                row.getString(3),
+                PostgresqlBodies.mapBody(row)),
         names.toArray(String[]::new));
   }
 

@@ -94,17 +94,32 @@ final class SqliteCatalog {
     if (types.isEmpty()) {
       return Optional.empty();
     } else if (!table.schema().equals(SqliteDialect.MAIN_SCHEMA)) {
-      return Optional.of(refuseTable(table, "it is not in the file that holds the undo records"));
+      return Optional.of(
+          refuseTable(connection, table, "it is not in the file that holds the undo records"));
     } else if (!types.get(0).equals("table") || table.name().startsWith("sqlite_")) {
-      return Optional.of(refuseTable(table, "it is a view, a virtual table or an internal table"));
+      return Optional.of(
+          refuseTable(connection, table, "it is a view, a virtual table or an internal table"));
     }
     return Optional.of(new SqliteCatalog(connection, table).readDefinition());
   }
 
-  private static TableMetadata refuseTable(TableName table, String reason) {
+  private static TableMetadata refuseTable(Connection connection, TableName table, String reason)
+      throws SQLException {
     return new TableMetadata(
-        table, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), reason, null,
-        List.of(), List.of(), null, null);
+        table,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        reason,
+        null,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        SqliteReadDefinitions.readDefinition(connection, table, List.of()));
   }
 
   private TableMetadata readDefinition() throws SQLException {
@@ -155,7 +170,8 @@ final class SqliteCatalog {
         List.of(),
         List.of(),
         null,
-        null);
+        null,
+        SqliteReadDefinitions.readDefinition(connection, table, columns));
   }
 
   private Column createColumn(

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles definitions from the rows of catalog queries. */
 public final class CatalogRows {
@@ -28,6 +30,20 @@ public final class CatalogRows {
           }
         });
     return new Column(name, codec, traits, null, conversion);
+  }
+
+  /** Returns the column names of each index. A part that is an expression has none. */
+  public static <T> List<List<String>> listIndexColumns(
+      List<T> parts,
+      Function<T, String> getIndexName,
+      Function<T, @Nullable String> getColumnName) {
+    return groupRows(parts, getIndexName).stream()
+        .map(
+            index ->
+                index.stream()
+                    .flatMap(part -> Stream.ofNullable(getColumnName.apply(part)))
+                    .toList())
+        .toList();
   }
 
   /** Groups the parts of indexes or constraints, and keeps the order of groups and of parts. */

@@ -1,0 +1,52 @@
+package dev.quorate.jdbc.reads;
+
+import dev.quorate.jdbc.catalog.Schema;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
+import java.sql.SQLException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the tables and routines that a session in {@code namespace} means by their names. */
+record NameResolver(Dialect dialect, Schema schema, SessionSupplier sessions, String namespace) {
+  private static final Set<String> SYSTEM_SCHEMAS =
+      Set.of("information_schema", "performance_schema", "pg_catalog");
+
+  Optional<TableName> resolveName(RelationName name) throws SQLException {
+    return schema.resolveName(sessions, namespace, name.schema(), name.name());
+  }
+
+  /** Returns nothing for a system table, which no global transaction writes. */
+  Optional<Table> resolveTable(RelationName name) throws SQLException {
+    TableName resolved = resolveName(name).orElse(null);
+    return resolved == null ? Optional.empty() : findTable(resolved);
+  }
+
+  Optional<Table> findTable(TableName name) throws SQLException {
+    return SYSTEM_SCHEMAS.contains(name.schema())
+        ? Optional.empty()
+        : schema.findTable(sessions, name);
+  }
+
+  /** Returns every table that {@code name} can mean in stored code that uses {@code schemas}. */
+  Set<Table> resolveTables(RelationName name, List<String> schemas) throws SQLException {
+    Set<Table> tables = new LinkedHashSet<>();
+    resolveTable(name).ifPresent(tables::add);
+    for (String schemaName : name.schema() == null ? schemas : List.<String>of()) {
+      resolveTable(new RelationName(new Identifier(schemaName, true), name.name()))
+          .ifPresent(tables::add);
+    }
+    return tables;
+  }
+
+  boolean isSameName(Identifier first, @Nullable Identifier second) {
+    return second != null && dialect.foldIdentifier(first).equals(dialect.foldIdentifier(second));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.quorate.jdbc.sql;
+
+import dev.quorate.jdbc.dialect.SqlSyntax;
+import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Where a statement reads tables.
+ *
+ * @param blocks the outermost blocks
+ * @param isSingleBlock whether the one block is the statement itself, or the query of an insert
+ * @param otherRelations the relations that it may read, beside the sources of the blocks
+ * @param commonTableNames the names that it may define in a WITH clause, in lower case
+ */
+public record QueryStructure(
+    List<QueryBlock> blocks,
+    boolean isSingleBlock,
+    List<RelationName> otherRelations,
+    Set<String> commonTableNames) {
+
+  public static QueryStructure parseStructure(String sql, SqlSyntax syntax) throws SQLException {
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    while (tokens.isSymbol(tokens.size() - 1, ";")) {
+      tokens = tokens.slice(0, tokens.size() - 1);
+    }
+    QueryParser parser = new QueryParser(syntax);
+    QueryBlock block = parser.parseBlock(tokens);
+    return new QueryStructure(
+        block != null ? List.of(block) : parser.findBlocks(tokens),
+        block != null && tokens.isKeyword(0, "SELECT", "UPDATE", "DELETE", "WITH"),
+        new RelationScanner(tokens, parser.getNameTokens()).getReadNames(),
+        findCommonTableNames(tokens));
+  }
+
+  /** Returns whether {@code sql} has {@code text} in a comment, and not merely in a literal. */
+  public static boolean hasComment(String sql, SqlSyntax syntax, String text) throws SQLException {
+    if (!sql.contains(text)) {
+      return false;
+    }
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    for (int index = 0; index <= tokens.size(); index++) {
+      int start = index == 0 ? 0 : tokens.getToken(index - 1).endOffset();
+      int end = index == tokens.size() ? sql.length() : tokens.getToken(index).startOffset();
+      if (sql.substring(start, end).contains(text)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Set<String> findCommonTableNames(Tokens tokens) {
+    Set<String> names = new HashSet<>();
+    for (int index = 1; index < tokens.size(); index++) {
+      int asIndex = tokens.isSymbol(index + 1, "(") ? tokens.skipToken(index + 1) : index + 1;
+      if (tokens.isIdentifier(index)
+          && tokens.isKeyword(asIndex, "AS")
+          && (tokens.isSymbol(asIndex + 1, "(")
+              || tokens.isKeyword(asIndex + 1, "NOT", "MATERIALIZED"))) {
+        names.add(tokens.getToken(index).text().toLowerCase(Locale.ROOT));
+      }
+    }
+    return names;
+  }
+}
