@@ -92,6 +92,13 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   @Override
+  public void onParticipationClosed(Resource state, long transactionId) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      resource.listWaits(transactionId).forEach(each -> each.refuse(Status.TRANSACTION_CLOSED));
+    }
+  }
+
+  @Override
   public void onKeysGranted(
       Resource state, long transactionId, long[] writeKeys, long[] reservationKeys, long[] marks) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {

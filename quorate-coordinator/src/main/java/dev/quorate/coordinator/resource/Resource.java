@@ -292,6 +292,7 @@ public final class Resource {
         endWait(waiter, WaitResult.TRANSACTION_CLOSED);
       }
     }
+    observer.onParticipationClosed(this, transactionId);
     return open.remove(transactionId);
   }
 

@@ -14,6 +14,9 @@ public interface ResourceObserver {
 
   default void onWaitEnded(Resource resource, Waiter waiter, WaitResult result) {}
 
+  /** The transaction can be granted nothing more here. */
+  default void onParticipationClosed(Resource resource, long transactionId) {}
+
   /** The transaction now holds these keys and marks, and did not before. */
   default void onKeysGranted(
       Resource resource,

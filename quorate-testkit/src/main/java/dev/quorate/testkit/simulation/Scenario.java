@@ -12,6 +12,7 @@ import java.util.Set;
  *
  * @param rowCount rows per database
  * @param reservationShare the share of changes that are debits and credits
+ * @param readerShare the share of branches that validate a read and declare marks
  * @param meanFaultGapMs the mean time between the starts of two faults
  * @param isFailoverTrial replaces the random faults with one failed leader, and checks availability
  */
@@ -21,6 +22,7 @@ record Scenario(
     int instancesPerDatabase,
     int rowCount,
     double reservationShare,
+    double readerShare,
     int ratePerS,
     int durationMs,
     long networkLatencyNanos,
@@ -47,6 +49,7 @@ record Scenario(
         scheduler.drawElement(List.of(1, 2, 2)),
         scheduler.drawElement(List.of(3, 10, 30)),
         scheduler.drawElement(List.of(0.0, 0.5, 0.9)),
+        scheduler.drawElement(List.of(0.0, 0.5, 1.0)),
         scheduler.drawElement(List.of(10, 25, 60)),
         scheduler.drawElement(List.of(2_000, 4_000, 6_000)),
         scheduler.drawDelayNanos(0.05, 5),

@@ -44,7 +44,13 @@ public final class Simulation {
     cluster =
         new SimulatedCluster(
             scheduler, network, history, scenario.clusterSize(), !scenario.isFailoverTrial());
-    services = new Services(scheduler, history, createInstances(), scenario.reservationShare());
+    services =
+        new Services(
+            scheduler,
+            history,
+            createInstances(),
+            scenario.reservationShare(),
+            scenario.readerShare());
     faults = new FaultInjector(scheduler, history, network, cluster, services);
   }
 

@@ -17,6 +17,7 @@ public final class History {
           new CommitPrecedesDeadline(),
           new LocksExclude(this),
           new RowsMatchReplay(outcomes),
+          new ValidReadsSeeNoUndoneWrite(),
           new RaftLogsAgree(),
           new ReplacedLeaderConfirmsNothing());
 

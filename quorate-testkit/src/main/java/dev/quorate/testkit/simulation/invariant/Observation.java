@@ -37,6 +37,10 @@ public sealed interface Observation {
 
   record FoundUnlocked(Row row, long requestNanos) implements Observation {}
 
+  /** A read that saw the unsettled writes of {@code writerIds} was reported as valid. */
+  record ReadValidated(long readerId, List<Row> rows, List<Long> writerIds)
+      implements Observation {}
+
   /** The committed value of a row after the run has settled. */
   record FinalValue(Row row, long value) implements Observation {}
 

@@ -63,8 +63,31 @@ final class BranchRun {
     }
   }
 
+  /** Starts a branch that validates a read and declares its marks. */
+  void startWithRead() {
+    new ReadingAcquire(
+            session,
+            scheduler,
+            history,
+            branch,
+            changes,
+            mayWrite -> {
+              isMember = mayWrite;
+              if (mayWrite) {
+                runLocalTransaction();
+              } else {
+                endBranch(BranchVote.FAILED);
+              }
+            })
+        .startRead();
+  }
+
+  static Duration drawLockWait(Scheduler scheduler) {
+    return Duration.ofMillis(scheduler.drawElement(List.of(20, 300, 2_000)));
+  }
+
   private void acquire(List<Change> subset, Runnable nextStep) {
-    Duration lockWait = Duration.ofMillis(scheduler.drawElement(List.of(20, 300, 2_000)));
+    Duration lockWait = drawLockWait(scheduler);
     session
         .process()
         .runOnCompletion(
@@ -152,7 +175,7 @@ final class BranchRun {
     responder.accept(new Response(vote != BranchVote.FAILED, context.isRollbackOnly()));
   }
 
-  private static List<LockKey> listKeys(List<Change> subset, boolean isExclusive) {
+  static List<LockKey> listKeys(List<Change> subset, boolean isExclusive) {
     return subset.stream()
         .filter(change -> change.isExclusive() == isExclusive)
         .map(change -> change.row().toLockKey())

@@ -79,6 +79,21 @@ public final class ModelDatabase {
     outageCount--;
   }
 
+  /** Returns the unsettled transactions that have written one of {@code rows} under its lock. */
+  List<Long> listWriterIds(List<Row> rows) {
+    List<Long> writerIds = new ArrayList<>();
+    recordsByTransactionId.forEach(
+        (transactionId, records) -> {
+          if (records.stream()
+              .flatMap(record -> record.entries().stream())
+              .map(UndoEntry::change)
+              .anyMatch(change -> change.isExclusive() && rows.contains(change.row()))) {
+            writerIds.add(transactionId);
+          }
+        });
+    return writerIds;
+  }
+
   long getTerm() {
     return term;
   }

@@ -8,6 +8,7 @@ import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.invariant.Row;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,17 +25,20 @@ public final class Services {
   private final History history;
   private final List<ServiceInstance> instances;
   private final double reservationShare;
+  private final double readerShare;
   private boolean isLoadRunning;
 
   public Services(
       Scheduler scheduler,
       History history,
       List<ServiceInstance> instances,
-      double reservationShare) {
+      double reservationShare,
+      double readerShare) {
     this.scheduler = scheduler;
     this.history = history;
     this.instances = instances;
     this.reservationShare = reservationShare;
+    this.readerShare = readerShare;
   }
 
   public List<ServiceInstance> getInstances() {
@@ -45,7 +49,7 @@ public final class Services {
     return instances.stream().map(ServiceInstance::getDatabase).distinct().toList();
   }
 
-  /** Starts Poisson arrivals of transactions, with lock checks and outcome queries among them. */
+  /** Starts Poisson arrivals of transactions, with checks and outcome queries among them. */
   public void startLoad(int ratePerS) {
     isLoadRunning = true;
     scheduleArrival(ratePerS);
@@ -89,7 +93,11 @@ public final class Services {
     List<Change> changes = drawChanges(callee.database());
     BranchRun branch =
         new BranchRun(callee, scheduler, history, transactionId, changes, isRequired, responder);
-    callee.process().schedule(scheduler.drawDelayNanos(0.05, 2), branch::start);
+    callee
+        .process()
+        .schedule(
+            scheduler.drawDelayNanos(0.05, 2),
+            scheduler.drawChance(readerShare) ? branch::startWithRead : branch::start);
     return branch;
   }
 
@@ -137,6 +145,9 @@ public final class Services {
     if (scheduler.drawChance(0.2)) {
       checkLock(session, scheduler.drawElement(session.database().listRows()));
     }
+    if (scheduler.drawChance(0.5)) {
+      ModelRead.runRandomQuery(session, scheduler, read -> checkRead(session, read));
+    }
     if (scheduler.drawChance(0.2)) {
       List<Long> ids = history.listTransactionIds();
       if (!ids.isEmpty()) {
@@ -155,6 +166,21 @@ public final class Services {
             (isUnlocked, failure) -> {
               if (failure == null && isUnlocked) {
                 history.recordObservation(new Observation.FoundUnlocked(row, requestNanos));
+              }
+            });
+  }
+
+  /** Validates a read as a local writer outside any global transaction does. */
+  private void checkRead(ServiceInstance.Session session, ModelRead read) {
+    Duration maxWait =
+        scheduler.drawChance(0.5) ? BranchRun.drawLockWait(scheduler) : Duration.ZERO;
+    session
+        .process()
+        .runOnCompletion(
+            session.resource().checkAsync(List.of(), List.of(read.readSet()), maxWait),
+            (result, failure) -> {
+              if (failure == null) {
+                read.recordStatus(result.getReadStatus(), 0, history);
               }
             });
   }
