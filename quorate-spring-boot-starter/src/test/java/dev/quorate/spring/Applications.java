@@ -37,6 +37,7 @@ final class Applications {
             "spring.flyway.enabled=false",
             "spring.liquibase.enabled=false",
             "spring.autoconfigure.exclude=" + JPA_AUTO_CONFIGURATIONS,
+            "spring.grpc.server.enabled=false",
             "server.address=127.0.0.1",
             "server.port=0",
             "logging.level.root=off")
@@ -60,11 +61,15 @@ final class Applications {
 
   /** Returns the entries once no undo record is left. */
   static List<String> readSettledEntries(DataSource source) {
+    waitForPhaseTwo(source);
+    return new JdbcTemplate(source).queryForList("SELECT name FROM entry", String.class);
+  }
+
+  static void waitForPhaseTwo(DataSource source) {
     JdbcTemplate jdbc = new JdbcTemplate(source);
     await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
         .untilAsserted(() -> assertThat(jdbc.queryForList("SELECT * FROM quorate_undo")).isEmpty());
-    return jdbc.queryForList("SELECT name FROM entry", String.class);
   }
 }

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.quorate.spring.Transactions.IntendedFailure;
 import dev.quorate.testdatabases.DatabaseProduct;
-import dev.quorate.testdatabases.DatabaseServer;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.GeneratedValue;
@@ -18,14 +17,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 
 /** The most common stack: Flyway, then Hibernate, which writes only when it commits. */
 class JpaTest {
   @EnableAutoConfiguration
   @Import(Transactions.class)
-  static class Catalog {}
+  static class Catalog {
+    @Bean
+    PersistenceManagedTypes managedTypes() {
+      return PersistenceManagedTypes.of(Product.class.getName());
+    }
+  }
 
   @Entity(name = "product")
   public static class Product {
@@ -39,18 +45,18 @@ class JpaTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"POSTGRESQL", "MARIADB"})
+  @EnumSource
   void entityChangesFollowTheOutcome(DatabaseProduct product) throws Exception {
-    try (DatabaseServer server = DatabaseServer.start(product);
-        ConfigurableApplicationContext application =
-            Applications.startApplication(
-                Catalog.class,
-                "spring.autoconfigure.exclude=",
-                "spring.datasource.url=" + server.createDatabase("catalog"),
-                "spring.flyway.enabled=true",
-                "spring.flyway.locations=classpath:db/jpa/{vendor}",
-                "spring.jpa.hibernate.ddl-auto=validate",
-                "quorate.resource-name=catalog-" + product)) {
+    try (ConfigurableApplicationContext application =
+        Applications.startApplication(
+            Catalog.class,
+            "spring.autoconfigure.exclude=",
+            "spring.datasource.url=" + DatabaseServers.createDatabase(product, "catalog"),
+            "spring.flyway.enabled=true",
+            "spring.flyway.locations=classpath:db/jpa/"
+                + (product == DatabaseProduct.POSTGRESQL ? "postgresql" : "mariadb"),
+            "spring.jpa.hibernate.ddl-auto=validate",
+            "quorate.resource-name=catalog-" + product)) {
       Transactions transactions = application.getBean(Transactions.class);
       EntityManager entities = application.getBean(EntityManager.class);
       JdbcTemplate jdbc = application.getBean(JdbcTemplate.class);

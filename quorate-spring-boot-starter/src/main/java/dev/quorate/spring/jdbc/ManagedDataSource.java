@@ -6,17 +6,22 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.spring.transaction.Invocation;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.util.StringUtils;
 
 /**
  * The bean that replaces a pool. It creates the {@link QuorateDataSource} after schema migration,
@@ -24,11 +29,14 @@ import org.springframework.jdbc.datasource.DelegatingDataSource;
  * SQL. Its target is the pool, where Spring Boot looks for metrics and connection details.
  */
 public final class ManagedDataSource extends DelegatingDataSource {
+  private static final ThreadLocal<Boolean> IS_UNWRAPPED = ThreadLocal.withInitial(() -> false);
+
   private final QuorateClient client;
   private final ResourceName resourceName;
   private final DataSourceOptions options;
   private final BooleanSupplier isMigrationPending;
   private final Lock creationLock = new ReentrantLock();
+  private final List<VersionColumn> mappedVersions = new ArrayList<>();
   private volatile @Nullable QuorateDataSource wrapper;
 
   ManagedDataSource(
@@ -42,6 +50,20 @@ public final class ManagedDataSource extends DelegatingDataSource {
     this.resourceName = resourceName;
     this.options = options;
     this.isMigrationPending = isMigrationPending;
+  }
+
+  /**
+   * Runs {@code work} outside any global transaction, with connections straight from the pools. It
+   * is for tables that no global transaction writes, and is permitted in strict mode too.
+   */
+  public static @Nullable Object callUnwrapped(Invocation work) throws Throwable {
+    boolean wasUnwrapped = IS_UNWRAPPED.get();
+    IS_UNWRAPPED.set(true);
+    try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+      return work.proceed();
+    } finally {
+      IS_UNWRAPPED.set(wasUnwrapped);
+    }
   }
 
   @Override
@@ -68,6 +90,31 @@ public final class ManagedDataSource extends DelegatingDataSource {
     return resourceName;
   }
 
+  /** Returns whether {@code table}, which may be qualified, is declared as excluded. */
+  boolean isExcluded(String table) {
+    String unqualifiedName = StringUtils.unqualify(table);
+    return options.excludedTables().stream()
+        .anyMatch(name -> name.equalsIgnoreCase(table) || name.equalsIgnoreCase(unqualifiedName));
+  }
+
+  void addVersionColumn(VersionColumn version) {
+    creationLock.lock();
+    try {
+      if (wrapper == null) {
+        mappedVersions.add(version);
+      } else {
+        declareVersion(wrapper, version);
+      }
+    } finally {
+      creationLock.unlock();
+    }
+  }
+
+  static void declareVersion(QuorateDataSource target, VersionColumn version) {
+    target.addVersionColumn(
+        version.table(), version.column(), version.secondaryTables().toArray(String[]::new));
+  }
+
   String readUrl() throws SQLException {
     try (Connection connection = getPool().getConnection()) {
       return connection.getMetaData().getURL();
@@ -83,7 +130,10 @@ public final class ManagedDataSource extends DelegatingDataSource {
     creationLock.lock();
     try {
       if (wrapper == null) {
-        wrapper = QuorateDataSource.wrap(client, resourceName.value(), getPool(), options);
+        QuorateDataSource created =
+            QuorateDataSource.wrap(client, resourceName.value(), getPool(), options);
+        mappedVersions.forEach(version -> declareVersion(created, version));
+        wrapper = created;
       }
       return wrapper;
     } finally {
@@ -98,7 +148,8 @@ public final class ManagedDataSource extends DelegatingDataSource {
   }
 
   private DataSource selectSource() throws SQLException {
-    return isMigrationPending.getAsBoolean() && TransactionContext.getCurrent() == null
+    return (IS_UNWRAPPED.get() || isMigrationPending.getAsBoolean())
+            && TransactionContext.getCurrent() == null
         ? getPool()
         : obtainWrapper();
   }

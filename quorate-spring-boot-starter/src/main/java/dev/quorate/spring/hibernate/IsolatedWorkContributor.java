@@ -1,0 +1,64 @@
+package dev.quorate.spring.hibernate;
+
+import dev.quorate.spring.jdbc.ManagedDataSource;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Map;
+import org.hibernate.boot.registry.StandardServiceRegistryBuilder;
+import org.hibernate.resource.transaction.internal.TransactionCoordinatorBuilderInitiator;
+import org.hibernate.resource.transaction.spi.DdlTransactionIsolator;
+import org.hibernate.resource.transaction.spi.IsolationDelegate;
+import org.hibernate.resource.transaction.spi.TransactionCoordinator;
+import org.hibernate.resource.transaction.spi.TransactionCoordinatorBuilder;
+import org.hibernate.service.spi.ServiceContributor;
+import org.hibernate.service.spi.ServiceRegistryImplementor;
+import org.springframework.aop.support.AopUtils;
+
+/**
+ * Runs the work that Hibernate isolates from the local transaction outside the global one too: id
+ * allocation from a table, and schema management. Hibernate keeps an allocated block of ids in
+ * memory, so an undo of the allocation would issue those ids twice.
+ */
+public final class IsolatedWorkContributor implements ServiceContributor {
+  @Override
+  public void contribute(StandardServiceRegistryBuilder registryBuilder) {
+    registryBuilder.addInitiator(
+        new TransactionCoordinatorBuilderInitiator() {
+          @Override
+          public TransactionCoordinatorBuilder initiateService(
+              Map<String, Object> settings, ServiceRegistryImplementor registry) {
+            return wrapFactory(
+                TransactionCoordinatorBuilder.class, super.initiateService(settings, registry));
+          }
+        });
+  }
+
+  private static <T> T wrapFactory(Class<T> type, T factory) {
+    return createProxy(
+        type,
+        (proxy, method, arguments) -> {
+          Object result = AopUtils.invokeJoinpointUsingReflection(factory, method, arguments);
+          if (result instanceof TransactionCoordinator coordinator) {
+            return wrapFactory(TransactionCoordinator.class, coordinator);
+          } else if (result instanceof IsolationDelegate isolator) {
+            return wrapIsolator(IsolationDelegate.class, isolator);
+          } else if (result instanceof DdlTransactionIsolator isolator) {
+            return wrapIsolator(DdlTransactionIsolator.class, isolator);
+          }
+          return result;
+        });
+  }
+
+  private static <T> T wrapIsolator(Class<T> type, T isolator) {
+    return createProxy(
+        type,
+        (proxy, method, arguments) ->
+            ManagedDataSource.callUnwrapped(
+                () -> AopUtils.invokeJoinpointUsingReflection(isolator, method, arguments)));
+  }
+
+  /** The interfaces differ between Hibernate 6 and 7, so no class could implement both. */
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}

@@ -1,0 +1,25 @@
+package dev.quorate.spring;
+
+import dev.quorate.testdatabases.DatabaseProduct;
+import dev.quorate.testdatabases.DatabaseServer;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The database servers that the tests of this JVM share. */
+final class DatabaseServers {
+  private static final Map<DatabaseProduct, DatabaseServer> SERVERS =
+      new EnumMap<>(DatabaseProduct.class);
+
+  private DatabaseServers() {}
+
+  /** Returns the JDBC URL of a new database, for the product's own driver. */
+  static synchronized String createDatabase(DatabaseProduct product, String name) throws Exception {
+    if (!SERVERS.containsKey(product)) {
+      DatabaseServer server = DatabaseServer.start(product);
+      Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+      SERVERS.put(product, server);
+    }
+    String url = SERVERS.get(product).createDatabase(name);
+    return product == DatabaseProduct.MYSQL ? url.replace("jdbc:mariadb:", "jdbc:mysql:") : url;
+  }
+}

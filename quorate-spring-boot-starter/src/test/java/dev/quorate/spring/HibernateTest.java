@@ -1,0 +1,181 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.waitForPhaseTwo;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.spring.Transactions.IntendedFailure;
+import dev.quorate.testdatabases.DatabaseProduct;
+import jakarta.persistence.Cacheable;
+import jakarta.persistence.Column;
+import jakarta.persistence.ElementCollection;
+import jakarta.persistence.Entity;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.FetchType;
+import jakarta.persistence.GeneratedValue;
+import jakarta.persistence.GenerationType;
+import jakarta.persistence.Id;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.hibernate.annotations.Cache;
+import org.hibernate.annotations.CacheConcurrencyStrategy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+
+/** The state that Hibernate keeps in memory stays correct after an undo. */
+@ParameterizedClass
+@EnumSource(DatabaseProduct.class)
+class HibernateTest {
+  private static final int ID_BLOCK_SIZE = 50;
+
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static EntityManager entities;
+
+  @Parameter DatabaseProduct product;
+
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Shop {
+    @Bean
+    PersistenceManagedTypes managedTypes() {
+      return PersistenceManagedTypes.of(
+          Stream.of(HibernateTest.class.getDeclaredClasses())
+              .filter(type -> type.isAnnotationPresent(Entity.class))
+              .map(Class::getName)
+              .toArray(String[]::new));
+    }
+  }
+
+  @Entity(name = "invoice")
+  public static class Invoice {
+    @Id
+    @GeneratedValue(strategy = GenerationType.TABLE)
+    Long id;
+  }
+
+  /** On MySQL, its ids come from a table without a primary key. */
+  @Entity(name = "parcel")
+  public static class Parcel {
+    @Id @GeneratedValue Long id;
+  }
+
+  @Entity(name = "price")
+  @Cacheable
+  @Cache(usage = CacheConcurrencyStrategy.READ_WRITE, region = "price")
+  public static class Price {
+    @Id int id;
+    int cents = 100;
+
+    @ElementCollection(fetch = FetchType.EAGER)
+    @Column(nullable = false)
+    @Cache(usage = CacheConcurrencyStrategy.READ_WRITE, region = "tags")
+    Set<String> tags = new HashSet<>();
+  }
+
+  @Entity(name = "country")
+  @Cacheable
+  @Cache(usage = CacheConcurrencyStrategy.READ_WRITE, region = "country")
+  public static class Country {
+    @Id int id;
+  }
+
+  @BeforeParameterizedClassInvocation
+  static void startShop(DatabaseProduct product) throws Exception {
+    application =
+        Applications.startApplication(
+            Shop.class,
+            "spring.autoconfigure.exclude=",
+            "spring.datasource.url=" + DatabaseServers.createDatabase(product, "shop"),
+            "spring.jpa.hibernate.ddl-auto=update",
+            "spring.jpa.properties.hibernate.cache.region.factory_class=jcache",
+            "spring.jpa.properties.hibernate.cache.use_query_cache=true",
+            "quorate.data-source.strict=true",
+            "quorate.data-source.excluded-tables=country",
+            "quorate.resource-name=shop-" + product);
+    transactions = application.getBean(Transactions.class);
+    entities = application.getBean(EntityManager.class);
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stopShop() {
+    application.close();
+  }
+
+  @Test
+  void idAllocationSurvivesTheRollback() throws Exception {
+    for (Supplier<Object> factory : List.<Supplier<Object>>of(Invoice::new, Parcel::new)) {
+      Transactions.Work insertion =
+          () -> Stream.generate(factory).limit(ID_BLOCK_SIZE + 5).forEach(entities::persist);
+      runAndUndo(insertion, () -> {});
+
+      for (int index = 0; index < 3; index++) {
+        transactions.runGlobalAndLocal(insertion);
+      }
+    }
+
+    for (String entity : List.of("invoice", "parcel")) {
+      assertThat(entities.createQuery("SELECT count(*) FROM " + entity).getSingleResult())
+          .isEqualTo(3L * (ID_BLOCK_SIZE + 5));
+    }
+  }
+
+  @Test
+  void secondLevelCacheKeepsNoUndoneValue() throws Exception {
+    transactions.runGlobalAndLocal(() -> entities.persist(new Price()));
+
+    runAndUndo(
+        () -> {
+          Price price = entities.find(Price.class, 0);
+          price.cents = 1;
+          price.tags.add("sale");
+        },
+        () -> assertThat(describePrice()).isEqualTo("1 [sale] 1"));
+
+    assertThat(describePrice()).isEqualTo("100 [] 100");
+  }
+
+  @Test
+  void excludedTableIsCached() throws Exception {
+    transactions.runLocal(() -> entities.persist(new Country()));
+
+    assertThat(entities.getEntityManagerFactory().getCache().contains(Country.class, 0)).isTrue();
+  }
+
+  /** Reads through the entity cache, the collection cache and the query cache. */
+  private static String describePrice() {
+    Price price = entities.find(Price.class, 0);
+    Object queriedCents =
+        entities
+            .createQuery("SELECT cents FROM price")
+            .setHint("org.hibernate.cacheable", true)
+            .getSingleResult();
+    return price.cents + " " + price.tags + " " + queriedCents;
+  }
+
+  /** Commits {@code branch} locally, runs {@code beforeDecision}, and waits for the undo. */
+  private static void runAndUndo(Transactions.Work branch, Transactions.Work beforeDecision) {
+    assertThatThrownBy(
+            () ->
+                transactions.runAndFail(
+                    () -> {
+                      transactions.runLocal(branch);
+                      transactions.runOutside(beforeDecision);
+                    }))
+        .isInstanceOf(IntendedFailure.class);
+    waitForPhaseTwo(application.getBean(DataSource.class));
+  }
+}
