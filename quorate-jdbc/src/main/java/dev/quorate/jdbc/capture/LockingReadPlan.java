@@ -25,6 +25,11 @@ public final class LockingReadPlan implements Plan {
     return statement;
   }
 
+  /** Returns false if the query names no table whose rows can be determined, such as a view. */
+  public boolean selectsRows() {
+    return !selectors.isEmpty();
+  }
+
   List<RowSelector> getSelectors() {
     return selectors;
   }

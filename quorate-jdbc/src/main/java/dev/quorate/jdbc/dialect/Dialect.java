@@ -3,6 +3,7 @@ package dev.quorate.jdbc.dialect;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -172,6 +173,21 @@ public interface Dialect {
 
   /** Returns whether the database itself chose the transaction as the victim of a deadlock. */
   default boolean isDeadlock(SQLException failure) {
+    return false;
+  }
+
+  /** Returns the error with which the database reports a locked row to a query with NOWAIT. */
+  default SQLException createNowaitFailure(String message) {
+    return new SQLException(message, "55P03");
+  }
+
+  /** Returns the error with which the database reports a query timeout. */
+  default SQLTimeoutException createQueryTimeout(String message, @Nullable Throwable cause) {
+    return new SQLTimeoutException(message, "57014", cause);
+  }
+
+  /** Returns whether READ UNCOMMITTED shows the writes of open local transactions. */
+  default boolean canReadUncommitted() {
     return false;
   }
 

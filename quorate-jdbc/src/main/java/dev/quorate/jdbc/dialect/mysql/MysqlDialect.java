@@ -18,6 +18,7 @@ import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
@@ -214,6 +215,22 @@ final class MysqlDialect implements Dialect {
   @Override
   public boolean isDeadlock(SQLException failure) {
     return failure.getErrorCode() == 1213; // ER_LOCK_DEADLOCK
+  }
+
+  @Override
+  public SQLException createNowaitFailure(String message) {
+    // ER_LOCK_WAIT_TIMEOUT and ER_LOCK_NOWAIT
+    return new SQLException(message, "HY000", settings.isMariadb() ? 1205 : 3572);
+  }
+
+  @Override
+  public SQLTimeoutException createQueryTimeout(String message, @Nullable Throwable cause) {
+    return new SQLTimeoutException(message, "70100", cause);
+  }
+
+  @Override
+  public boolean canReadUncommitted() {
+    return true;
   }
 
   @Override
