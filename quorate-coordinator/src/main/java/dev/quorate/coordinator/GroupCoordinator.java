@@ -95,8 +95,10 @@ public final class GroupCoordinator {
     }
   }
 
-  public void handleRequests(ClientConnection connection, RequestBatch requests) {
-    getLeader().handleRequests(connection, requests);
+  /** Serves {@code requests}, which have waited {@code queueDelayMs} for the event loop. */
+  public void handleRequests(
+      ClientConnection connection, RequestBatch requests, long queueDelayMs) {
+    getLeader().handleRequests(connection, requests, queueDelayMs);
   }
 
   public void handleConnectionClosed(ClientConnection connection) {

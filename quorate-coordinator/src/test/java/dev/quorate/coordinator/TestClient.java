@@ -50,7 +50,7 @@ class TestClient implements ClientConnection {
     Call call = new Call();
     RequestBatch.Builder batch = RequestBatch.newBuilder();
     addRequest.accept(batch, call.requestId);
-    group.coordinator.handleRequests(this, batch.build());
+    group.coordinator.handleRequests(this, batch.build(), 0);
     cluster.runUntilIdle();
     return call;
   }

@@ -71,7 +71,7 @@ final class TimedCluster {
     void call(LongFunction<RequestBatch.Builder> request, Consumer<Reply> onReply) {
       callbacks.put(++lastRequestId, onReply);
       RequestBatch batch = request.apply(lastRequestId).build();
-      group.runTurn(HOP_MS, () -> group.coordinator.handleRequests(this, batch));
+      group.runTurn(HOP_MS, () -> group.coordinator.handleRequests(this, batch, 0));
     }
 
     @Override

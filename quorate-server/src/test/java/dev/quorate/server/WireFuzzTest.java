@@ -193,6 +193,7 @@ class WireFuzzTest {
       case LONG -> generateLong(field.getName());
       case INT ->
           pickOne(List.of(0, 1, 50, 5_000, 5_000, -1, Integer.MAX_VALUE, Integer.MIN_VALUE));
+      case BOOLEAN -> random.nextBoolean();
       case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown(random.nextInt(-1, 7));
       case STRING ->
           pickOne(List.of("", RESOURCE.value(), "other", "../\n\u0000", "x".repeat(200)));

@@ -45,6 +45,22 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
     return violation == null ? null : new QuorateException(ErrorCode.LIMIT_EXCEEDED, violation);
   }
 
+  BranchHandle getBranch() {
+    return branch;
+  }
+
+  @Override
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    if (branch.isAdmitted()) {
+      super.routeToGroup(dispatcher, nowNanos);
+    } else {
+      dispatcher
+          .getSession(getResource().groupId())
+          .getBranchWindow()
+          .addFirstAcquire(this, nowNanos);
+    }
+  }
+
   @Override
   ResourceRoute getResource() {
     return branch.getResource();

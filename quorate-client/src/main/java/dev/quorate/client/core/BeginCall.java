@@ -1,15 +1,12 @@
 package dev.quorate.client.core;
 
-import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A begin. Any group can serve it; a repetition may leave an empty transaction that times out. */
@@ -17,7 +14,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   private static final int ANY_GROUP = -1;
 
   private final Dispatcher dispatcher;
-  private final long submitNanos;
+
   private final int timeoutMs;
   private int currentGroupId = ANY_GROUP;
 
@@ -28,16 +25,6 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
             dispatcher.getRequestTimeoutNanos(), dispatcher.getConfig().beginTimeout().toNanos()));
     this.dispatcher = dispatcher;
     this.timeoutMs = timeoutMs;
-    submitNanos = dispatcher.getEnvironment().getTimeNanos();
-  }
-
-  /** Hands the call to the event loop, or refuses it in the calling thread. */
-  CompletableFuture<GlobalTransaction> submitIfAdmitted() {
-    return dispatcher.getBeginAdmission().tryAdmit(submitNanos)
-        ? submitTo(dispatcher)
-        : CompletableFuture.failedFuture(
-            new QuorateException(
-                ErrorCode.OVERLOADED, "Recent begins queued in this client or its home group"));
   }
 
   @Override
@@ -67,9 +54,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     if (reply.getStatus() != Status.OK) {
       throw WireConversions.convertRefusal("Begin in group " + currentGroupId, reply);
     }
-    dispatcher
-        .getBeginAdmission()
-        .recordReply(submitNanos, dispatcher.getEnvironment().getTimeNanos());
+
     long id = reply.getTransactionId();
     int remainingMs = computeRemainingMs(dispatcher.getEnvironment().getTimeNanos());
     return new TransactionHandle(

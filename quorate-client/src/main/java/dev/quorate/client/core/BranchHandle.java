@@ -44,6 +44,9 @@ final class BranchHandle implements Branch {
   /** Includes repetitions. Only the event loop uses it. */
   private int acquireSendCount;
 
+  /** When the {@link BranchWindow} admitted the branch, or -1. Only the event loop uses it. */
+  private long admissionNanos = -1;
+
   BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
     this.dispatcher = dispatcher;
     this.resource = resource;
@@ -148,6 +151,28 @@ final class BranchHandle implements Branch {
   public void reportUnknownCommit() {
     markEnded();
     requestRollbackOnce();
+  }
+
+  boolean isAdmitted() {
+    return admissionNanos >= 0;
+  }
+
+  /**
+   * Returns false if the branch ended while it waited, so that no vote would follow its acquire.
+   */
+  boolean tryAdmit(long nowNanos) {
+    admissionNanos = nowNanos;
+    return !isEnded;
+  }
+
+  void releaseAdmission(long nowNanos) {
+    if (isAdmitted()) {
+      dispatcher
+          .getSession(getResource().groupId())
+          .getBranchWindow()
+          .recordBranchEnd(admissionNanos, nowNanos);
+      admissionNanos = -1;
+    }
   }
 
   void handleAcquireSent() {

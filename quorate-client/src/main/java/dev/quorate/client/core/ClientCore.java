@@ -58,14 +58,14 @@ public final class ClientCore implements QuorateClient {
   public GlobalTransaction begin(Duration timeout) {
     BeginCall call = createBeginCall(timeout);
     TransactionHandle transaction =
-        (TransactionHandle) dispatcher.awaitResult(call::submitIfAdmitted);
+        (TransactionHandle) dispatcher.awaitResult(() -> call.submitTo(dispatcher));
     transaction.bindToThread();
     return transaction;
   }
 
   @Override
   public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
-    return createBeginCall(timeout).submitIfAdmitted();
+    return createBeginCall(timeout).submitTo(dispatcher);
   }
 
   @Override

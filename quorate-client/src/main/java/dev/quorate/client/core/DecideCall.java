@@ -27,6 +27,7 @@ final class DecideCall extends FutureCall<Void> {
   private final long initiatorToken;
   private final @Nullable RollbackCause rollbackCause;
   private final Status expectedOutcome;
+  private boolean isLate;
 
   /** A null {@code rollbackCause} asks for commit. */
   DecideCall(
@@ -44,9 +45,18 @@ final class DecideCall extends FutureCall<Void> {
 
   static CompletableFuture<Void> rollBackInBackground(
       Dispatcher dispatcher, long transactionId, RollbackCause cause) {
+    return createBackgroundRollback(dispatcher, transactionId, cause).submitTo(dispatcher);
+  }
+
+  static DecideCall createBackgroundRollback(
+      Dispatcher dispatcher, long transactionId, RollbackCause cause) {
     return new DecideCall(
-            dispatcher, transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS)
-        .submitTo(dispatcher);
+        dispatcher, transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS);
+  }
+
+  /** Tells the home group that the transaction expired before its initiator had finished. */
+  void markLate() {
+    isLate = true;
   }
 
   /** Blocks for {@code decision}. An interrupt leaves the outcome unknown. */
@@ -74,7 +84,10 @@ final class DecideCall extends FutureCall<Void> {
   @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     DecideRequest.Builder request =
-        DecideRequest.newBuilder().setRequestId(requestId).setTransactionId(transactionId);
+        DecideRequest.newBuilder()
+            .setRequestId(requestId)
+            .setTransactionId(transactionId)
+            .setIsLate(isLate);
     if (rollbackCause != null) {
       request.setRollbackCause(rollbackCause);
     } else {

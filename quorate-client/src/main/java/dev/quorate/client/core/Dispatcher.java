@@ -31,7 +31,7 @@ final class Dispatcher {
   /** Keeps a producer that outruns the loop from starving its sockets. */
   private static final int MAX_TASKS_PER_TURN = 4_096;
 
-  private final BeginAdmission beginAdmission = new BeginAdmission();
+  private final QueueDelayGauge queueDelay = new QueueDelayGauge();
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
@@ -52,7 +52,7 @@ final class Dispatcher {
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   private volatile boolean isClosed;
-  private long disconnectionCount;
+
   private long closeDeadlineNanos = Call.NO_TIMEOUT;
 
   Dispatcher(
@@ -160,10 +160,6 @@ final class Dispatcher {
     environment.execute(this::finishClosing);
   }
 
-  BeginAdmission getBeginAdmission() {
-    return beginAdmission;
-  }
-
   HomeGroupSelector getHomeGroupSelector() {
     return homeGroupSelector;
   }
@@ -172,7 +168,8 @@ final class Dispatcher {
   GroupSession getSession(int groupId) {
     GroupSession session = sessionsByGroupId[groupId];
     if (session == null) {
-      session = new GroupSession(groupId, config, environment, view, this::scheduleFlush);
+      session =
+          new GroupSession(groupId, config, environment, view, queueDelay, this::scheduleFlush);
       sessionsByGroupId[groupId] = session;
       sessions.add(session);
     }
@@ -224,17 +221,12 @@ final class Dispatcher {
     }
     environment.schedule(TICK_INTERVAL_NANOS, this::tick);
     long nowNanos = environment.getTimeNanos();
-    long latestDisconnectionCount = 0;
+    queueDelay.recordTick(nowNanos, nowNanos + TICK_INTERVAL_NANOS);
     // Rerouting can add sessions, so an iterator would fail.
     for (int index = 0; index < sessions.size(); index++) {
       GroupSession session = sessions.get(index);
       session.tick(nowNanos);
       homeGroupSelector.rerouteBegins(session, nowNanos);
-      latestDisconnectionCount += session.getConnectionEpoch();
-    }
-    if (latestDisconnectionCount != disconnectionCount) {
-      disconnectionCount = latestDisconnectionCount;
-      beginAdmission.recordFailover(nowNanos);
     }
     if (closeDeadlineNanos != Call.NO_TIMEOUT) {
       terminateIfDrained(nowNanos);
@@ -254,6 +246,7 @@ final class Dispatcher {
     isClosed = true;
     for (GroupSession session : sessions) {
       session.getTracker().disconnect();
+      session.getBranchWindow().removeCalls().forEach(Dispatcher::failAsClosed);
       session.removeCalls(call -> true).forEach(Dispatcher::failAsClosed);
     }
     while (!localTasks.isEmpty()) {

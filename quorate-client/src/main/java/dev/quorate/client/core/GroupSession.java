@@ -36,6 +36,8 @@ final class GroupSession implements LeaderTracker.Listener {
   private final LeaderTracker tracker;
   private final Consumer<GroupSession> flushScheduler;
   private final int maxPendingCount;
+  private final QueueDelayGauge queueDelay;
+  private final BranchWindow branchWindow;
   private final FrameInterval frameInterval;
 
   /** The calls that wait for an available leader. */
@@ -51,6 +53,7 @@ final class GroupSession implements LeaderTracker.Listener {
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
   private long holdUntilNanos;
   private long lastUseNanos;
+  private long leaderQueueDelayMs;
   private boolean isFlushScheduled;
   private boolean isHoldTimerScheduled;
 
@@ -60,6 +63,7 @@ final class GroupSession implements LeaderTracker.Listener {
       ClientConfig config,
       ClientEnvironment environment,
       ClusterView view,
+      QueueDelayGauge queueDelay,
       Consumer<GroupSession> flushScheduler) {
     this.groupId = groupId;
     this.environment = environment;
@@ -68,11 +72,17 @@ final class GroupSession implements LeaderTracker.Listener {
     maxPendingCount = config.maxPendingRequests();
     frameInterval = new FrameInterval(config.maxBatchDelay().toNanos());
     lastUseNanos = environment.getTimeNanos();
+    this.queueDelay = queueDelay;
+    branchWindow = new BranchWindow(this, lastUseNanos);
     tracker = new LeaderTracker(groupId, config, environment, view, this);
   }
 
   int getGroupId() {
     return groupId;
+  }
+
+  BranchWindow getBranchWindow() {
+    return branchWindow;
   }
 
   LeaderTracker getTracker() {
@@ -145,6 +155,7 @@ final class GroupSession implements LeaderTracker.Listener {
   void tick(long nowNanos) {
     tracker.tick(nowNanos);
     sentCalls.shrinkSlots();
+    branchWindow.serveCalls(nowNanos);
     if (nowNanos >= earliestDeadlineNanos) {
       expireCalls(nowNanos);
     }
@@ -180,6 +191,7 @@ final class GroupSession implements LeaderTracker.Listener {
     if (replies.hasPosition()) {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
+    leaderQueueDelayMs = replies.getQueueDelayMs();
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
       completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
     }
@@ -227,7 +239,9 @@ final class GroupSession implements LeaderTracker.Listener {
         nowNanos
             + frameInterval.recordFrame(
                 frame.getRequestCount(), tracker.getRoundTripNanos(), nowNanos);
-    tracker.send(frame.takeContent());
+    int queueDelayMs = queueDelay.getDelayMs(nowNanos);
+    branchWindow.recordQueueDelay(queueDelayMs + leaderQueueDelayMs, frame.getRequestCount());
+    tracker.send(frame.takeContent(queueDelayMs));
   }
 
   private void expireCalls(long nowNanos) {

@@ -23,9 +23,7 @@ final class RequestFrame {
   /** Appends {@code request} to the list that has {@code fieldNumber} in {@link RequestBatch}. */
   void addRequest(int fieldNumber, MessageLite request) {
     int fieldBytes = CodedOutputStream.computeMessageSize(fieldNumber, request);
-    if (sizeBytes + fieldBytes > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, sizeBytes + fieldBytes));
-    }
+    ensureCapacity(fieldBytes);
     try {
       CodedOutputStream.newInstance(bytes, sizeBytes, fieldBytes)
           .writeMessage(fieldNumber, request);
@@ -47,7 +45,13 @@ final class RequestFrame {
   /**
    * Returns the encoding, which is valid until the next request is added, and empties the frame.
    */
-  ByteBuffer takeContent() {
+  ByteBuffer takeContent(int queueDelayMs) {
+    if (queueDelayMs > 0) {
+      byte[] field = RequestBatch.newBuilder().setQueueDelayMs(queueDelayMs).build().toByteArray();
+      ensureCapacity(field.length);
+      System.arraycopy(field, 0, bytes, sizeBytes, field.length);
+      sizeBytes += field.length;
+    }
     ByteBuffer content = ByteBuffer.wrap(bytes, 0, sizeBytes);
     clear();
     return content;
@@ -58,6 +62,12 @@ final class RequestFrame {
     requestCount = 0;
     if (bytes.length > MAX_RETAINED_CAPACITY_BYTES) {
       bytes = new byte[INITIAL_CAPACITY_BYTES];
+    }
+  }
+
+  private void ensureCapacity(int fieldBytes) {
+    if (sizeBytes + fieldBytes > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, sizeBytes + fieldBytes));
     }
   }
 }

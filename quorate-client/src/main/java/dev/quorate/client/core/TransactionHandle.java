@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class TransactionHandle implements GlobalTransaction {
   private final Dispatcher dispatcher;
   private final TransactionContext context;
+  private final long deadlineNanos;
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
 
   TransactionHandle(Dispatcher dispatcher, TransactionHeader header) {
     this.dispatcher = dispatcher;
     context = TransactionContext.fromHeader(header);
+    deadlineNanos = dispatcher.getEnvironment().getTimeNanos() + header.remainingTime().toNanos();
   }
 
   void bindToThread() {
@@ -79,7 +81,9 @@ final class TransactionHandle implements GlobalTransaction {
     if (!isDecisionRequested) {
       context.markRollbackOnly();
       endPhaseOne();
-      var unused = DecideCall.rollBackInBackground(dispatcher, getId(), RollbackCause.REQUESTED);
+      var unused =
+          submitCall(
+              DecideCall.createBackgroundRollback(dispatcher, getId(), RollbackCause.REQUESTED));
     }
   }
 
@@ -94,9 +98,16 @@ final class TransactionHandle implements GlobalTransaction {
 
   private CompletableFuture<Void> decide(@Nullable RollbackCause cause, Status expectedOutcome) {
     endPhaseOne();
-    return new DecideCall(
-            dispatcher, getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos())
-        .submitTo(dispatcher);
+    return submitCall(
+        new DecideCall(
+            dispatcher, getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos()));
+  }
+
+  private CompletableFuture<Void> submitCall(DecideCall call) {
+    if (dispatcher.getEnvironment().getTimeNanos() >= deadlineNanos) {
+      call.markLate();
+    }
+    return call.submitTo(dispatcher);
   }
 
   private void endPhaseOne() {

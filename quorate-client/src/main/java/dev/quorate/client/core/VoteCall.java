@@ -23,6 +23,12 @@ final class VoteCall extends Call {
   }
 
   @Override
+  void routeToGroup(Dispatcher unused, long nowNanos) {
+    super.routeToGroup(dispatcher, nowNanos);
+    branch.releaseAdmission(nowNanos);
+  }
+
+  @Override
   ResourceRoute getResource() {
     return branch.getResource();
   }

@@ -37,7 +37,7 @@ final class WireConversions {
           default -> ErrorCode.INVALID_REQUEST;
         };
     String detail = reply.getDetail().isEmpty() ? "" : ": " + reply.getDetail();
-    return new QuorateException(code, operation + " failed with " + reply.getStatus() + detail);
+    return new RefusalException(code, operation + " failed with " + reply.getStatus() + detail);
   }
 
   static Reason convertRollbackCause(RollbackCause cause) {

@@ -41,48 +41,11 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
-  void slowRepliesAreShedButNotJustAfterAFailover() {
-    beginTransaction();
-    cluster.reset(cluster.listOpenConnections().get(0));
-    cluster.runFor(100);
-    raiseRoundTrip(600);
-
-    assertThat(beginFor(9_000)).noneMatch(CompletableFuture::isCompletedExceptionally);
-    assertThat(beginFor(3_000)).anyMatch(CompletableFuture::isCompletedExceptionally);
-  }
-
-  @Test
   void repliesOfABusyMachineAreNotShed() {
     beginTransaction();
     cluster.oneWayDelayNanos = TimeUnit.MILLISECONDS.toNanos(100);
 
     assertThat(beginFor(5_000)).noneMatch(CompletableFuture::isCompletedExceptionally);
-  }
-
-  @Test
-  void repliesJustAboveTheExemptDelayAreShed() {
-    beginTransaction();
-    raiseRoundTrip(300);
-
-    assertThat(beginFor(3_000)).anyMatch(CompletableFuture::isCompletedExceptionally);
-  }
-
-  @Test
-  void overloadIsShedAfterAFailoverTooAndWithoutTheEventLoop() {
-    beginTransaction();
-    cluster.reset(cluster.listOpenConnections().get(0));
-    raiseRoundTrip(1_500);
-    beginFor(3_000);
-
-    assertThat(startBegins(100)).anyMatch(CompletableFuture::isCompletedExceptionally);
-  }
-
-  /** The steps are small, so that the leader is never silent for long enough to be suspected. */
-  private void raiseRoundTrip(int roundTripMs) {
-    for (int delayMs = 100; delayMs <= roundTripMs; delayMs += 100) {
-      beginFor(100);
-      cluster.oneWayDelayNanos = TimeUnit.MILLISECONDS.toNanos(delayMs / 2);
-    }
   }
 
   private List<CompletableFuture<GlobalTransaction>> beginFor(int durationMs) {

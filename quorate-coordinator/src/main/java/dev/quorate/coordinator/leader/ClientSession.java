@@ -21,6 +21,7 @@ final class ClientSession {
   private ReplyBatch.Builder replies = ReplyBatch.newBuilder();
   private int replyCount;
   private int orderBytes;
+  private int queueDelayMs;
   private boolean isSendScheduled;
   private boolean isDeferralScheduled;
   private boolean isClosed;
@@ -61,6 +62,11 @@ final class ClientSession {
     }
   }
 
+  /** Sets the wait of the latest request batch, which the following frames report. */
+  void setQueueDelayMs(long delayMs) {
+    queueDelayMs = (int) delayMs;
+  }
+
   void endDeferral() {
     isDeferralScheduled = false;
     if (replyCount > 0) {
@@ -88,7 +94,7 @@ final class ClientSession {
   }
 
   private void send(LogPosition position) {
-    ReplyBatch batch = replies.setPosition(position).build();
+    ReplyBatch batch = replies.setPosition(position).setQueueDelayMs(queueDelayMs).build();
     replies = ReplyBatch.newBuilder();
     replyCount = 0;
     orderBytes = 0;

@@ -6,9 +6,11 @@ import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Acknowledgement;
+import dev.quorate.coordinator.format.CongestionReport;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.SyncResult;
+import dev.quorate.protocol.CongestionMeter;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +42,8 @@ final class GroupChannel {
   private final ArrayDeque<Sealed> queued = new ArrayDeque<>();
   private final List<Sealed> inFlight = new ArrayList<>();
   private final RecentDeliveries receivedDeliveries = new RecentDeliveries();
+  private final CongestionMeter branchMeter =
+      new CongestionMeter(BeginAdmission.TARGET_QUEUE_DELAY_MS);
   private GroupMessage.@Nullable Builder message;
   private long nextSequence;
   private long retransmitMs;
@@ -95,6 +99,11 @@ final class GroupChannel {
       activate();
     }
     return message;
+  }
+
+  /** Records the wait of a lock request, which the next message reports to its home group. */
+  void recordQueueDelay(long delayMs) {
+    branchMeter.recordDelay(delayMs, 1);
   }
 
   /** Returns whether so much awaits the target that requests which add more should be refused. */
@@ -165,6 +174,12 @@ final class GroupChannel {
       getMessage().addDeliveries(inFlight.getLast().delivery());
     }
     if (message != null) {
+      if (branchMeter.getSampleCount() > 0) {
+        message.setCongestion(
+            CongestionReport.newBuilder()
+                .setRequestCount(branchMeter.getSampleCount())
+                .setLevel((float) branchMeter.takeLevel()));
+      }
       runtime.sendToGroup(targetGroupId, message.build().toByteArray());
       message = null;
     }

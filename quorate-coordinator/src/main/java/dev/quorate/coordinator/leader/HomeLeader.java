@@ -29,6 +29,7 @@ final class HomeLeader implements HomeObserver {
   private final LeaderContext context;
   private final TransactionTable table;
   private final OutcomeSender outcomeSender;
+  private final BeginAdmission admission;
   private final ArrayDeque<Request> unappliedBegins = new ArrayDeque<>();
   private final ArrayDeque<Request> unappliedDecides = new ArrayDeque<>();
   private final Long2ObjectMap<List<Request>> commitsAwaitingVotes =
@@ -41,11 +42,13 @@ final class HomeLeader implements HomeObserver {
     this.context = context;
     this.table = context.state.getTransactions();
     this.outcomeSender = new OutcomeSender(context);
+    this.admission = new BeginAdmission(context, this::proposeBegin);
     for (Transaction transaction : table.streamTransactions().toList()) {
       if (transaction.isDecided()) {
         outcomeSender.sendToAllMembers(transaction);
       } else {
         deadlines.add(transaction.getId(), transaction.getDeadlineMs());
+        admission.recordInheritedTransaction(transaction);
       }
     }
   }
@@ -59,17 +62,16 @@ final class HomeLeader implements HomeObserver {
           "The timeout is %s ms; it must be from 1 to %d ms"
               .formatted(Integer.toUnsignedString(begin.getTimeoutMs()), Limits.MAX_TIMEOUT_MS));
     } else if (openCount >= context.settings.maxOpenTransactionCount()
-        || !context.proposals.tryAdmitTransaction(context.nowMs)) {
+        || context.proposals.isFull()) {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       request.reply(Status.OVERLOADED);
     } else {
-      context
-          .proposals
-          .add()
-          .addBeginTimeoutsMs(begin.getTimeoutMs())
-          .addBeginInitiatorTokens(begin.getInitiatorToken());
-      unappliedBegins.add(request);
+      admission.addBegin(request, begin);
     }
+  }
+
+  BeginAdmission getAdmission() {
+    return admission;
   }
 
   void handleDecide(ClientSession session, DecideRequest decide) {
@@ -83,6 +85,9 @@ final class HomeLeader implements HomeObserver {
           "Only the client that began transaction %s can commit it"
               .formatted(TransactionIds.format(decide.getTransactionId())));
       return;
+    }
+    if (decide.getIsLate()) {
+      admission.recordLateDecision();
     }
     Decide.Builder command = Decide.newBuilder().setTransactionId(decide.getTransactionId());
     if (decide.hasRollbackCause()) {
@@ -110,6 +115,7 @@ final class HomeLeader implements HomeObserver {
         context.proposals.add().setOutcomeRetentionMs(retentionMs);
       }
     }
+    admission.flush();
     outcomeSender.flush();
   }
 
@@ -136,6 +142,7 @@ final class HomeLeader implements HomeObserver {
   @Override
   public void onDecision(Transaction transaction) {
     countDecision(transaction);
+    admission.recordDecision(transaction);
     if (commitsAwaitingVotes.remove(transaction.getId()) instanceof List<Request> requests) {
       requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
     }
@@ -145,6 +152,16 @@ final class HomeLeader implements HomeObserver {
   @Override
   public void onSyncAfterDecision(Transaction transaction, long resourceId) {
     outcomeSender.sendAgain(transaction, resourceId);
+  }
+
+  /** The timeout counts from the request, so {@code waitMs} does not extend it. */
+  private void proposeBegin(BeginAdmission.PendingBegin begin, long waitMs) {
+    context
+        .proposals
+        .add()
+        .addBeginTimeoutsMs((int) Math.max(1, begin.message().getTimeoutMs() - waitMs))
+        .addBeginInitiatorTokens(begin.message().getInitiatorToken());
+    unappliedBegins.add(begin.request());
   }
 
   /** A query can overtake the expiry of a transaction, so an overdue one is decided first. */

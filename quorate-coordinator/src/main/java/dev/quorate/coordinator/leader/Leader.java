@@ -63,9 +63,11 @@ public final class Leader {
     return context.proposals.take(index, context.nowMs);
   }
 
-  public void handleRequests(ClientConnection connection, RequestBatch batch) {
+  public void handleRequests(ClientConnection connection, RequestBatch batch, long queueDelayMs) {
     context.updateTime();
     ClientSession session = sessions.getOrCreate(connection);
+    session.setQueueDelayMs(queueDelayMs);
+    recordQueueDelay(batch, queueDelayMs + Integer.toUnsignedLong(batch.getQueueDelayMs()));
     int requestCount =
         handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
             + handleEach(session, batch.getBeginsList(), home::handleBegin)
@@ -95,6 +97,7 @@ public final class Leader {
       channel.handleAcknowledgement(acknowledgement, context.nowMs);
     }
     channel.observeTargetTerm(message.getSourceTerm());
+    home.getAdmission().recordBranchCongestion(message.getCongestion());
     // The sender repeats what is dropped here.
     if (!context.proposals.isFull()) {
       for (Delivery delivery : message.getDeliveriesList()) {
@@ -115,7 +118,7 @@ public final class Leader {
     context.updateTime();
     resource.flush();
     home.flush();
-    context.proposals.finishTurn(context.nowMs);
+    context.proposals.flush();
     context.channels.flush(context.nowMs);
     sessions.flush();
   }
@@ -139,6 +142,17 @@ public final class Leader {
   public @Nullable String getLastFailure(Resource state) {
     AttachedResource attached = resource.resources.find(state.getId());
     return attached == null ? null : attached.dispatcher.getLastFailure();
+  }
+
+  /** Reports the wait of each begin and lock request to the home group of its transaction. */
+  private void recordQueueDelay(RequestBatch batch, long queueDelayMs) {
+    home.getAdmission().recordRequests(batch, queueDelayMs);
+    for (int index = 0; index < batch.getAcquiresCount(); index++) {
+      long transactionId = batch.getAcquires(index).getTransactionId();
+      if (context.isWellFormed(transactionId)) {
+        context.getHomeChannel(transactionId).recordQueueDelay(queueDelayMs);
+      }
+    }
   }
 
   private static <T> int handleEach(

@@ -5,7 +5,6 @@ import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.state.GroupState;
-import dev.quorate.protocol.LoadShedder;
 import java.util.ArrayDeque;
 
 /**
@@ -21,15 +20,8 @@ final class Proposals {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-  private static final double MIN_BEGINS_PER_S = 250;
-
-  /** Shedding does not speed up a slow disk or network. A longer wait for them is a queue. */
-  private static final long EXEMPT_DELAY_MS = 200;
-
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
-  private final LoadShedder shedder = new LoadShedder(MIN_BEGINS_PER_S);
-  private final LoopSaturation loopSaturation = new LoopSaturation();
   private final WordWriter acquires = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private int estimatedBytes;
@@ -63,13 +55,8 @@ final class Proposals {
     return estimatedBytes == 0;
   }
 
-  /** Appends the turn's commands. */
-  void finishTurn(long nowMs) {
-    loopSaturation.recordTurnEnd(nowMs);
-    flush();
-  }
-
-  private void flush() {
+  /** Appends the commands that were added. */
+  void flush() {
     if (isEmpty()) {
       return;
     }
@@ -92,14 +79,12 @@ final class Proposals {
       throw new IllegalStateException("This leader did not append entry " + index + " next");
     }
     unappliedBytes -= entry.sizeBytes();
-    shedder.setExemptDelayMs(loopSaturation.isSaturated() ? 0 : EXEMPT_DELAY_MS);
-    shedder.recordDelay(nowMs - entry.appendMs(), nowMs);
     return entry.commands();
   }
 
-  /** Returns whether entries commit quickly enough for the group to start a new transaction. */
-  boolean tryAdmitTransaction(long nowMs) {
-    return !isFull() && shedder.tryAdmit(nowMs);
+  /** Returns how long the oldest entry that is not applied has waited, or 0 if there is none. */
+  long getOldestEntryAgeMs(long nowMs) {
+    return unapplied.isEmpty() ? 0 : nowMs - unapplied.element().appendMs();
   }
 
   /** Returns whether the group should refuse even the work of transactions in progress. */

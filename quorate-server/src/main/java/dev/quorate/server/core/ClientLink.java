@@ -12,4 +12,7 @@ public interface ClientLink {
 
   /** Closes the link after the frames sent so far, and delivers no further request batch. */
   void closeAfterFlush();
+
+  /** Closes the link at once, because the client violated the protocol. */
+  void close(String reason);
 }

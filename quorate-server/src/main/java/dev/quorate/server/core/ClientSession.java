@@ -6,6 +6,7 @@ import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
+import java.io.IOException;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -35,21 +36,34 @@ public final class ClientSession implements ClientConnection {
     this.link = link;
   }
 
-  /** Handles one frame from the client. */
-  public void handleRequests(RequestBatch batch) {
+  /**
+   * Handles an encoded {@link RequestBatch}. A ping skips the queue: a busy node has not failed.
+   */
+  public void handleFrame(byte[] frame) {
+    core.sendHeartbeatsIfTurnIsLong();
+    if (frame.length == 0) {
+      serveFrame(frame, /* queueDelayMs= */ 0);
+    } else {
+      core.getRequestQueue().addFrame(this, frame);
+    }
+  }
+
+  void serveFrame(byte[] frame, long queueDelayMs) {
     if (isClosed) {
       return;
     }
-    core.sendHeartbeatsIfTurnIsLong();
     HostedGroup group = core.findGroup(groupId);
-    isProbe =
-        isProbe
-            && (group == null || !group.getClients().isLeader())
-            && batch.equals(RequestBatch.getDefaultInstance());
-    if (group == null) {
-      redirect(core.getRouter().createRedirect(groupId));
-    } else {
-      group.getClients().handleRequests(this, batch);
+    isProbe = isProbe && (group == null || !group.getClients().isLeader()) && frame.length == 0;
+    try {
+      RequestBatch batch = RequestBatchParser.parseBatch(frame);
+      if (group == null) {
+        redirect(core.getRouter().createRedirect(groupId));
+      } else {
+        group.getClients().handleRequests(this, batch, queueDelayMs);
+      }
+    } catch (IOException e) {
+      handleClosed();
+      link.close(e.toString());
     }
   }
 

@@ -42,13 +42,13 @@ final class GroupClients {
     return replica.getLeaderNodeId() == nodeId;
   }
 
-  void handleRequests(ClientSession session, RequestBatch batch) {
+  void handleRequests(ClientSession session, RequestBatch batch, long queueDelayMs) {
     if (!isLeader() || orphanedSessions.contains(session)) {
       session.redirect(createRedirect());
     } else if (heldBatches.isEmpty() && canServe()) {
-      serveBatch(session, batch);
+      serveBatch(session, batch, queueDelayMs);
     } else {
-      heldBatches.add(new HeldBatch(session, batch));
+      heldBatches.add(new HeldBatch(session, batch, queueDelayMs));
       session.setReadingPaused(true);
     }
   }
@@ -75,7 +75,7 @@ final class GroupClients {
       HeldBatch held = heldBatches.remove();
       if (!held.session().isClosed()) {
         held.session().setReadingPaused(false);
-        serveBatch(held.session(), held.batch());
+        serveBatch(held.session(), held.batch(), held.queueDelayMs());
       }
     }
   }
@@ -91,10 +91,10 @@ final class GroupClients {
     return replica.isLeading() && replica.hasAppendCapacity();
   }
 
-  private void serveBatch(ClientSession session, RequestBatch batch) {
+  private void serveBatch(ClientSession session, RequestBatch batch, long queueDelayMs) {
     if (checkWitnessedPositions(session, batch)) {
       servedSessions.add(session);
-      coordinator.handleRequests(session, batch);
+      coordinator.handleRequests(session, batch, queueDelayMs);
     } else {
       removeSession(session);
       session.redirect(createRedirect());
@@ -134,5 +134,5 @@ final class GroupClients {
     return router.createRedirectTo(replica.getLeaderNodeId());
   }
 
-  private record HeldBatch(ClientSession session, RequestBatch batch) {}
+  private record HeldBatch(ClientSession session, RequestBatch batch, long queueDelayMs) {}
 }

@@ -25,18 +25,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The groups of one event loop. All calls, including the constructor, are made on that loop.
  *
- * <p>A turn is any input ({@link #handleMessage}, {@link ClientSession#handleRequests}, {@link
- * #tick}, tasks given to {@link LoopRuntime#execute}), then {@link #finishTurn}, then the socket
- * writes. An exception from any method means that an invariant is violated: the node must stop.
+ * <p>A turn is any input ({@link #handleMessage}, {@link ClientSession#handleFrame}, {@link #tick},
+ * tasks given to {@link LoopRuntime#execute}), then {@link #finishTurn}, then the socket writes. An
+ * exception from any method means that an invariant is violated: the node must stop.
  */
 public final class LoopCore {
   public static final int TICK_INTERVAL_MS = 10;
   private static final int MAINTENANCE_INTERVAL_MS = 250;
 
-  /**
-   * A turn that lasts longer sends heartbeats at this interval. See journal/needless-elections.md.
-   */
-  private static final int MAX_SILENT_TURN_MS = 30;
+  /** The time that a turn spends on applying entries, and again on serving requests. */
+  private static final int STEP_BUDGET_MS = 4;
 
   private final NodeConfig config;
   private final DataDirectory dataDirectory;
@@ -47,6 +45,7 @@ public final class LoopCore {
   private final LogChannel log;
   private final ClusterDirectory directory;
   private final MessageRouter router;
+  private final RequestQueue requestQueue;
   private final LeaderBalancer balancer;
 
   private final List<HostedGroup> groups = new ArrayList<>();
@@ -56,6 +55,7 @@ public final class LoopCore {
 
   private long nextMaintenanceMs;
   private long lastFlushMs;
+  private int appliedGroupIndex;
   private boolean isHandingOver;
 
   /** Opens the replicas of this loop that {@code dataDirectory} holds or is meant to found. */
@@ -76,7 +76,8 @@ public final class LoopCore {
     directory = new ClusterDirectory(config, dataDirectory.listStoredNodes());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();
-    lastFlushMs = runtime.getMonotonicTimeMs();
+    lastFlushMs = nextMaintenanceMs;
+    requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
       if (ownsGroup(options.groupId())) {
@@ -112,6 +113,7 @@ public final class LoopCore {
   /** Handles a message from a peer or another loop, or passes it to the loop that it is for. */
   public void handleMessage(PeerMessage message) {
     sendHeartbeatsIfTurnIsLong();
+
     switch (message) {
       case PeerMessage.Raft raft -> {
         if (acceptOrForward(raft.message().groupId(), message)) {
@@ -151,15 +153,20 @@ public final class LoopCore {
     }
   }
 
-  /** Applies, appends and sends what the turn produced. Returns whether work remains. */
+  /**
+   * Applies committed entries, serves the queued requests, and then lets each group admit new
+   * transactions, append and send. Each step is bounded, so that heartbeats leave on time at any
+   * load.
+   *
+   * @return whether work remains
+   */
   public boolean finishTurn() {
-    boolean hasWork = false;
+    long startMs = runtime.getMonotonicTimeMs();
+    boolean hasWork = applyEntries(startMs + STEP_BUDGET_MS);
+    hasWork |= requestQueue.serveFrames(STEP_BUDGET_MS);
     for (int index = groups.size() - 1; index >= 0; index--) {
       HostedGroup group = groups.get(index);
-      hasWork |= group.getReplica().applyCommittedEntries();
-      sendHeartbeatsIfTurnIsLong();
       hasWork |= group.finishTurn();
-      sendHeartbeatsIfTurnIsLong();
       if (group.isObsolete()) {
         deleteGroup(group);
       }
@@ -167,6 +174,7 @@ public final class LoopCore {
     log.flush();
     router.flushOutboxes();
     lastFlushMs = runtime.getMonotonicTimeMs();
+    requestQueue.recordTurnDuration(lastFlushMs - startMs);
     return hasWork;
   }
 
@@ -241,14 +249,31 @@ public final class LoopCore {
     return router;
   }
 
-  /** In overload a turn can outlast the election timeout, so each of its steps calls this. */
+  /** Reading the sockets is the one step without a budget. See journal/needless-elections.md. */
   void sendHeartbeatsIfTurnIsLong() {
     long nowMs = runtime.getMonotonicTimeMs();
-    if (nowMs - lastFlushMs >= MAX_SILENT_TURN_MS) {
+    if (nowMs - lastFlushMs >= config.raft().heartbeatIntervalMs()) {
       lastFlushMs = nowMs;
       groups.forEach(group -> group.getReplica().sendHeartbeats());
       runtime.flushPeerMessages();
     }
+  }
+
+  RequestQueue getRequestQueue() {
+    return requestQueue;
+  }
+
+  /** Applies a slice for each group in rotation, and returns whether entries may remain. */
+  private boolean applyEntries(long deadlineMs) {
+    boolean hasWork = false;
+    for (int count = groups.size(); count > 0; count--) {
+      appliedGroupIndex = (appliedGroupIndex + 1) % groups.size();
+      hasWork |= groups.get(appliedGroupIndex).getReplica().applyCommittedEntries();
+      if (runtime.getMonotonicTimeMs() >= deadlineMs) {
+        return true;
+      }
+    }
+    return hasWork;
   }
 
   private boolean acceptOrForward(int groupId, PeerMessage message) {

@@ -6,17 +6,16 @@ import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.server.core.ClientLink;
 import dev.quorate.server.core.ClientSession;
 import dev.quorate.server.security.Identity;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** Connects a client's channel to its session, on the loop of the group that it asked for. */
 final class ClientListener implements FrameListener {
-  private final EventLoop loop;
+
   private final ClientSession session;
 
   ClientListener(
       FramedChannel channel, GroupLoop groupLoop, Hello hello, Identity.Service service) {
-    loop = groupLoop.getEventLoop();
+
     session =
         groupLoop.getCore().openClientSession(hello, service::coversResource, new Link(channel));
   }
@@ -27,11 +26,10 @@ final class ClientListener implements FrameListener {
   }
 
   @Override
-  public void handleFrame(ByteBuffer frame) throws IOException {
-    int sizeBytes = frame.remaining();
-    byte[] scratch = loop.borrowScratch(sizeBytes);
-    frame.get(scratch, 0, sizeBytes);
-    session.handleRequests(RequestBatchParser.parseBatch(scratch, sizeBytes));
+  public void handleFrame(ByteBuffer frame) {
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
+    session.handleFrame(bytes);
   }
 
   @Override
@@ -53,6 +51,11 @@ final class ClientListener implements FrameListener {
     @Override
     public void closeAfterFlush() {
       channel.closeAfterFlush();
+    }
+
+    @Override
+    public void close(String reason) {
+      channel.close(reason);
     }
   }
 }

@@ -106,7 +106,12 @@ record ClusterProber(
             transaction -> {
               CompletableFuture<BranchResult> result = new CompletableFuture<>();
               router.routeCall(
-                  new BranchCall(transaction.getId(), BranchCall.PROBE_BRANCH_INDEX, write, 0),
+                  new BranchCall(
+                      transaction.getId(),
+                      PROBE_TIMEOUT.toMillis(),
+                      BranchCall.PROBE_BRANCH_INDEX,
+                      write,
+                      0),
                   HistoryClock.getTimeUs() + TimeUnit.MICROSECONDS.convert(PROBE_TIMEOUT),
                   (_, branchResult) -> result.complete(branchResult));
               return result.thenCompose(

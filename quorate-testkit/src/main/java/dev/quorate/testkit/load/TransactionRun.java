@@ -130,7 +130,11 @@ final class TransactionRun implements BranchRouter.ResultHandler {
     TransactionPlan.PlannedBranch branch = getNextBranch();
     BranchCall call =
         new BranchCall(
-            transactionId, finishedBranchCount, branch.write(), branch.localCommitDelayUs());
+            transactionId,
+            requireNonNull(transaction).getContext().getRemainingTime().toMillis(),
+            finishedBranchCount,
+            branch.write(),
+            branch.localCommitDelayUs());
     environment.router().routeCall(call, responseDeadlineUs, this);
   }
 

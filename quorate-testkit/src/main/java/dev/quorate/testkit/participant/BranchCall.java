@@ -1,17 +1,24 @@
 package dev.quorate.testkit.participant;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.history.RecordOutput;
+import java.time.Duration;
 
 /**
  * A request to run one branch.
  *
+ * @param remainingMs the time until the transaction expires, as a transaction header carries it
  * @param branchIndex the branch's position in its transaction, or {@link #PROBE_BRANCH_INDEX}
  * @param localCommitDelayUs the delay immediately before the local commit
  */
 public record BranchCall(
-    long transactionId, int branchIndex, BranchWrite write, long localCommitDelayUs) {
+    long transactionId,
+    long remainingMs,
+    int branchIndex,
+    BranchWrite write,
+    long localCommitDelayUs) {
   /** Marks a branch that takes the write locks of its rows and changes nothing. */
   public static final int PROBE_BRANCH_INDEX = -2;
 
@@ -19,14 +26,22 @@ public record BranchCall(
     return branchIndex == PROBE_BRANCH_INDEX;
   }
 
+  public TransactionContext createContext() {
+    return TransactionContext.forTransaction(transactionId, Duration.ofMillis(remainingMs));
+  }
+
   public void encode(RecordOutput output) {
-    output.writeLong(transactionId).writeLong(branchIndex);
+    output.writeLong(transactionId).writeLong(remainingMs).writeLong(branchIndex);
     write.encode(output);
     output.writeLong(localCommitDelayUs);
   }
 
   public static BranchCall decode(RecordInput input) {
     return new BranchCall(
-        input.readLong(), input.readInt(), BranchWrite.decode(input), input.readLong());
+        input.readLong(),
+        input.readLong(),
+        input.readInt(),
+        BranchWrite.decode(input),
+        input.readLong());
   }
 }

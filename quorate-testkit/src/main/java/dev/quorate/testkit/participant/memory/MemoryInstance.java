@@ -6,7 +6,6 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
-import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
@@ -146,7 +145,7 @@ final class MemoryInstance {
       return;
     }
     List<LockKey> keys = createKeys(call.write());
-    Branch branch = resource.openBranch(TransactionContext.forTransaction(call.transactionId()));
+    Branch branch = resource.openBranch(call.createContext());
     CompletableFuture<Void> grant =
         environment.settings().takesReservations(call.write())
             ? branch.acquireAsync(List.of(), keys)

@@ -4,7 +4,6 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
-import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.QuorateDataSource;
@@ -59,7 +58,7 @@ final class SqlInstance implements AutoCloseable {
   private final Executor threads;
   private final boolean isAudited;
   private final InstanceFaults faults = new InstanceFaults();
-  private final BranchAdmission admission = new BranchAdmission();
+
   private final List<TableStatements> tables;
   private final QuorateClient client;
   private final QuorateDataSource dataSource;
@@ -105,13 +104,7 @@ final class SqlInstance implements AutoCloseable {
 
   /** Runs {@code call} as one local transaction on a virtual thread. */
   void startBranch(BranchCall call, Consumer<BranchResult> callback) {
-    long arrivalNs = System.nanoTime();
-    threads.execute(
-        () ->
-            callback.accept(
-                admission.tryAdmit(call, arrivalNs, System.nanoTime())
-                    ? runBranch(call)
-                    : BranchResult.FAILED));
+    threads.execute(() -> callback.accept(runBranch(call)));
   }
 
   private BranchResult runBranch(BranchCall call) {
@@ -120,7 +113,7 @@ final class SqlInstance implements AutoCloseable {
     }
     TableStatements table = tables.get(call.write().tableIndex());
     long commitDelayUs = call.localCommitDelayUs() + faults.getCommitDelayUs();
-    try (var _ = TransactionContext.forTransaction(call.transactionId()).bind();
+    try (var _ = call.createContext().bind();
         Connection connection = dataSource.getConnection()) {
       if (call.write().rows().size() == 1 && commitDelayUs == 0 && !call.isProbe()) {
         connection.setAutoCommit(true);

@@ -209,9 +209,14 @@ final class SimulatedConnection implements Connection {
       loop.execute(this::handleClosed);
     }
 
+    @Override
+    public void close(String reason) {
+      throw new IllegalStateException("The client violated the protocol: " + reason);
+    }
+
     private void readBatches() {
       while (session != null && !isEndClosed && !isReadingPaused && !unreadBatches.isEmpty()) {
-        session.handleRequests(unreadBatches.remove());
+        session.handleFrame(unreadBatches.remove().toByteArray());
       }
     }
   }

@@ -102,7 +102,11 @@ class MemoryDatabaseTest {
   private BranchResult commitBranch(long transactionId, Statement statement, long operand) {
     return database.commitBranch(
         new BranchCall(
-            transactionId, 0, new BranchWrite(0, 0, statement, operand, LongList.of(ROW)), 0),
+            transactionId,
+            5_000,
+            0,
+            new BranchWrite(0, 0, statement, operand, LongList.of(ROW)),
+            0),
         BRANCH_ID);
   }
 

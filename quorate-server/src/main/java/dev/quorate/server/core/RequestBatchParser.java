@@ -1,4 +1,4 @@
-package dev.quorate.server.transport;
+package dev.quorate.server.core;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
@@ -21,14 +21,14 @@ final class RequestBatchParser {
 
   private RequestBatchParser() {}
 
-  static RequestBatch parseBatch(byte[] frame, int sizeBytes) throws IOException {
-    if (sizeBytes <= MAX_FIELD_COUNT * MIN_FIELD_BYTES) {
-      return RequestBatch.parser().parseFrom(frame, 0, sizeBytes);
+  static RequestBatch parseBatch(byte[] frame) throws IOException {
+    if (frame.length <= MAX_FIELD_COUNT * MIN_FIELD_BYTES) {
+      return RequestBatch.parser().parseFrom(frame);
     }
-    if (countFields(CodedInputStream.newInstance(frame, 0, sizeBytes), 1) > MAX_FIELD_COUNT) {
+    if (countFields(CodedInputStream.newInstance(frame), 1) > MAX_FIELD_COUNT) {
       throw new IOException("The frame has more than " + MAX_FIELD_COUNT + " fields");
     }
-    return DISCARDING_PARSER.parseFrom(frame, 0, sizeBytes);
+    return DISCARDING_PARSER.parseFrom(frame);
   }
 
   /** Counts the fields of a message, and of those {@code nestedDepth} levels below it. */

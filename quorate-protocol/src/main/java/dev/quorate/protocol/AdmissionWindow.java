@@ -1,0 +1,149 @@
+package dev.quorate.protocol;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Limits the work in flight, so that what has started finishes. While the window is full, a request
+ * starts only when another one ends, and it is refused if that takes too long.
+ *
+ * <p>The window shrinks only under congestion (see {@link CongestionMeter}), never because work is
+ * slow. An instance belongs to one thread, and its times are from any one monotonic clock. See
+ * journal/overload.md.
+ *
+ * @param <T> a request to start work
+ */
+public final class AdmissionWindow<T> {
+  private static final long INTERVAL_MS = 100;
+
+  /** Older work leaves the window, or a few slow transactions would keep out all the fast ones. */
+  private static final int TRACKED_INTERVAL_COUNT = 10;
+
+  private static final int MIN_LIMIT = 64;
+
+  /** Without congestion, a burst of this size never waits. */
+  private static final int IDLE_LIMIT = 8 * MIN_LIMIT;
+
+  /** A pause, a failover or a burst that is shorter than this refuses nothing. */
+  private static final long BURST_TOLERANCE_MS = 500;
+
+  /** The longest wait once the overload has lasted, when a queue only adds latency. */
+  private static final long OVERLOAD_WAIT_MS = 20;
+
+  /** The owner of a window. */
+  public interface Listener<T> {
+    /** Returns the congestion level since the previous call. */
+    double takeCongestionLevel();
+
+    /** Starts the work, which is in flight until {@link #recordEnd} is called with its start. */
+    void startRequest(T request, long waitMs);
+
+    void refuseRequest(T request);
+  }
+
+  private record Waiter<T>(T request, long arrivalMs) {}
+
+  private final Listener<T> listener;
+  private final ArrayDeque<Waiter<T>> waiters = new ArrayDeque<>();
+
+  /** The work in flight, by the number of intervals since it started. */
+  private final int[] inFlightCountsByAge = new int[TRACKED_INTERVAL_COUNT];
+
+  private long intervalIndex;
+  private int inFlightCount;
+  private int peakInFlightCount;
+  private int limit = IDLE_LIMIT;
+  private boolean isGrowingQuickly = true;
+  private long overloadEndMs = Long.MIN_VALUE;
+
+  public AdmissionWindow(Listener<T> listener, long nowMs) {
+    this.listener = listener;
+    intervalIndex = nowMs / INTERVAL_MS;
+  }
+
+  /** Queues {@code request} for the next {@link #serveRequests}. */
+  public void addRequest(T request, long nowMs) {
+    waiters.add(new Waiter<>(request, nowMs));
+  }
+
+  /** Refuses the requests that have waited too long, and starts as many others as fit. */
+  public void serveRequests(long nowMs) {
+    if (nowMs / INTERVAL_MS > intervalIndex) {
+      adjustLimit();
+      advanceToInterval(nowMs / INTERVAL_MS);
+    }
+    while (!waiters.isEmpty() && inFlightCount < limit) {
+      Waiter<T> waiter = waiters.remove();
+      recordStart(nowMs);
+      listener.startRequest(waiter.request(), nowMs - waiter.arrivalMs());
+    }
+    while (!waiters.isEmpty() && nowMs - waiters.element().arrivalMs() >= getMaxWaitMs(nowMs)) {
+      overloadEndMs = nowMs + BURST_TOLERANCE_MS;
+      listener.refuseRequest(waiters.remove().request());
+    }
+  }
+
+  /** Counts work that started without this window, such as under an earlier leader. */
+  public void recordStart(long startMs) {
+    changeInFlightCount(startMs, 1);
+    peakInFlightCount = Math.max(peakInFlightCount, inFlightCount);
+  }
+
+  public void recordEnd(long startMs) {
+    changeInFlightCount(startMs, -1);
+  }
+
+  /** Removes and returns the waiting requests. */
+  public List<T> removeRequests() {
+    List<T> requests = waiters.stream().map(Waiter::request).toList();
+    waiters.clear();
+    return requests;
+  }
+
+  public int getWaiterCount() {
+    return waiters.size();
+  }
+
+  public int getLimit() {
+    return limit;
+  }
+
+  private long getMaxWaitMs(long nowMs) {
+    if (nowMs < overloadEndMs) {
+      return OVERLOAD_WAIT_MS;
+    }
+    return isGrowingQuickly ? Long.MAX_VALUE : BURST_TOLERANCE_MS;
+  }
+
+  /** Scales what is in flight and not the limit, which therefore never runs far ahead of it. */
+  private void adjustLimit() {
+    double level = listener.takeCongestionLevel();
+    isGrowingQuickly = level < CongestionMeter.TARGET_LEVEL / 2;
+    double factor = Math.pow(2, 1 - level / CongestionMeter.TARGET_LEVEL);
+    if (factor < 1) {
+      limit = Math.max(MIN_LIMIT, (int) (factor * inFlightCount));
+    } else {
+      limit = Math.max(limit, Math.min(IDLE_LIMIT, (int) (factor * limit)));
+      limit = Math.max(limit, (int) (factor * peakInFlightCount));
+    }
+  }
+
+  private void advanceToInterval(long nextIndex) {
+    int shift = (int) Math.min(nextIndex - intervalIndex, TRACKED_INTERVAL_COUNT);
+    System.arraycopy(
+        inFlightCountsByAge, 0, inFlightCountsByAge, shift, TRACKED_INTERVAL_COUNT - shift);
+    Arrays.fill(inFlightCountsByAge, 0, shift, 0);
+    intervalIndex = nextIndex;
+    inFlightCount = Arrays.stream(inFlightCountsByAge).sum();
+    peakInFlightCount = inFlightCount;
+  }
+
+  private void changeInFlightCount(long startMs, int change) {
+    long age = Math.max(0, intervalIndex - startMs / INTERVAL_MS);
+    if (age < TRACKED_INTERVAL_COUNT) {
+      inFlightCountsByAge[(int) age] += change;
+      inFlightCount += change;
+    }
+  }
+}
