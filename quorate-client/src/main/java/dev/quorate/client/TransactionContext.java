@@ -34,6 +34,7 @@ public final class TransactionContext {
   private final OptionalLong signature;
   private final long deadlineNanos;
   private final Map<Resource, ReadValidator> readValidators = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
   private volatile boolean isRollbackOnly;
   private volatile boolean isReadValidationDeferred;
 
@@ -201,6 +202,11 @@ public final class TransactionContext {
           "Validating the reads of transaction " + this + " failed: " + failure.getMessage(),
           failure);
     }
+  }
+
+  /** For framework integrations: returns this context's value of {@code type}, created once. */
+  public <T> T getAttachment(Class<T> type, Supplier<T> factory) {
+    return type.cast(attachments.computeIfAbsent(type, ignored -> factory.get()));
   }
 
   /** Returns the id, as the console and the {@code quorate} command show it. */
