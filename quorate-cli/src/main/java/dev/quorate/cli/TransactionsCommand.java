@@ -114,12 +114,14 @@ final class TransactionsCommand {
                           each.resourceName(),
                           each.key(),
                           each.waiterCount(),
-                          Math.round(each.holdMs()),
+                          each.holderTransactionIds().stream().map(TransactionIds::format).toList(),
+                          each.heldMs(),
                           each.refusalCount()),
                   "RESOURCE",
                   "KEY",
                   "WAITERS",
-                  "HOLD_MS",
+                  "HELD_BY",
+                  "HELD_MS",
                   "REFUSALS"));
     }
   }

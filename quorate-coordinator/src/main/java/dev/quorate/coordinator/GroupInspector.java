@@ -84,8 +84,21 @@ public interface GroupInspector {
       List<Long> blockerTransactionIds,
       long waitMs) {}
 
+  /**
+   * A key with a queue.
+   *
+   * @param heldMs the time since its oldest listed holder left the queue or, if this queue is
+   *     younger, was first granted a key in the resource
+   * @param holdMs the mean hold time from which waits are predicted
+   */
   record HotKeyView(
-      String resourceName, String key, int waiterCount, double holdMs, long refusalCount) {}
+      String resourceName,
+      String key,
+      int waiterCount,
+      List<Long> holderTransactionIds,
+      long heldMs,
+      double holdMs,
+      long refusalCount) {}
 
   record ResolutionView(
       String resourceName, long transactionId, UndoOrder.Mode mode, String attribution) {}

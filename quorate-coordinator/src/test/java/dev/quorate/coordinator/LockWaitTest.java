@@ -162,6 +162,35 @@ class LockWaitTest {
   }
 
   @Test
+  void standingQueueOfOneRowCausesNoRefusalOnAnother() {
+    stock.prepare(1);
+    IntStream.range(0, 50).forEach(_ -> stock.lock(cluster.begin(), 1));
+    cluster.runFor(1_100);
+    assertThat(stock.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.LOCK_QUEUE_FULL);
+
+    stock.prepare(2);
+
+    assertThat(IntStream.range(0, 50).mapToObj(_ -> stock.lock(cluster.begin(), 2)))
+        .noneMatch(Call::isAnswered);
+  }
+
+  @Test
+  void hotRowShowsItsHolderAndHoldTime() {
+    long holder = stock.prepare(1);
+    cluster.runFor(3_000);
+    long successor = stock.prepare(2);
+    stock.lock(successor, 1);
+    stock.lock(cluster.begin(), 1);
+    cluster.runFor(500);
+    assertHotRowIsHeld(holder, 3_500);
+
+    cluster.commit(holder);
+    cluster.runFor(200);
+
+    assertHotRowIsHeld(successor, 200);
+  }
+
+  @Test
   void deadlockAcrossGroupsHasOneVictimWithoutAnyTimer() {
     List<TestInstance> instances =
         List.of(cluster.connectInstance(0), stock, cluster.connectInstance(2));
@@ -210,5 +239,12 @@ class LockWaitTest {
 
     assertThat(repeated.getStatus()).isEqualTo(Status.OK);
     assertThat(second.isAnswered()).isFalse();
+  }
+
+  private void assertHotRowIsHeld(long holder, long expectedMs) {
+    assertThat(stock.group.coordinator.getInspector().listHotKeys(10))
+        .singleElement()
+        .returns(List.of(holder), GroupInspector.HotKeyView::holderTransactionIds)
+        .returns(expectedMs, GroupInspector.HotKeyView::heldMs);
   }
 }

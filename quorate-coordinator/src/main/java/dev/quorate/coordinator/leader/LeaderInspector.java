@@ -8,6 +8,7 @@ import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.leader.QueueAdmission.HotKey;
+import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.LockKey;
@@ -19,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds an operator's views from a leader's state. */
@@ -190,12 +192,24 @@ final class LeaderInspector implements GroupInspector {
         context.nowMs - pending.arrivalMs);
   }
 
-  private static HotKeyView describeHotKey(AttachedResource resource, HotKey hotKey) {
+  private HotKeyView describeHotKey(AttachedResource resource, HotKey hotKey) {
+    Resource state = resource.state;
+    List<Participation> holders =
+        Stream.of(KeyMode.WRITE, KeyMode.RESERVATION)
+            .flatMapToLong(mode -> state.getLocks().getHolders(mode, hotKey.hash).longStream())
+            .distinct()
+            .limit(MAX_BLOCKER_COUNT)
+            .mapToObj(id -> requireNonNull(state.find(id)))
+            .toList();
+    long firstGrantMs =
+        holders.stream().mapToLong(Participation::firstGrantMs).min().orElse(context.nowMs);
     return new HotKeyView(
         resource.state.getName().value(),
         new LockKey(hotKey.key).toString(),
         hotKey.waiterCount,
-        hotKey.holdMs,
+        holders.stream().map(Participation::transactionId).toList(),
+        context.nowMs - Math.max(firstGrantMs, hotKey.lastGrantMs),
+        hotKey.meanHoldMs,
         hotKey.refusalCount);
   }
 }

@@ -225,8 +225,8 @@ final class LockService {
       HotKey hotKey = resource.admission.find(key);
       if (hotKey != null
           && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
-        if (!resource.admission.admit(
-            hotKey, pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
+        if (!hotKey.tryAdmit(
+            pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
           return false;
         }
         if (pending.hotKey == null) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Participation {
   long transactionId();
 
+  /** For operators. Snapshots omit it and restore their own time, so it decides no result. */
+  long firstGrantMs();
+
   long[] writeKeys();
 
   long[] reservationKeys();
@@ -37,6 +40,7 @@ public sealed interface Participation {
    */
   record Open(
       long transactionId,
+      long firstGrantMs,
       long[] writeKeys,
       long[] reservationKeys,
       long[] marks,
@@ -46,7 +50,7 @@ public sealed interface Participation {
       long[] grantIndexes)
       implements Participation {
     static Open register(long transactionId, long branchId) {
-      return new Open(transactionId, EMPTY, EMPTY, EMPTY, EMPTY, branchId, EMPTY, EMPTY);
+      return new Open(transactionId, 0, EMPTY, EMPTY, EMPTY, EMPTY, branchId, EMPTY, EMPTY);
     }
 
     /** Returns whether a branch other than {@code branchId} had a grant after {@code logIndex}. */
@@ -57,15 +61,16 @@ public sealed interface Participation {
 
     Open withGrant(
         long branchId,
-        long logIndex,
+        EntryClock clock,
         long[] newWriteKeys,
         long[] newReservationKeys,
         long[] newMarks) {
       long[] newBranchIds = LongArraySets.add(grantedBranchIds, branchId);
       long[] newGrantIndexes = Arrays.copyOf(grantIndexes, newBranchIds.length);
-      newGrantIndexes[LongArraySets.findIndex(newBranchIds, branchId)] = logIndex;
+      newGrantIndexes[LongArraySets.findIndex(newBranchIds, branchId)] = clock.getIndex();
       return new Open(
           transactionId,
+          grantedBranchIds.length == 0 ? clock.getTimeMs() : firstGrantMs,
           LongArraySets.join(writeKeys, newWriteKeys),
           LongArraySets.join(reservationKeys, newReservationKeys),
           LongArraySets.join(marks, newMarks),
@@ -78,6 +83,7 @@ public sealed interface Participation {
     Open withEndedBranch(long branchId) {
       return new Open(
           transactionId,
+          firstGrantMs,
           writeKeys,
           reservationKeys,
           marks,
@@ -90,6 +96,7 @@ public sealed interface Participation {
     Pending toPending(boolean isCommitted, int preparedBranchCount, long[] unvotedBranchIds) {
       return new Pending(
           transactionId,
+          firstGrantMs,
           writeKeys,
           reservationKeys,
           marks,
@@ -109,6 +116,7 @@ public sealed interface Participation {
    */
   record Pending(
       long transactionId,
+      long firstGrantMs,
       long[] writeKeys,
       long[] reservationKeys,
       long[] marks,
@@ -134,6 +142,7 @@ public sealed interface Participation {
     private Pending copy(long[] newEndedIds, UndoOrder.Mode newMode, @Nullable String newConflict) {
       return new Pending(
           transactionId,
+          firstGrantMs,
           writeKeys,
           reservationKeys,
           marks,

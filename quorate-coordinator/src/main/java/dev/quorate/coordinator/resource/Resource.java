@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +35,7 @@ public final class Resource {
 
   private final ResourceName name;
   private final long id;
+  private final EntryClock clock;
   private final LockTable locks = new LockTable();
   private final WaitQueues queues = locks.getQueues();
   private final Long2ObjectOpenHashMap<Open> open = new Long2ObjectOpenHashMap<>(64);
@@ -49,13 +49,17 @@ public final class Resource {
   private final LongArrayFIFOQueue changedKeys = new LongArrayFIFOQueue();
 
   private ResourceObserver observer = ResourceObserver.NONE;
-  private LongSupplier logIndexSupplier = () -> 0;
   private long nextWaiterId;
 
   public Resource(
-      ResourceName name, long nextWaiterId, long cleanupPosition, long barrierCleanupPosition) {
+      ResourceName name,
+      EntryClock clock,
+      long nextWaiterId,
+      long cleanupPosition,
+      long barrierCleanupPosition) {
     this.name = name;
     this.id = name.computeId();
+    this.clock = clock;
     this.nextWaiterId = nextWaiterId;
     this.cleanupQueue = new LongQueue(cleanupPosition);
     this.barrierCleanupQueue = new LongQueue(barrierCleanupPosition);
@@ -63,11 +67,6 @@ public final class Resource {
 
   public void setObserver(ResourceObserver observer) {
     this.observer = observer;
-  }
-
-  /** Sets the source of the index of the entry that is being applied. */
-  public void setLogIndexSupplier(LongSupplier logIndexSupplier) {
-    this.logIndexSupplier = logIndexSupplier;
   }
 
   /**
@@ -300,7 +299,7 @@ public final class Resource {
     locks.release(holder);
     boolean isUndone = holder instanceof Pending settled && !settled.isCommitted();
     if (isUndone) {
-      undoHistory.recordUndo(holder, logIndexSupplier.getAsLong());
+      undoHistory.recordUndo(holder, clock.getIndex());
     }
     observer.onKeysReleased(this, holder, isUndone);
     markChanged(holder.writeKeys());
@@ -315,10 +314,9 @@ public final class Resource {
     long[] writeKeys = locks.lock(transactionId, request.writeKeys());
     long[] reservationKeys = locks.reserve(transactionId, request.reservationKeys());
     long[] marks = locks.addMarks(transactionId, request.marks());
-    long logIndex = logIndexSupplier.getAsLong();
     open.put(
         transactionId,
-        holder.withGrant(request.branchId(), logIndex, writeKeys, reservationKeys, marks));
+        holder.withGrant(request.branchId(), clock, writeKeys, reservationKeys, marks));
     observer.onKeysGranted(this, transactionId, writeKeys, reservationKeys, marks);
   }
 

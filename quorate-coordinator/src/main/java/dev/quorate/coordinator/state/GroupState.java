@@ -18,6 +18,7 @@ import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.resource.EntryClock;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.UndoHistory;
@@ -50,10 +51,10 @@ public final class GroupState {
   private final Long2ObjectMap<Resource> resources = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Resource> preparedResources = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<ConflictResolution> conflictResolutions = new ArrayDeque<>();
+  private final EntryClock clock = new EntryClock();
   private ResourceObserver resourceObserver = ResourceObserver.NONE;
   private DeliveryObserver deliveryObserver = DeliveryObserver.NONE;
   private long snapshotIndex;
-  private long appliedIndex;
   private int undoneKeyCount;
 
   /** Creates the state of a group before its first entry. */
@@ -76,10 +77,10 @@ public final class GroupState {
   /** Applies the commands of the committed entry at {@code index}. */
   public void apply(long index, long term, long timeMs, CommandBatch commands) {
     checkFormatVersion("log entry", commands.getFormatVersion());
-    if (appliedIndex == 0) {
+    if (clock.getIndex() == 0) {
       snapshotIndex = index - 1;
     }
-    appliedIndex = index;
+    clock.startEntry(index, timeMs);
     transactions.advance(term, timeMs);
     for (String name : commands.getRegisteredResourceNamesList()) {
       Resource resource = prepareResource(new ResourceName(name));
@@ -94,7 +95,7 @@ public final class GroupState {
   }
 
   public long getAppliedIndex() {
-    return appliedIndex;
+    return clock.getIndex();
   }
 
   /** Returns the index of the last entry that this replica knows only from a snapshot, or 0. */
@@ -115,7 +116,8 @@ public final class GroupState {
    * leader can refer to it before that entry is applied.
    */
   public Resource prepareResource(ResourceName name) {
-    return preparedResources.computeIfAbsent(name.computeId(), _ -> new Resource(name, 0, 0, 0));
+    return preparedResources.computeIfAbsent(
+        name.computeId(), _ -> new Resource(name, clock, 0, 0, 0));
   }
 
   /** Returns a live view, in the order of registration. */
@@ -136,9 +138,12 @@ public final class GroupState {
     }
   }
 
+  EntryClock getClock() {
+    return clock;
+  }
+
   void addResource(Resource resource) {
     resource.setObserver(resourceObserver);
-    resource.setLogIndexSupplier(this::getAppliedIndex);
     resources.putIfAbsent(resource.getId(), resource);
   }
 

@@ -6,6 +6,7 @@ import dev.quorate.coordinator.format.StoredOutcomeSegment;
 import dev.quorate.coordinator.format.StoredResource;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.resource.EntryClock;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.ResourceName;
@@ -56,14 +57,14 @@ public final class SnapshotReader {
       page.getTransactionsList()
           .forEach(stored -> transactions.add(SnapshotRecords.decode(stored)));
       if (page.hasResource()) {
-        resource = createResource(page.getResource());
+        resource = createResource(page.getResource(), state.getClock());
         state.addResource(resource);
       }
       if (resource != null) {
         List<Participation> participations =
             participationsByResource.computeIfAbsent(resource, _ -> new ArrayList<>());
         page.getParticipationsList()
-            .forEach(each -> participations.add(SnapshotRecords.decode(each)));
+            .forEach(each -> participations.add(SnapshotRecords.decode(each, header.getTimeMs())));
         restoreQueues(resource, page);
       }
     }
@@ -72,9 +73,10 @@ public final class SnapshotReader {
     return state;
   }
 
-  private static Resource createResource(StoredResource stored) {
+  private static Resource createResource(StoredResource stored, EntryClock clock) {
     return new Resource(
         new ResourceName(stored.getName()),
+        clock,
         stored.getNextWaiterId(),
         stored.getCleanupPosition(),
         stored.getBarrierCleanupPosition());

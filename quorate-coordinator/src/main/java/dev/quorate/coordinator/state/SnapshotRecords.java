@@ -126,7 +126,7 @@ final class SnapshotRecords {
         stored.getMembersList().stream().map(SnapshotRecords::decode).toList());
   }
 
-  static Participation decode(StoredParticipation stored) {
+  static Participation decode(StoredParticipation stored, long snapshotTimeMs) {
     long[] writeKeys = copyElements(stored.getWriteKeysCount(), stored::getWriteKeys);
     long[] reservationKeys =
         copyElements(stored.getReservationKeysCount(), stored::getReservationKeys);
@@ -136,6 +136,7 @@ final class SnapshotRecords {
       StoredOpenState open = stored.getOpen();
       return new Participation.Open(
           stored.getTransactionId(),
+          snapshotTimeMs,
           writeKeys,
           reservationKeys,
           decodeMarks(stored),
@@ -147,6 +148,7 @@ final class SnapshotRecords {
     StoredPendingState pending = stored.getPending();
     return new Participation.Pending(
         stored.getTransactionId(),
+        snapshotTimeMs,
         writeKeys,
         reservationKeys,
         decodeMarks(stored),

@@ -45,7 +45,17 @@ class LargeSnapshotTest {
 
   private static Participation createUndo(long transactionId) {
     return new Participation.Pending(
-        transactionId, NONE, NONE, TABLE_MARKS, NONE, false, 1, NONE, UndoOrder.Mode.VERIFY, null);
+        transactionId,
+        0,
+        NONE,
+        NONE,
+        TABLE_MARKS,
+        NONE,
+        false,
+        1,
+        NONE,
+        UndoOrder.Mode.VERIFY,
+        null);
   }
 
   private static long getThreadCpuNanos() {

@@ -132,7 +132,8 @@ async function refreshDetails() {
     ['Database', (each) => each.resource_name],
     ['Row', (each) => createElement('code', '', each.key)],
     ['Waiters', (each) => each.waiter_count],
-    ['Held, ms', (each) => each.hold_ms],
+    ['Holder', (each) => each.holder_transaction_ids.slice(0, 1).map(createTransactionLink)],
+    ['Held, ms', (each) => each.held_ms],
     ['Refused', (each) => each.refusal_count],
   ], 'No row has a queue.'));
   showContent('lock-waits', createTable(details.lock_waits, [

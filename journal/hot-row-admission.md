@@ -1,0 +1,45 @@
+# Admission to the queue of a hot row
+
+## Problem
+
+A leader refuses a lock request at once if its predicted wait is too long. In 0.1, a refusal on a standing queue put the whole
+resource into an overload period of one second, in which every queue was limited to 100 ms. A review showed the cost: of 50
+simultaneous requests for an unrelated row, 36 were refused beside a hot row, and none without it. The rule also had seven
+constants, four of them times or factors that were fitted on loopback.
+
+The period had been added because a queue that drains counts as new and admits another burst ([deadlocks.md](deadlocks.md)).
+The guess was therefore that it had to stay, per key, and that a key's state had to outlive its queue. The guess was wrong.
+
+## Options
+
+`ContentionRun` on virtual time, 8 s without a warm-up, seeds 1 to 3, a lock wait of 2 s. A cell is the mean commits/s and the worst
+p99 of all outcomes in ms. The heading gives the offered rate and the consensus round.
+
+| Rule | Opposite orders, 2,000/s, 3 ms | 5,000/s, 0.7 ms | 5,000/s, 3 ms | 1,000/s, 12 ms | One row, 5,000/s, 0.7 ms | 230/s, 0.7 ms |
+|---|---|---|---|---|---|---|
+| 0.1: period per resource | 810, 361 | 1812, 321 | 790, 367 | 257, 1046 | 200, 115 | 202, 213 |
+| Period per key, kept after the queue ends | 812, 360 | 1824, 315 | 814, 362 | 256, 1033 | 201, 111 | 202, 213 |
+| No period | 811, 364 | 1824, 315 | 814, 362 | 260, 1046 | 200, 117 | 202, 213 |
+| Period per key, and no limit by the queue's age | 812, 360 | 1824, 315 | 814, 362 | 256, 1033 | 201, 111 | 222, 933 |
+| No period; hold time from each waiter's wait divided by the grants in it | 819, 383 | 1813, 304 | 802, 467 | 263, 809 | 200, 116 | 202, 215 |
+| That hold time, period per key, no limit by age, bursts at every priority | 815, 1794 | 1810, 1606 | 793, 1495 | 256, 2023 | 199, 112 | 223, 968 |
+| That hold time, and no bursts at all | 800, 390 | 1811, 304 | 796, 455 | 258, 748 | 200, 111 | 203, 114 |
+| **No period; hold time averaged over one queue length** | 817, 371 | 1819, 307 | 800, 387 | 256, 892 | 201, 113 | 202, 213 |
+
+- **The period gains nothing any more.** A later rule, that a request which others may pass gets no burst, had taken over its job,
+  and nobody had measured it again. That rule is essential: without it the p99 is 1.5 to 2 s.
+- **The limit by age** matters just above capacity, where a queue grows too slowly to cause a refusal.
+- **No bursts** is the simplest and as good here, but it would refuse 36 of 50 simultaneous requests for any row, which is the reported fault
+  made general.
+- **Averaging with weight 1 / queue length** replaces a smoothing factor and a clamp for stalled holders. A prediction multiplies
+  the mean by about the queue length, so a stall adds its own duration and no more.
+
+## Decision
+
+The last row. All state belongs to one key and ends with its queue. Four constants remain: half and a twentieth of the caller's lock
+wait, which equal the former 1 s and 100 ms at the default; a first estimate of 8 ms, without which a stalled holder would collect
+waiters without a bound; and three waiters that are always admitted. Dropping the last made no difference in these runs, but it
+keeps a few threads that share a slow row from refusing each other.
+
+One coupling between rows is left: a resource queues 50,000 requests at most. At the default lock wait a row needs a hold time
+under 0.02 ms to fill that with writers. Reservations behind a writer are not predicted, and need 25,000 arrivals per second.
