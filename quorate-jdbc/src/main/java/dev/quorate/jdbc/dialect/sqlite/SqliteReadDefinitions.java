@@ -41,7 +41,7 @@ final class SqliteReadDefinitions {
     Map<String, Comparison> comparisons = new HashMap<>();
     for (Column column : columns) {
       ValueCodec codec = column.codec();
-      comparisons.put(column.name(), new Comparison(codec.toString(), codec::convertParameter));
+      comparisons.put(column.name(), createComparison(codec));
     }
     List<IndexPart> parts =
         Queries.queryRows(
@@ -57,6 +57,15 @@ final class SqliteReadDefinitions {
         comparisons,
         readBodies(connection, "view", table),
         readBodies(connection, "trigger", table));
+  }
+
+  /** Only a column with numeric affinity converts text that is an integer. */
+  private static Comparison createComparison(ValueCodec codec) {
+    return new Comparison(
+        codec.toString(),
+        ((SqliteCodec) codec).affinity() == SqliteCodec.Affinity.NUMERIC
+            ? Comparison.compareIntegers(codec).converter()
+            : codec::convertParameter);
   }
 
   private static List<SqlBody> readBodies(Connection connection, String type, TableName table)

@@ -1,0 +1,159 @@
+package dev.quorate.jdbc.servers;
+
+import java.util.Collections;
+import dev.quorate.jdbc.catalog.Catalog;
+import java.sql.Connection;
+import dev.quorate.jdbc.catalog.Declarations;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.Dialects;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import dev.quorate.jdbc.catalog.LockSet;
+import java.util.Map;
+import java.util.Objects;
+import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.reads.ReadAnalyzer;
+import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.reads.ReadKeys;
+import dev.quorate.jdbc.reads.ReadPlan;
+import java.sql.SQLException;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSource;
+import java.util.Set;
+import dev.quorate.jdbc.sql.StatementParser;
+import dev.quorate.jdbc.reads.StatementRead;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.protocol.MarkHashes;
+
+/** Computes read keys and marks on a bare database, and matches them as the coordinator does. */
+final class KeyMatcher implements AutoCloseable {
+  /** The result of a statement, its keys, and the locks and marks of its changes. */
+  record Observation(List<String> rows, ReadKeys keys, LockSet locks) {
+    /** Returns whether the statement waits for an undecided transaction with {@code writer}. */
+    boolean dependsOn(LockSet writer) {
+      return matchesWriter(keys.getKeys(), writer)
+          || !Collections.disjoint(locks.getWriteKeys(), writer.getWriteKeys())
+          || !Collections.disjoint(locks.getWriteKeys(), writer.getReservationKeys())
+          || !Collections.disjoint(locks.getReservationKeys(), writer.getWriteKeys());
+    }
+  }
+
+  private final ScratchDatabase database;
+  private final Dialect dialect;
+  private final Session session;
+  private final Catalog catalog;
+  private final ReadAnalyzer analyzer;
+  private final String namespace;
+
+  KeyMatcher(ScratchDatabase database, List<Declarations.Counter> counters, String... excludedTables)
+      throws SQLException {
+    this.database = database;
+    Connection connection = database.getConnection();
+    dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+    namespace = dialect.readNamespace(connection);
+    session = new SessionSource(database.createDataSource(""), dialect, TestCluster.TIMEOUT).openSession();
+    catalog =
+        new Catalog(
+            dialect, new Declarations(counters, List.of(), List.of(excludedTables), List.of(), List.of()));
+    analyzer = new ReadAnalyzer(dialect, catalog);
+  }
+
+  ReadPlan planReads(String sql) throws SQLException {
+    return analyzer.planReads(() -> session, namespace, sql);
+  }
+
+  /** Runs {@code call} in a transaction of its own, and finds its changes to {@code tableNames}. */
+  Observation observeCall(SqlCall call, List<String> tableNames, boolean commits) throws SQLException {
+    StatementRead read = planReads(call.sql()).beginRead(call.getParameters());
+    Connection connection = database.getConnection();
+    boolean isWrite = call.isWrite();
+    Map<Table, Map<Tuple, Tuple>> beforeImages = new HashMap<>();
+    for (String name : isWrite ? tableNames : List.<String>of()) {
+      Table table = findTable(name);
+      beforeImages.put(table, readImages(table));
+    }
+    connection.setAutoCommit(!isWrite);
+    try {
+      List<String> rows = call.executeObserved(connection, read::addRow, read::finishRows);
+      LockSet locks = computeLocks(beforeImages);
+      if (isWrite) {
+        read.recordUpdateCount(Long.parseLong(rows.get(0).replaceAll("\\D", "")));
+      }
+      if (commits) {
+        connection.commit();
+      }
+      return new Observation(rows, read.computeKeys(() -> session), locks);
+    } catch (SQLException failure) {
+      if (!WrappedDatabase.isConstraintViolation(failure)) {
+        throw new SQLException(call.toString(), failure);
+      }
+      ReadKeys keys = read.computeKeys(() -> session);
+      keys.addAll(planReads(call.sql()).computeConstraintKeys(() -> session, call.getParameters()));
+      return new Observation(SqlCall.VIOLATION, keys, new LockSet());
+    } finally {
+      if (isWrite) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+  }
+
+  ReadKeys computeUncapturedWriteKeys(SqlCall call) throws SQLException {
+    return planReads(call.sql()).computeUncapturedWriteKeys(() -> session, call.getParameters());
+  }
+
+  private LockSet computeLocks(Map<Table, Map<Tuple, Tuple>> beforeImages) throws SQLException {
+    LockSet locks = new LockSet();
+    for (Map.Entry<Table, Map<Tuple, Tuple>> entry : beforeImages.entrySet()) {
+      Table table = entry.getKey();
+      Map<Tuple, Tuple> afterImages = readImages(table);
+      Set<Tuple> keys = new HashSet<>(afterImages.keySet());
+      keys.addAll(entry.getValue().keySet());
+      for (Tuple key : keys) {
+        Tuple before = entry.getValue().get(key);
+        if (!Objects.equals(before, afterImages.get(key))) {
+          table.getLockKeyFormat().addLocks(before, afterImages.get(key), locks);
+          table.getMarkFormat().addMarks(before, afterImages.get(key), locks);
+        }
+      }
+    }
+    return locks;
+  }
+
+  Table findTable(String name) throws SQLException {
+    return catalog
+        .getSchema()
+        .resolveTable(() -> session, namespace, StatementParser.parseTableName(name, dialect.getSyntax()))
+        .orElseThrow();
+  }
+
+  static boolean matchesWriter(Set<ReadKey> keys, LockSet writer) {
+    return keys.stream()
+        .anyMatch(
+            key ->
+                key instanceof ReadKey.MarkPattern pattern
+                    ? writer.getMarks().stream().anyMatch(mark -> matchesMark(pattern.pattern(), mark.hash()))
+                    : writer.getWriteKeys().contains(((ReadKey.WriteLock) key).key()));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    session.close();
+  }
+
+  private static boolean matchesMark(long pattern, long mark) {
+    if (!MarkHashes.isTable(mark)) {
+      return pattern == mark;
+    }
+    return pattern == MarkHashes.EVERY_TABLE
+        || (MarkHashes.getTableId(pattern) == MarkHashes.getTableId(mark) && pattern != mark);
+  }
+
+  private Map<Tuple, Tuple> readImages(Table table) throws SQLException {
+    return table.indexImages(
+        Queries.queryRows(
+            database.getConnection(), table.getImageQueryPrefix() + "1 = 1", table.getImageFormat()::readImage));
+  }
+}
