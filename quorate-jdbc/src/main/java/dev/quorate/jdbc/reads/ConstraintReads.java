@@ -6,12 +6,13 @@ import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Comparison;
 import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.ParsedStatement.InsertRow;
-import dev.quorate.jdbc.sql.SqlEffects;
+import dev.quorate.jdbc.sql.TriggerBody;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,22 +30,23 @@ final class ConstraintReads {
   private final Table table;
   private final Dependencies reads;
 
-  /** A trigger can change any column of the row, or use other values than the statement's. */
+  /** The columns whose values the database or a trigger may compute. */
   private final Set<Integer> computedColumns = new HashSet<>();
 
   ConstraintReads(NameResolver resolver, Table table, Dependencies reads) {
     this.resolver = resolver;
     this.table = table;
     this.reads = reads;
+    List<@Nullable TriggerBody> triggers = new ArrayList<>();
+    for (SqlBody body : table.getMetadata().readDefinition().writeBodies()) {
+      triggers.add(TriggerBody.parseBody(body, resolver.dialect().getSyntax()));
+    }
     for (int index = 0; index < table.getColumnCount(); index++) {
       Column column = table.getColumn(index);
       if (column.hasTrait(Trait.GENERATED)
           || (table.hasTriggers()
-              && table.getMetadata().readDefinition().writeBodies().stream()
-                  .anyMatch(
-                      body ->
-                          SqlEffects.mayAssignColumn(
-                              body, resolver.dialect().getSyntax(), column.name())))) {
+              && triggers.stream()
+                  .anyMatch(body -> body == null || body.assignsColumn(column.name())))) {
         computedColumns.add(index);
       }
     }

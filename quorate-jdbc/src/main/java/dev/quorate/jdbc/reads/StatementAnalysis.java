@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.reads;
 
 import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.WriteKind;
@@ -130,7 +131,8 @@ final class StatementAnalysis {
     for (SourceRead source : sources) {
       if (!source.scope().getBlock().skipsLockedRows()) {
         continue;
-      } else if (lockedSources.contains(source)) {
+      }
+      if (lockedSources.contains(source)) {
         remaining.remove(source);
       } else if (isWrite
           && lockedSources.size() == 1
@@ -252,7 +254,10 @@ final class StatementAnalysis {
   private void findAssignedCounters(Table table, List<Assignment> assignments) {
     for (Assignment assignment : assignments) {
       int columnIndex = table.findColumn(assignment.column().name());
-      if (table.getPolicy().lowerBounds().containsKey(columnIndex)
+      // A reservation may also add to a number that is not declared reservable.
+      if (!table.getPolicy().lowerBounds().isEmpty()
+          && columnIndex >= 0
+          && table.getColumn(columnIndex).hasTrait(Column.Trait.EXACT_NUMERIC)
           && !(assignment.value() instanceof Operand.Delta delta
               && table.findColumn(delta.column().name()) == columnIndex)) {
         assignedCounterTables.add(table.getName());

@@ -69,7 +69,7 @@ final class ConditionParser {
       }
     }
     operands.add(expression.sliceFrom(start));
-    return operands;
+    return List.copyOf(operands);
   }
 
   private List<Condition> parseComparison(Tokens comparison) throws SQLException {
@@ -107,7 +107,7 @@ final class ConditionParser {
       for (int index = 0; index < leftRow.size() && leftRow.size() == rightRow.size(); index++) {
         conditions.addAll(parseEquality(leftRow.get(index), rightRow.get(index)));
       }
-      return conditions;
+      return List.copyOf(conditions);
     }
     ColumnReference column = parseColumn(left);
     ColumnReference rightColumn = parseColumn(right);

@@ -15,8 +15,6 @@ public sealed interface ParsedStatement {
       READ,
       /** Changes the session, as SET does. */
       SESSION,
-      /** A locking read whose rows cannot be determined; only outside a global transaction. */
-      OPAQUE_LOCKING_READ,
       /** DDL or maintenance; only outside a global transaction. */
       ADMINISTRATION
     }
@@ -30,9 +28,10 @@ public sealed interface ParsedStatement {
   record Unsupported(String construct, List<TableReference> tables) implements ParsedStatement {}
 
   /**
-   * {@code SELECT ... FOR UPDATE} and its variants.
+   * {@code SELECT ... FOR UPDATE} and its variants. If only a subquery or a set operation has the
+   * clause, {@code selection} has no tables.
    *
-   * @param query the statement without its locking clause
+   * @param query the statement without its locking clauses
    * @param selectList what ORDER BY may refer to, if the query limits its rows; otherwise empty
    * @param head the statement up to its WHERE clause
    * @param tail the clauses between the predicate and the limit of {@code selection}

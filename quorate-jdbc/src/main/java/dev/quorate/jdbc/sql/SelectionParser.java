@@ -16,6 +16,12 @@ import java.util.List;
 
 /** Parses the statements that select existing rows: SELECT, UPDATE and DELETE. */
 final class SelectionParser {
+  /** PostgreSQL, where users can define more, allows none in a locking read. */
+  private static final String[] AGGREGATES =
+      ("AVG BIT_AND BIT_OR BIT_XOR COUNT GROUP_CONCAT JSON_ARRAYAGG JSON_OBJECTAGG MAX MIN STD STDDEV"
+              + " STDDEV_POP STDDEV_SAMP SUM TOTAL VAR_POP VAR_SAMP VARIANCE")
+          .split(" ", -1);
+
   private final Tokens tokens;
   private final int verbIndex;
   private final SqlSyntax syntax;
@@ -39,8 +45,15 @@ final class SelectionParser {
     if (fromIndex > lockIndex
         || lockIndex == tokens.size()
         || tokens.findKeyword(verbIndex, "UNION", "INTERSECT", "EXCEPT") < tokens.size()) {
-      return new Direct(
-          Direct.Kind.OPAQUE_LOCKING_READ, "a locking clause in a subquery or a set operation");
+      Tokens none = tokens.slice(0, 0);
+      return new LockingRead(
+          removeLockingClauses(),
+          SqlFragment.EMPTY,
+          createSelection(List.of(), none, none, none),
+          SqlFragment.EMPTY,
+          SqlFragment.EMPTY,
+          SqlFragment.EMPTY,
+          findWaitPolicy(tokens));
     }
     // PostgreSQL also accepts LIMIT after the locking clause.
     int lockEnd = tokens.findKeyword(lockIndex, "LIMIT", "OFFSET", "FETCH");
@@ -50,7 +63,8 @@ final class SelectionParser {
     boolean isLimited =
         limitIndex < tokens.size()
             && groupIndex == tokens.size()
-            && !tokens.isKeyword(verbIndex + 1, "DISTINCT");
+            && !tokens.isKeyword(verbIndex + 1, "DISTINCT")
+            && !hasAggregate(tokens.slice(verbIndex + 1, fromIndex));
     Tokens limitClause =
         tokens.slice(limitIndex, limitIndex < lockIndex ? lockIndex : tokens.size());
     int predicateEnd =
@@ -62,7 +76,7 @@ final class SelectionParser {
             tokens.slice(predicateEnd, isLimited ? Math.min(limitIndex, lockIndex) : 0),
             isLimited ? limitClause : tokens.slice(0, 0));
     return new LockingRead(
-        tokens.slice(0, lockIndex).toFragment(),
+        removeLockingClauses(),
         tokens.slice(verbIndex + 1, isLimited ? fromIndex : 0).toFragment(),
         selection,
         tokens.slice(lockIndex, lockEnd).toFragment(),
@@ -71,6 +85,37 @@ final class SelectionParser {
             .slice(predicateEnd, isLimited ? Math.min(limitIndex, lockIndex) : lockIndex)
             .toFragment(),
         findWaitPolicy(tokens.slice(lockIndex, lockEnd)));
+  }
+
+  private SqlFragment removeLockingClauses() {
+    List<String> texts = new ArrayList<>();
+    List<Integer> parameterIndexes = new ArrayList<>();
+    for (int start = 0, end = 0; end <= tokens.size(); end++) {
+      if (end >= start && (end == tokens.size() || isLockingClause(tokens, end))) {
+        SqlFragment part = tokens.slice(start, end).toFragment();
+        texts.add(part.text());
+        parameterIndexes.addAll(part.parameterIndexes());
+        start =
+            tokens.findIndex(
+                end,
+                index ->
+                    tokens.isSymbol(index, ")")
+                        || tokens.isKeyword(
+                            index, "LIMIT", "OFFSET", "FETCH", "UNION", "INTERSECT", "EXCEPT"));
+      }
+    }
+    return new SqlFragment(String.join(" ", texts).strip(), parameterIndexes);
+  }
+
+  private static boolean hasAggregate(Tokens list) {
+    return list.findIndex(
+            0,
+            index ->
+                list.isSymbol(index, "(")
+                    && (list.isKeyword(index - 1, AGGREGATES)
+                        || (!list.isKeyword(index + 1, "SELECT")
+                            && hasAggregate(list.getGroup(index)))))
+        < list.size();
   }
 
   private static WaitPolicy findWaitPolicy(Tokens clause) {

@@ -8,7 +8,6 @@ import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,26 +48,6 @@ public record SqlEffects(
                 || ((index == 0 || tokens.isSymbol(index - 1, ";"))
                     && !tokens.isSymbol(index, "({;")
                     && !tokens.isKeyword(index, KNOWN_VERBS)));
-  }
-
-  /** Returns whether the trigger {@code body} may assign the column {@code name} of its new row. */
-  public static boolean mayAssignColumn(SqlBody body, SqlSyntax syntax, String name) {
-    try {
-      Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
-      return tokens.size() == 0
-          || tokens.containsMatch(
-              index ->
-                  (tokens.isKeyword(index, "RETURN") && !tokens.isKeyword(index + 1, "NEW", "NULL"))
-                      || (tokens.isKeyword(index, "NEW")
-                          && (tokens.isSymbol(index + 1, ".") && tokens.isIdentifier(index + 2)
-                              ? tokens.getToken(index + 2).text().equalsIgnoreCase(name)
-                                  && (tokens.isSymbol(index + 3, ":=[.")
-                                      || tokens.isKeyword(index - 1, "INTO", "STRICT")
-                                      || tokens.isSymbol(index - 1, ","))
-                              : !tokens.isKeyword(index - 1, "RETURN"))));
-    } catch (SQLException malformed) {
-      return true;
-    }
   }
 
   public static SqlEffects findEffects(String sql, SqlSyntax syntax) throws SQLException {

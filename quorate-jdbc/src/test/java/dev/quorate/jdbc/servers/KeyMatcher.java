@@ -1,31 +1,31 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.Collections;
+import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.catalog.Catalog;
-import java.sql.Connection;
 import dev.quorate.jdbc.catalog.Declarations;
+import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Dialects;
+import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.reads.ReadAnalyzer;
+import dev.quorate.jdbc.reads.ReadKeys;
+import dev.quorate.jdbc.reads.ReadPlan;
+import dev.quorate.jdbc.reads.StatementRead;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSource;
+import dev.quorate.jdbc.sql.StatementParser;
+import dev.quorate.protocol.MarkHashes;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import dev.quorate.jdbc.catalog.LockSet;
 import java.util.Map;
 import java.util.Objects;
-import dev.quorate.jdbc.dialect.support.Queries;
-import dev.quorate.jdbc.reads.ReadAnalyzer;
-import dev.quorate.client.ReadKey;
-import dev.quorate.jdbc.reads.ReadKeys;
-import dev.quorate.jdbc.reads.ReadPlan;
-import java.sql.SQLException;
-import dev.quorate.jdbc.session.Session;
-import dev.quorate.jdbc.session.SessionSource;
 import java.util.Set;
-import dev.quorate.jdbc.sql.StatementParser;
-import dev.quorate.jdbc.reads.StatementRead;
-import dev.quorate.jdbc.catalog.Table;
-import dev.quorate.jdbc.catalog.Tuple;
-import dev.quorate.protocol.MarkHashes;
 
 /** Computes read keys and marks on a bare database, and matches them as the coordinator does. */
 final class KeyMatcher implements AutoCloseable {
@@ -47,16 +47,20 @@ final class KeyMatcher implements AutoCloseable {
   private final ReadAnalyzer analyzer;
   private final String namespace;
 
-  KeyMatcher(ScratchDatabase database, List<Declarations.Counter> counters, String... excludedTables)
+  KeyMatcher(
+      ScratchDatabase database, List<Declarations.Counter> counters, String... excludedTables)
       throws SQLException {
     this.database = database;
     Connection connection = database.getConnection();
     dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
     namespace = dialect.readNamespace(connection);
-    session = new SessionSource(database.createDataSource(""), dialect, TestCluster.TIMEOUT).openSession();
+    session =
+        new SessionSource(database.createDataSource(""), dialect, TestCluster.TIMEOUT)
+            .openSession();
     catalog =
         new Catalog(
-            dialect, new Declarations(counters, List.of(), List.of(excludedTables), List.of(), List.of()));
+            dialect,
+            new Declarations(counters, List.of(), List.of(excludedTables), List.of(), List.of()));
     analyzer = new ReadAnalyzer(dialect, catalog);
   }
 
@@ -65,7 +69,8 @@ final class KeyMatcher implements AutoCloseable {
   }
 
   /** Runs {@code call} in a transaction of its own, and finds its changes to {@code tableNames}. */
-  Observation observeCall(SqlCall call, List<String> tableNames, boolean commits) throws SQLException {
+  Observation observeCall(SqlCall call, List<String> tableNames, boolean commits)
+      throws SQLException {
     StatementRead read = planReads(call.sql()).beginRead(call.getParameters());
     Connection connection = database.getConnection();
     boolean isWrite = call.isWrite();
@@ -125,7 +130,8 @@ final class KeyMatcher implements AutoCloseable {
   Table findTable(String name) throws SQLException {
     return catalog
         .getSchema()
-        .resolveTable(() -> session, namespace, StatementParser.parseTableName(name, dialect.getSyntax()))
+        .resolveTable(
+            () -> session, namespace, StatementParser.parseTableName(name, dialect.getSyntax()))
         .orElseThrow();
   }
 
@@ -134,7 +140,8 @@ final class KeyMatcher implements AutoCloseable {
         .anyMatch(
             key ->
                 key instanceof ReadKey.MarkPattern pattern
-                    ? writer.getMarks().stream().anyMatch(mark -> matchesMark(pattern.pattern(), mark.hash()))
+                    ? writer.getMarks().stream()
+                        .anyMatch(mark -> matchesMark(pattern.pattern(), mark.hash()))
                     : writer.getWriteKeys().contains(((ReadKey.WriteLock) key).key()));
   }
 
@@ -154,6 +161,8 @@ final class KeyMatcher implements AutoCloseable {
   private Map<Tuple, Tuple> readImages(Table table) throws SQLException {
     return table.indexImages(
         Queries.queryRows(
-            database.getConnection(), table.getImageQueryPrefix() + "1 = 1", table.getImageFormat()::readImage));
+            database.getConnection(),
+            table.getImageQueryPrefix() + "1 = 1",
+            table.getImageFormat()::readImage));
   }
 }

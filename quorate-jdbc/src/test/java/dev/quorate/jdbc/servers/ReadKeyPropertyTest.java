@@ -1,18 +1,19 @@
 package dev.quorate.jdbc.servers;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.servers.KeyMatcher.Observation;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import dev.quorate.jdbc.catalog.LockSet;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.quorate.jdbc.servers.KeyMatcher.Observation;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the analysis of random statements with what the database returns for them. */
 class ReadKeyPropertyTest {
@@ -25,14 +26,16 @@ class ReadKeyPropertyTest {
     return Engine.listProducts()
         .flatMap(
             engine ->
-                LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).mapToObj(seed -> Arguments.of(engine, seed)));
+                LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                    .mapToObj(seed -> Arguments.of(engine, seed)));
   }
 
   /** Either state can be the one that an undo restores, so the keys of both must match. */
   @ParameterizedTest(name = "{0}, seed {1}")
   @MethodSource("listCases")
   void keysMatchEveryWriteThatChangesTheResult(Engine engine, long seed) throws Exception {
-    Random random = new Random(new SplittableRandom(seed * 31 + engine.name().hashCode()).nextLong());
+    Random random =
+        new Random(new SplittableRandom(seed * 31 + engine.name().hashCode()).nextLong());
     ReadSchema schema = ReadSchema.generate(engine, random);
     StatementGenerator generator = new StatementGenerator(engine, schema, random);
     try (ScratchDatabase database = new ScratchDatabase(engine);
@@ -40,7 +43,11 @@ class ReadKeyPropertyTest {
       schema.createTables(database);
       generator.insertRows(database);
       List<SqlCall> reads =
-          Stream.generate(() -> random.nextInt(6) == 0 ? generator.generateWrite() : generator.generateQuery())
+          Stream.generate(
+                  () ->
+                      random.nextInt(6) == 0
+                          ? generator.generateWrite()
+                          : generator.generateQuery())
               .limit(READ_COUNT)
               .toList();
       List<Observation> previous = observeCalls(matcher, reads);
@@ -50,10 +57,10 @@ class ReadKeyPropertyTest {
         SqlCall write = generator.generateWrite();
         List<List<String>> initialRows = ReadSchema.readRows(database);
         LockSet writer = matcher.observeCall(write, ReadSchema.TABLES, true).locks();
- if (writer.isEmpty()) {
- continue;
-}
- change++;
+        if (writer.isEmpty()) {
+          continue;
+        }
+        change++;
         List<Observation> current = observeCalls(matcher, reads);
         for (int index = 0; index < READ_COUNT; index++) {
           Observation before = previous.get(index);

@@ -1,29 +1,30 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.math.BigDecimal;
-import dev.quorate.jdbc.catalog.Declarations;
-import java.util.List;
-import dev.quorate.jdbc.catalog.LockSet;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.quorate.jdbc.reads.ReadKeys;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import dev.quorate.jdbc.catalog.Table;
-import org.junit.jupiter.api.Test;
-import dev.quorate.jdbc.catalog.Tuple;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.quorate.jdbc.catalog.Declarations;
+import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.reads.ReadKeys;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Everyday statements depend on the writers of their rows, and not on those of other rows. */
 @ParameterizedClass
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 class ReadKeyTest {
-  private static final List<String> TABLES = List.of("customer", "product", "purchase", "line", "gift");
+  private static final List<String> TABLES =
+      List.of("customer", "product", "purchase", "line", "gift");
 
   @Parameter Engine engine;
   private ScratchDatabase database;
@@ -49,7 +50,10 @@ class ReadKeyTest {
         "INSERT INTO line VALUES (1, 1, 1, 0), (2, 2, 2, 0)",
         "INSERT INTO gift VALUES (1, 0), (2, 0)");
     matcher =
-        new KeyMatcher(database, List.of(new Declarations.Counter("product", "amount", BigDecimal.ZERO)), "note");
+        new KeyMatcher(
+            database,
+            List.of(new Declarations.Counter("product", "amount", BigDecimal.ZERO)),
+            "note");
   }
 
   @AfterEach
@@ -68,7 +72,8 @@ class ReadKeyTest {
     assertSelective("product", "select * from product where sku = 'c' or id = 1");
     assertSelective("purchase", "select count(*) from purchase where customer_id = ?", 1);
     assertSelective("purchase", "select id from purchase where state = 'new' order by id limit 5");
-    assertSelective("line", "select * from line where (purchase_id, product_id) in ((1, 1), (2, 1), (1, 2))");
+    assertSelective(
+        "line", "select * from line where (purchase_id, product_id) in ((1, 1), (2, 1), (1, 2))");
     if (engine == Engine.POSTGRESQL) {
       assertSelective(
           "product",
@@ -92,7 +97,8 @@ class ReadKeyTest {
         "select distinct p.id,l.id,s.id,l.amount from purchase p left join (line l join product s on"
             + " s.id=l.product_id) on p.id=l.purchase_id where p.customer_id=1 order by l.amount");
     assertSelective(
-        "purchase line", "select l.amount from purchase p join line l on p.id=l.purchase_id where p.id=1");
+        "purchase line",
+        "select l.amount from purchase p join line l on p.id=l.purchase_id where p.id=1");
     assertSelective(
         "purchase gift",
         "select p.id,case when g.id is not null then 1 when p.id is not null then 0 end,g.amount"
@@ -129,10 +135,12 @@ class ReadKeyTest {
 
   @Test
   void writeThatFindsEveryRowOfAUniqueKeyHasNoKeys() throws SQLException {
-    assertThat(observeCall("update product set amount = 1 where sku = 'a-1'").keys().isEmpty()).isTrue();
+    assertThat(observeCall("update product set amount = 1 where sku = 'a-1'").keys().isEmpty())
+        .isTrue();
     assertThat(observeCall("delete from gift where id in (1, 2)").keys().isEmpty()).isTrue();
     assertThat(matcher.planReads("insert into product values (3, 'c', 0)").isEmpty()).isTrue();
-    assertSelective("product", "update product set amount = amount - 1 where sku = 'a-1' and amount > 0");
+    assertSelective(
+        "product", "update product set amount = amount - 1 where sku = 'a-1' and amount > 0");
   }
 
   @Test
@@ -140,14 +148,17 @@ class ReadKeyTest {
     assertSelective("product", "insert into product (id, sku) values (3, ?)", "a-1");
     assertSelective("product line", "delete from product where id = 1");
     KeyMatcher.Observation orphan = observeCall("insert into purchase values (3, 3, 'new', 0)");
-    assertThat(orphan.dependsOn(observeCall("insert into customer values (3, 'c', 0)").locks())).isTrue();
-    assertThat(orphan.dependsOn(observeCall("insert into customer values (4, 'c', 0)").locks())).isFalse();
+    assertThat(orphan.dependsOn(observeCall("insert into customer values (3, 'c', 0)").locks()))
+        .isTrue();
+    assertThat(orphan.dependsOn(observeCall("insert into customer values (4, 'c', 0)").locks()))
+        .isFalse();
   }
 
   @Test
   void scanAndViewDependOnTheirTablesAndHaveARemedy() throws SQLException {
     database.execute("CREATE VIEW sale AS SELECT l.id FROM line l JOIN gift g ON g.id = l.id");
-    assertThat(listDependencies(observeCall("select * from sale where id = 1").keys())).containsExactly("line 1", "line 2", "gift 1", "gift 2");
+    assertThat(listDependencies(observeCall("select * from sale where id = 1").keys()))
+        .containsExactly("line 1", "line 2", "gift 1", "gift 2");
     ReadKeys scan = observeCall("select * from gift where amount > 5").keys();
     assertThat(listDependencies(scan)).containsExactly("gift 1", "gift 2");
     assertThat(scan.getRemedy()).contains("every undecided writer of", "gift");
@@ -155,17 +166,25 @@ class ReadKeyTest {
 
   @Test
   void commentButNotLiteralExemptsStatement() throws SQLException {
-    assertThat(matcher.planReads("select /* quorate:unvalidated */ * from gift").isEmpty()).isTrue();
-    assertThat(matcher.planReads("select '/* quorate:unvalidated */' from gift").isEmpty()).isFalse();
+    assertThat(matcher.planReads("select /* quorate:unvalidated */ * from gift").isEmpty())
+        .isTrue();
+    assertThat(matcher.planReads("select '/* quorate:unvalidated */' from gift").isEmpty())
+        .isFalse();
   }
 
   @Test
   void writeToExcludedChildDependsOnExistenceOfItsParent() throws SQLException {
-    database.execute("CREATE TABLE note (customer_id INT, FOREIGN KEY (customer_id) REFERENCES customer (id))");
-    assertThat(listDependencies(matcher.computeUncapturedWriteKeys(SqlCall.of("insert into note values (1)")))).isEmpty();
+    database.execute(
+        "CREATE TABLE note (customer_id INT, FOREIGN KEY (customer_id) REFERENCES customer (id))");
+    assertThat(
+            listDependencies(
+                matcher.computeUncapturedWriteKeys(SqlCall.of("insert into note values (1)"))))
+        .isEmpty();
     assertThat(
             KeyMatcher.matchesWriter(
-                matcher.computeUncapturedWriteKeys(SqlCall.of("insert into note values (3)")).getKeys(),
+                matcher
+                    .computeUncapturedWriteKeys(SqlCall.of("insert into note values (3)"))
+                    .getKeys(),
                 observeCall("insert into customer values (3, 'c', 0)").locks()))
         .isTrue();
     assertThat(matcher.planReads("delete from note").hasUncapturedWrites()).isFalse();
@@ -175,7 +194,9 @@ class ReadKeyTest {
   void debitMatchesOnlyDebitKeysOfItsRow() throws SQLException {
     Table product = matcher.findTable("product");
     LockSet debit = new LockSet();
-    product.getMarkFormat().addDebitMarks(product.createKeyImage(new Tuple(new Object[] {1L})), debit);
+    product
+        .getMarkFormat()
+        .addDebitMarks(product.createKeyImage(new Tuple(new Object[] {1L})), debit);
     for (String predicate : List.of("id = 1", "sku = 'a-1'", "amount > 0", "id = 2")) {
       ReadKeys keys = observeCall("select * from product where " + predicate).keys();
       assertThat(KeyMatcher.matchesWriter(keys.getKeys(), debit)).isFalse();
@@ -183,8 +204,11 @@ class ReadKeyTest {
           .as(predicate)
           .isEqualTo(!predicate.equals("id = 2"));
     }
-    assertThat(matcher.planReads("update product set amount = 3").getAssignedCounterTables()).containsExactly(product.getName());
-    assertThat(matcher.planReads("update product set amount = amount - 3").getAssignedCounterTables()).isEmpty();
+    assertThat(matcher.planReads("update product set amount = 3").getAssignedCounterTables())
+        .containsExactly(product.getName());
+    assertThat(
+            matcher.planReads("update product set amount = amount - 3").getAssignedCounterTables())
+        .isEmpty();
   }
 
   private String castToInteger() {
@@ -196,7 +220,8 @@ class ReadKeyTest {
     ReadKeys keys = observeCall(sql, values).keys();
     assertThat(listDependencies(keys))
         .as(sql)
-        .containsExactlyInAnyOrderElementsOf(Stream.of(tables.split(" ")).map(table -> table + " 1").toList());
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(tables.split(" ")).map(table -> table + " 1").toList());
     assertThat(keys.getRemedy()).as(sql).isNull();
   }
 
@@ -205,7 +230,8 @@ class ReadKeyTest {
     List<String> rows = new ArrayList<>();
     for (String table : TABLES) {
       for (int id = 1; id <= 2; id++) {
-        LockSet writer = observeCall("UPDATE " + table + " SET amount = 9 WHERE id = " + id).locks();
+        LockSet writer =
+            observeCall("UPDATE " + table + " SET amount = 9 WHERE id = " + id).locks();
         if (KeyMatcher.matchesWriter(keys.getKeys(), writer)) {
           rows.add(table + " " + id);
         }

@@ -1,12 +1,13 @@
 package dev.quorate.jdbc.servers;
 
+import static dev.quorate.jdbc.servers.RandomSchema.pickElement;
+
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import static dev.quorate.jdbc.servers.RandomSchema.pickElement;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
 /**
  * Three random tables, each of which references the one before it, and a view. Keys, indexes,
@@ -16,7 +17,8 @@ record ReadSchema(boolean hasTextIds, List<String> definitions) {
   static final List<String> TABLES = List.of("table_0", "table_1", "table_2");
 
   private static final List<String> INDEXES =
-      List.of("category", "code", "parent_id", "category, code", "parent_id, category", "amount, code");
+      List.of(
+          "category", "code", "parent_id", "category, code", "parent_id, category", "amount, code");
 
   static ReadSchema generate(Engine engine, Random random) {
     String textType = pickElement(listTextTypes(engine), random);
@@ -38,7 +40,8 @@ record ReadSchema(boolean hasTextIds, List<String> definitions) {
       elements.add("id " + idType + " NOT NULL");
       elements.add("parent_id " + idType + (requiresParent ? " NOT NULL" : ""));
       elements.add("category INT, code " + codeType + ", amount INT NOT NULL, tenant INT NOT NULL");
-      elements.add(random.nextInt(3) == 0 ? "PRIMARY KEY (tenant, id), UNIQUE (id)" : "PRIMARY KEY (id)");
+      elements.add(
+          random.nextInt(3) == 0 ? "PRIMARY KEY (tenant, id), UNIQUE (id)" : "PRIMARY KEY (id)");
       if (random.nextBoolean()) {
         elements.add(pickElement(List.of("UNIQUE (code)", "UNIQUE (category, code)"), random));
       }
@@ -47,12 +50,15 @@ record ReadSchema(boolean hasTextIds, List<String> definitions) {
             "FOREIGN KEY (parent_id) REFERENCES %s (id) ON DELETE %s"
                 .formatted(
                     TABLES.get(index - 1),
-                    pickElement(List.of("RESTRICT", "CASCADE", requiresParent ? "RESTRICT" : "SET NULL"), random)));
+                    pickElement(
+                        List.of("RESTRICT", "CASCADE", requiresParent ? "RESTRICT" : "SET NULL"),
+                        random)));
       }
       definitions.add(elements.toString());
       for (String columns : INDEXES) {
         if (random.nextInt(3) == 0) {
-          definitions.add("CREATE INDEX index_%d ON %s (%s)".formatted(definitions.size(), table, columns));
+          definitions.add(
+              "CREATE INDEX index_%d ON %s (%s)".formatted(definitions.size(), table, columns));
         }
       }
     }

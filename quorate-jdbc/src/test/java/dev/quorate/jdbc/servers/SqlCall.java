@@ -1,14 +1,15 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.sql.Connection;
-import java.util.function.Consumer;
-import java.util.List;
 import dev.quorate.jdbc.session.Parameters;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * A statement with its parameters.
  *
@@ -22,15 +23,16 @@ record SqlCall(String sql, List<Object> values, int maxRowCount) {
   }
 
   boolean isWrite() {
- return sql.matches("(?is)(INSERT|UPDATE|DELETE).*");
-}
+    return sql.matches("(?is)(INSERT|UPDATE|DELETE).*");
+  }
 
   Parameters getParameters() {
     List<Parameters.Argument> arguments = new ArrayList<>();
     for (Object value : values) {
       arguments.add(
           new Parameters.Argument(
-              Parameters.normalizeValue(value), (statement, index) -> statement.setObject(index, value)));
+              Parameters.normalizeValue(value),
+              (statement, index) -> statement.setObject(index, value)));
     }
     return new Parameters(arguments);
   }
@@ -52,7 +54,8 @@ record SqlCall(String sql, List<Object> values, int maxRowCount) {
     }
   }
 
-  List<String> executeObserved(Connection connection, Consumer<ResultSet> rowListener, Runnable endListener)
+  List<String> executeObserved(
+      Connection connection, Consumer<ResultSet> rowListener, Runnable endListener)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       getParameters().bindAll(statement);

@@ -1,16 +1,17 @@
 package dev.quorate.jdbc.servers;
 
+import static dev.quorate.jdbc.servers.ReadSchema.TABLES;
+
+import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.Random;
-import java.sql.SQLException;
 import java.util.Set;
-import static dev.quorate.jdbc.servers.ReadSchema.TABLES;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Generates deterministic queries and writes on a {@link ReadSchema}. */
 final class StatementGenerator {
@@ -48,11 +49,18 @@ final class StatementGenerator {
     return createCall(
         () ->
             switch (random.nextInt(16)) {
-              case 0 -> formatSubquery("amount", List.of()) + " UNION ALL " + formatSubquery("amount", List.of());
-              case 1 -> "SELECT sum(amount) FROM (" + formatSubquery("amount", List.of()) + ") derived";
+              case 0 ->
+                  formatSubquery("amount", List.of())
+                      + " UNION ALL "
+                      + formatSubquery("amount", List.of());
+              case 1 ->
+                  "SELECT sum(amount) FROM (" + formatSubquery("amount", List.of()) + ") derived";
               case 2 ->
                   "WITH chosen AS (%s) SELECT t.amount FROM chosen JOIN %s t ON t.id = chosen.id WHERE %s"
-                      .formatted(formatSubquery("id", List.of()), pickElement(TABLES), formatPredicate("t"));
+                      .formatted(
+                          formatSubquery("id", List.of()),
+                          pickElement(TABLES),
+                          formatPredicate("t"));
               case 3 -> "SELECT v.amount FROM filtered v WHERE " + formatPredicate("v");
               default -> formatJoinQuery();
             });
@@ -62,8 +70,12 @@ final class StatementGenerator {
     return createCall(
         () ->
             switch (random.nextInt(6)) {
-              case 0 -> "SELECT v.amount FROM filtered v WHERE " + formatPredicate("v") + " FOR UPDATE";
-              case 1 -> "SELECT sum(amount) FROM (" + formatSubquery("amount", List.of()) + " FOR UPDATE) locked";
+              case 0 ->
+                  "SELECT v.amount FROM filtered v WHERE " + formatPredicate("v") + " FOR UPDATE";
+              case 1 ->
+                  "SELECT sum(amount) FROM ("
+                      + formatSubquery("amount", List.of())
+                      + " FOR UPDATE) locked";
               default -> formatSubquery("amount", List.of()) + " FOR UPDATE";
             });
   }
@@ -84,7 +96,12 @@ final class StatementGenerator {
   SqlCall generateAssignment() {
     int tableIndex = random.nextInt(TABLES.size());
     return createCall(
-        () -> "UPDATE %s SET amount = %s WHERE %s".formatted(TABLES.get(tableIndex), formatValue("amount"), formatWritePredicate(tableIndex)));
+        () ->
+            "UPDATE %s SET amount = %s WHERE %s"
+                .formatted(
+                    TABLES.get(tableIndex),
+                    formatValue("amount"),
+                    formatWritePredicate(tableIndex)));
   }
 
   /** Generates a write that changes every row that it matches. */
@@ -100,8 +117,11 @@ final class StatementGenerator {
                   engine.isMysqlFamily()
                       ? formatInsert(table).replaceFirst("INSERT", "INSERT IGNORE")
                       : formatInsert(table) + " ON CONFLICT DO NOTHING";
-              case 4 -> "DELETE FROM %s WHERE %s".formatted(table, formatWritePredicate(tableIndex));
-              case 5, 6 -> "UPDATE %s SET amount = amount %% 3 + 1 WHERE %s".formatted(table, formatWritePredicate(tableIndex));
+              case 4 ->
+                  "DELETE FROM %s WHERE %s".formatted(table, formatWritePredicate(tableIndex));
+              case 5, 6 ->
+                  "UPDATE %s SET amount = amount %% 3 + 1 WHERE %s"
+                      .formatted(table, formatWritePredicate(tableIndex));
               default ->
                   "UPDATE %s SET %s = %s, amount = amount %% 3 + 1 WHERE %s"
                       .formatted(
@@ -155,7 +175,8 @@ final class StatementGenerator {
   private String formatJoinQuery() {
     List<Source> sources = new ArrayList<>();
     String from = formatJoins(sources, random.nextInt(4));
-    String where = formatPredicate((random.nextInt(4) > 0 ? sources.get(0) : pickElement(sources)).alias);
+    String where =
+        formatPredicate((random.nextInt(4) > 0 ? sources.get(0) : pickElement(sources)).alias);
     where +=
         switch (random.nextInt(12)) {
           case 0, 1 -> " AND " + formatPredicate(pickElement(sources).alias);
@@ -169,12 +190,20 @@ final class StatementGenerator {
       String aggregates = "count(*), sum(" + pickElement(sources).alias + ".amount)";
       return random.nextBoolean()
           ? "SELECT " + aggregates + clauses
-          : "SELECT " + group + ", " + aggregates + clauses + " GROUP BY " + group + " HAVING count(*) < 3";
+          : "SELECT "
+              + group
+              + ", "
+              + aggregates
+              + clauses
+              + " GROUP BY "
+              + group
+              + " HAVING count(*) < 3";
     }
     StringJoiner items = new StringJoiner(", ");
     for (Source source : sources) {
       items.add(
-          pickElement(List.of("@.*", "@.id, @.amount", "@.parent_id AS @_parent, @.amount", "@.amount"))
+          pickElement(
+                  List.of("@.*", "@.id, @.amount", "@.parent_id AS @_parent, @.amount", "@.amount"))
               .replace("@", source.alias));
     }
     if (random.nextInt(6) == 0) {
@@ -208,7 +237,9 @@ final class StatementGenerator {
       String type = random.nextInt(12) == 0 ? " RIGHT" : pickElement(List.of("", " LEFT", " LEFT"));
       Source right = pickElement(joined);
       String condition = formatJoinCondition(pickElement(sources), right);
-      if (condition.startsWith(right.alias + ".id ") && joined.size() == 1 && !type.equals(" RIGHT")) {
+      if (condition.startsWith(right.alias + ".id ")
+          && joined.size() == 1
+          && !type.equals(" RIGHT")) {
         determinedSources.add(right);
       }
       sources.addAll(joined);
@@ -250,7 +281,8 @@ final class StatementGenerator {
       case 6 -> column + " BETWEEN " + formatValue(name) + " AND " + formatValue(name);
       case 7, 8, 9 -> column + " IN (" + formatValue(name) + ", " + formatValue(name) + ")";
       case 10 ->
-          "(%s, %s.tenant) IN ((%s, 1), (%s, 2))".formatted(column, alias, formatValue(name), formatValue(name));
+          "(%s, %s.tenant) IN ((%s, 1), (%s, 2))"
+              .formatted(column, alias, formatValue(name), formatValue(name));
       case 11 -> formatValue(name) + " = " + column;
       case 12 -> column + " = " + formatConvertedValue(name);
       default -> column + " = " + formatValue(name);
