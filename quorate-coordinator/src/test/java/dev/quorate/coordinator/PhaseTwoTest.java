@@ -121,7 +121,7 @@ class PhaseTwoTest {
     while (stock.getStatistics().backlogCount() > 0) {
       batchSizes.add(stock.applyOrders().getCleanupTransactionIdsCount());
     }
-    assertThat(batchSizes).containsExactly(128, 256, 512, 1_024, 80);
+    assertThat(batchSizes).containsExactly(0, 512, 640, 800, 48);
   }
 
   @Test
@@ -135,29 +135,75 @@ class PhaseTwoTest {
   }
 
   @Test
-  void blockedOrdersAreRepeatedApartFromOthers() {
+  void lateReportOfTheOnlyInstanceCompletesItsBatch() {
+    cluster.rollBack(stock.prepare(1));
+    OrderBatch batch = stock.receiveOrders();
+    cluster.runFor(5_000);
+
+    stock.report(batch, OrderReport.newBuilder());
+
+    assertThat(stock.getStatistics().backlogCount()).isZero();
+  }
+
+  @Test
+  void blockedOrdersGoToAnotherInstanceEvenIfTheirBatchMadeProgress() {
     long blockedUndo = stock.prepare(1);
     long blockedCleanup = stock.prepare(2);
     cluster.rollBack(blockedUndo);
     cluster.commit(blockedCleanup);
-    stock.report(
-        stock.receiveOrders(),
-        OrderReport.newBuilder()
-            .addBlockedTransactionIds(blockedUndo)
-            .addBlockedTransactionIds(blockedCleanup));
-    long laterUndo = stock.prepare(3);
-    cluster.rollBack(laterUndo);
+    cluster.rollBack(stock.prepare(3));
+    OrderBatch first = stock.receiveOrders();
+    Call otherPoll = cluster.connectInstance(1).poll();
     cluster.runFor(100);
 
-    assertThat(stock.applyOrders().getUndosList())
-        .extracting(UndoOrder::getTransactionId)
-        .containsExactly(blockedUndo);
-    OrderBatch next = stock.applyOrders();
-    assertThat(next.getUndosList())
-        .extracting(UndoOrder::getTransactionId)
-        .containsExactly(laterUndo);
+    stock.report(
+        first,
+        OrderReport.newBuilder().addAllBlockedTransactionIds(List.of(blockedUndo, blockedCleanup)));
+    stock.poll();
+
+    OrderBatch next = otherPoll.getReply().getOrders();
+    assertThat(listUndoIds(next)).containsExactly(blockedUndo);
     assertThat(next.getCleanupTransactionIdsList()).containsExactly(blockedCleanup);
     assertThat(next.getIsFirstDelivery()).isFalse();
+  }
+
+  @Test
+  void blockedOrdersAreRetriedSlowlyAndThenDrainAtFullSpeed() {
+    IntStream.range(0, 3_000).forEach(row -> cluster.rollBack(stock.prepare(row)));
+    long startMs = cluster.timeMs;
+    int blockedCount = 0;
+    while (cluster.timeMs - startMs < 60_000) {
+      OrderBatch batch = stock.receiveOrders();
+      blockedCount += batch.getUndosCount();
+      stock.report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(listUndoIds(batch)));
+    }
+    assertThat(blockedCount).isBetween(3_000, 6_000);
+
+    int batchCount = 0;
+    for (; stock.getStatistics().backlogCount() > 0; batchCount++) {
+      stock.applyOrders();
+    }
+    assertThat(batchCount).isLessThan(15);
+    assertThat(cluster.timeMs - startMs).isLessThan(63_000);
+  }
+
+  @Test
+  void orderThatStaysBlockedIsLeftOutOfMostBatches() {
+    long blockedId = stock.prepare(0);
+    cluster.rollBack(blockedId);
+    int attemptCount = 0;
+    long startMs = cluster.timeMs;
+    for (int row = 1; row <= 100; row++) {
+      cluster.rollBack(stock.prepare(row));
+      OrderBatch batch = stock.receiveOrders();
+      attemptCount += listUndoIds(batch).contains(blockedId) ? 1 : 0;
+      stock.report(batch, OrderReport.newBuilder().addBlockedTransactionIds(blockedId));
+      cluster.runFor(10);
+    }
+
+    assertThat(attemptCount).isBetween(2, 6);
+    assertThat(cluster.timeMs - startMs).isEqualTo(1_000);
+    assertThat(stock.getStatistics().backlogCount()).isEqualTo(1);
   }
 
   @Test
@@ -203,5 +249,9 @@ class PhaseTwoTest {
     assertThat(full.lock(small.begin(), 3).getStatus()).isEqualTo(Status.BACKLOG_FULL);
     assertThat(full.lock(inProgress, 3).getStatus()).isEqualTo(Status.OK);
     assertThat(small.connectInstance(2).lock(small.begin(), 3).getStatus()).isEqualTo(Status.OK);
+  }
+
+  private static List<Long> listUndoIds(OrderBatch batch) {
+    return batch.getUndosList().stream().map(UndoOrder::getTransactionId).toList();
   }
 }

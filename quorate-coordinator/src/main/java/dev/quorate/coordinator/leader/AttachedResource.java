@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 
-/** What a leader keeps beside the state of a resource that a client attached during its term. */
+/** What a leader keeps beside the state of a resource. */
 final class AttachedResource {
   final Resource state;
   final long id;

@@ -17,11 +17,10 @@ final class AttachedResources {
   private final LeaderContext context;
   private final Long2ObjectMap<AttachedResource> resourcesById = new Long2ObjectOpenHashMap<>();
   private final List<AttachedResource> resources = new ArrayList<>();
-  private int registeredCount;
 
   AttachedResources(LeaderContext context) {
     this.context = context;
-    this.registeredCount = context.state.getResources().size();
+    context.state.getResources().forEach(this::addResource);
   }
 
   /** Returns the resource if {@code request}'s session attached it, and otherwise refuses. */
@@ -37,7 +36,7 @@ final class AttachedResources {
     return resourcesById.get(resourceId);
   }
 
-  /** Returns a live view, in the order of attachment. */
+  /** Returns a live view, in the order of registration. */
   List<AttachedResource> getAll() {
     return resources;
   }
@@ -63,33 +62,27 @@ final class AttachedResources {
   private void attach(Request request, ResourceName name) {
     long id = name.computeId();
     AttachedResource resource = resourcesById.get(id);
-    Resource registered = context.state.findResource(id);
-    ResourceName owner =
-        resource != null
-            ? resource.state.getName()
-            : registered != null ? registered.getName() : null;
-    if (owner == null && registeredCount >= MAX_RESOURCE_COUNT) {
+    if (resource == null && resources.size() >= MAX_RESOURCE_COUNT) {
       request.refuse(
           Status.LIMIT_EXCEEDED, "A group has at most " + MAX_RESOURCE_COUNT + " resources");
       return;
     }
-    if (owner != null && !owner.equals(name)) {
+    if (resource == null) {
+      context.proposals.add(name.value().length()).addRegisteredResourceNames(name.value());
+      resource = addResource(context.state.prepareResource(name));
+    } else if (!resource.state.getName().equals(name)) {
       request.refuse(
           Status.INVALID_REQUEST, "The id of " + name + " is taken; choose another name");
       return;
     }
-    if (owner == null) {
-      registeredCount++;
-      context.proposals.add(name.value().length()).addRegisteredResourceNames(name.value());
-    }
-    if (resource == null) {
-      resource =
-          new AttachedResource(
-              context, registered != null ? registered : context.state.prepareResource(name));
-      resourcesById.put(id, resource);
-      resources.add(resource);
-    }
     request.session().resources.put(id, resource);
     request.reply(Status.OK);
+  }
+
+  private AttachedResource addResource(Resource state) {
+    AttachedResource resource = new AttachedResource(context, state);
+    resourcesById.put(resource.id, resource);
+    resources.add(resource);
+    return resource;
   }
 }

@@ -19,13 +19,20 @@ final class CleanupCursor {
   private long firstUndeliveredPosition;
   private long countedPosition;
 
-  CleanupCursor(LongQueue queue, int stride) {
+  /** The elements before this position were queued by {@link #sampleMs}. */
+  private long samplePosition;
+
+  private long sampleMs;
+
+  CleanupCursor(LongQueue queue, int stride, long nowMs) {
     this.queue = queue;
     this.stride = stride;
     this.startPosition = queue.getStartPosition();
     this.endPosition = startPosition;
     this.firstUndeliveredPosition = queue.getEndPosition();
     this.countedPosition = queue.getEndPosition();
+    this.samplePosition = queue.getEndPosition();
+    this.sampleMs = nowMs;
   }
 
   /** Returns the number of deletions that {@link #claim} could take now. */
@@ -34,7 +41,11 @@ final class CleanupCursor {
   }
 
   /** Returns the number of deletions that were queued since the last call. */
-  long takeArrivalCount() {
+  long takeArrivalCount(long nowMs) {
+    if (startPosition >= samplePosition) {
+      samplePosition = queue.getEndPosition();
+      sampleMs = nowMs;
+    }
     long count = (queue.getEndPosition() - countedPosition) / stride;
     countedPosition = queue.getEndPosition();
     return count;
@@ -72,10 +83,9 @@ final class CleanupCursor {
     return progress.build();
   }
 
-  /** Makes the claimed range available again. */
-  void repeat() {
-    firstUndeliveredPosition = Math.max(firstUndeliveredPosition, endPosition);
-    endPosition = startPosition;
+  /** Returns a time by which the oldest deletion was queued, or {@code nowMs} if there is none. */
+  long getOldestArrivalMs(long nowMs) {
+    return startPosition < samplePosition ? sampleMs : nowMs;
   }
 
   void onProgressApplied(QueueProgress progress) {

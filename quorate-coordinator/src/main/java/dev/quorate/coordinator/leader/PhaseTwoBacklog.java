@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader;
 
+import static dev.quorate.coordinator.leader.PhaseTwoWindow.ORDER_COST;
+
 import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.resource.Participation.Pending;
@@ -23,7 +25,6 @@ import java.util.List;
  */
 final class PhaseTwoBacklog {
   private static final long CLEANUP_INTERVAL_MS = 100;
-  private static final int MAX_RETRIES_PER_BATCH = 4;
 
   /** Keeps a result within one log entry. Further conflicts are parked without a description. */
   private static final int MAX_DESCRIBED_CONFLICT_COUNT = 64;
@@ -31,7 +32,7 @@ final class PhaseTwoBacklog {
   private static final String OMITTED_DESCRIPTION = "Retry to see the rows that differ";
 
   /** Keeps a batch within one frame, whatever the number of branches per transaction. */
-  private static final int MAX_ORDERS_PER_BATCH = 1_024;
+  private static final int MAX_ORDERS_PER_BATCH = PhaseTwoWindow.MAX_SIZE / ORDER_COST;
 
   final OrderQueue orders;
 
@@ -39,67 +40,79 @@ final class PhaseTwoBacklog {
   private final CleanupCursor records;
   private final CleanupCursor barriers;
   private long nextCleanupMs;
-  private boolean wasRetryLast;
 
-  /** The work of one batch. It is in no other batch until it is completed or repeated. */
-  record Claim(List<Pending> orders, int recordCount, int barrierCount, boolean isFirstDelivery) {
+  /**
+   * The work of one batch. It is in no other batch until it is completed.
+   *
+   * @param retryCount how many of the last {@code orders} were blocked before
+   * @param isFull true if a limit, and not the amount of work, ended it
+   */
+  record Claim(
+      List<Pending> orders,
+      int retryCount,
+      int recordCount,
+      int barrierCount,
+      boolean isFirstDelivery,
+      boolean isFull) {
     int getOrderCount() {
       return orders.size() + recordCount + barrierCount;
     }
 
     int getCost() {
-      return orders.size() * PhaseTwoPacer.ORDER_COST + recordCount + barrierCount;
+      return orders.size() * ORDER_COST + recordCount + barrierCount;
     }
   }
 
-  PhaseTwoBacklog(Resource resource) {
+  /** A report as a command, and the progress that it shows. */
+  record Completion(PhaseTwoDone command, int appliedCost, boolean hasSucceededRetry) {}
+
+  PhaseTwoBacklog(Resource resource, long nowMs) {
     this.resource = resource;
-    this.orders = new OrderQueue(resource);
-    this.records = new CleanupCursor(resource.getCleanupQueue(), 1);
-    this.barriers = new CleanupCursor(resource.getBarrierCleanupQueue(), 2);
+    this.orders = new OrderQueue(resource, nowMs);
+    this.records = new CleanupCursor(resource.getCleanupQueue(), 1, nowMs);
+    this.barriers = new CleanupCursor(resource.getBarrierCleanupQueue(), 2, nowMs);
   }
 
-  long takeCleanupArrivalCount() {
-    return records.takeArrivalCount() + barriers.takeArrivalCount();
+  long takeCleanupArrivalCount(long nowMs) {
+    return records.takeArrivalCount(nowMs) + barriers.takeArrivalCount(nowMs);
   }
 
-  boolean isBatchDue(int costLimit, long nowMs) {
+  /** Returns when the oldest work that is not parked arrived, or {@code nowMs} if there is none. */
+  long getOldestArrivalMs(long nowMs) {
+    return Math.min(
+        orders.getOldestArrivalMs(nowMs),
+        Math.min(records.getOldestArrivalMs(nowMs), barriers.getOldestArrivalMs(nowMs)));
+  }
+
+  boolean isBatchDue(int costLimit, boolean includesRetries, long nowMs) {
     long cleanupCount = records.getAvailableCount() + barriers.getAvailableCount();
-    return orders.hasOrders()
-        || orders.hasDueRetry(nowMs)
+    return orders.hasNewOrders()
+        || (includesRetries && orders.hasBlockedOrders())
         || cleanupCount >= (nowMs >= nextCleanupMs ? 1 : costLimit);
   }
 
-  Claim claim(int costLimit, long nowMs) {
+  Claim claimWork(int costLimit, boolean includesRetries, long nowMs) {
     List<Pending> claimed = new ArrayList<>();
-    // Blocked orders travel apart from the others, and take at most every second batch (R11).
-    boolean hasOtherWork = orders.hasOrders() || records.getAvailableCount() > 0;
-    wasRetryLast = orders.hasDueRetry(nowMs) && !(wasRetryLast && hasOtherWork);
-    if (wasRetryLast) {
-      orders.claimRetries(claimed, MAX_RETRIES_PER_BATCH, nowMs);
-      return new Claim(claimed, 0, 0, /* isFirstDelivery= */ false);
+    int maxOrderCount = Math.min(costLimit / ORDER_COST, MAX_ORDERS_PER_BATCH);
+    boolean isFirstDelivery = orders.claimNewOrders(claimed, maxOrderCount, nowMs);
+    int newCount = claimed.size();
+    if (includesRetries) {
+      orders.claimBlockedOrders(claimed, maxOrderCount);
     }
-    boolean isFirstDelivery =
-        orders.claimOrders(
-            claimed, Math.min(costLimit / PhaseTwoPacer.ORDER_COST, MAX_ORDERS_PER_BATCH));
-    int remainingCost = costLimit - claimed.size() * PhaseTwoPacer.ORDER_COST;
+    int retryCount = claimed.size() - newCount;
+    int remainingCost = costLimit - claimed.size() * ORDER_COST;
     int barrierCount = barriers.claim(remainingCost);
     int recordCount = records.claim(remainingCost - barrierCount);
     if (recordCount + barrierCount > 0) {
       nextCleanupMs = nowMs + CLEANUP_INTERVAL_MS;
     }
-    isFirstDelivery &= recordCount == 0 || records.isFirstDelivery();
-    return new Claim(claimed, recordCount, barrierCount, isFirstDelivery);
+    isFirstDelivery &= retryCount == 0 && (recordCount == 0 || records.isFirstDelivery());
+    boolean isFull = claimed.size() == maxOrderCount || recordCount + barrierCount == remainingCost;
+    return new Claim(claimed, retryCount, recordCount, barrierCount, isFirstDelivery, isFull);
   }
 
-  /** Returns whether a limit, and not the amount of work, ended {@code claim}. */
-  static boolean isFull(Claim claim, int costLimit) {
-    return claim.getCost() > costLimit - PhaseTwoPacer.ORDER_COST
-        || claim.orders().size() == MAX_ORDERS_PER_BATCH;
-  }
-
-  OrderBatch.Builder encode(Claim claim) {
-    OrderBatch.Builder batch = OrderBatch.newBuilder().setIsFirstDelivery(claim.isFirstDelivery());
+  OrderBatch.Builder encodeClaim(Claim claim) {
+    OrderBatch.Builder batch = OrderBatch.newBuilder();
     for (Pending order : claim.orders()) {
       if (!order.isCommitted()) {
         batch.addUndos(
@@ -127,7 +140,7 @@ final class PhaseTwoBacklog {
   }
 
   /** Returns the command for a batch that the database applied, apart from the exceptions. */
-  PhaseTwoDone complete(Claim claim, OrderReport report, long nowMs) {
+  Completion completeClaim(Claim claim, OrderReport report) {
     LongSet blockedIds = new LongOpenHashSet(report.getBlockedTransactionIdsList());
     Long2ObjectMap<String> conflicts = new Long2ObjectOpenHashMap<>(report.getConflictsCount());
     for (UndoConflict conflict : report.getConflictsList()) {
@@ -144,7 +157,7 @@ final class PhaseTwoBacklog {
                 .setTransactionId(transactionId)
                 .setDescription(isDescribed ? conflict : OMITTED_DESCRIPTION));
       } else if (blockedIds.contains(transactionId)) {
-        orders.scheduleRetry(transactionId, nowMs);
+        orders.markBlocked(transactionId);
       } else {
         result.addSettledTransactionIds(transactionId);
       }
@@ -155,23 +168,23 @@ final class PhaseTwoBacklog {
     if (claim.barrierCount() > 0) {
       result.setBarrierCleanup(barriers.complete(blockedIds));
     }
-    return result.build();
-  }
-
-  /** Makes the work of a failed batch available again. */
-  void repeat(Claim claim) {
-    claim.orders().forEach(order -> orders.repeat(order.transactionId()));
-    if (claim.recordCount() > 0) {
-      records.repeat();
-    }
-    if (claim.barrierCount() > 0) {
-      barriers.repeat();
-    }
+    int blockedCost =
+        (claim.orders().size()
+                    - result.getSettledTransactionIdsCount()
+                    - result.getConflictsCount())
+                * ORDER_COST
+            + result.getCleanup().getRequeuedElementsCount()
+            + result.getBarrierCleanup().getRequeuedElementsCount() / 2;
+    boolean hasSucceededRetry =
+        claim.orders().reversed().stream()
+            .limit(claim.retryCount())
+            .anyMatch(order -> !blockedIds.contains(order.transactionId()));
+    return new Completion(result.build(), claim.getCost() - blockedCost, hasSucceededRetry);
   }
 
   void onApplied(PhaseTwoDone result) {
-    result.getSettledTransactionIdsList().forEach(orders::complete);
-    result.getConflictsList().forEach(conflict -> orders.complete(conflict.getTransactionId()));
+    result.getSettledTransactionIdsList().forEach(orders::removeOrder);
+    result.getConflictsList().forEach(conflict -> orders.removeOrder(conflict.getTransactionId()));
     records.onProgressApplied(result.getCleanup());
   }
 }

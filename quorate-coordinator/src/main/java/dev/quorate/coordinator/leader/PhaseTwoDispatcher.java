@@ -6,55 +6,79 @@ import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.leader.PhaseTwoBacklog.Claim;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands one database's phase two to the instances that poll for it. An order leaves the replicated
- * state only when a report about it is logged, so a batch is repeated until some instance applies
- * it.
+ * Delivers one database's phase two, one batch at a time, to the instances that poll for it. An
+ * order leaves the replicated state only when a report about it is logged.
+ *
+ * <p>Batches stay with an instance while it applies them quickly and completely. Otherwise it moves
+ * to the end of the queue of polls, so every instance is tried before any is tried again.
  */
 final class PhaseTwoDispatcher {
   private static final int MAX_POLL_COUNT = 10_000;
 
-  /** After a slower batch the next instance is tried, since the cause may not be the database. */
-  private static final long MAX_PREFERRED_LATENCY_MS = 250;
+  /** After this time the next instance gets the batch too. The first report ends it. */
+  private static final long REPORT_TIMEOUT_MS = 1_000;
 
   private final LeaderContext context;
   private final Resource resource;
   private final PhaseTwoBacklog backlog;
-  private final PhaseTwoPacer pacer;
+  private final PhaseTwoWindow window = new PhaseTwoWindow();
+  private final PhaseTwoBackoff batchBackoff = new PhaseTwoBackoff();
+
+  /** Keeps orders that stay blocked out of most batches, while other orders succeed (R11). */
+  private final PhaseTwoBackoff retryBackoff = new PhaseTwoBackoff();
+
   private final ArrayDeque<Request> polls = new ArrayDeque<>();
-  private final List<SentBatch> inFlight = new ArrayList<>();
   private long nextBatchId = 1;
   private boolean isAwaitingQuorum;
 
   /** Whether the database has seen this leader's term, and so refuses earlier leaders (R8). */
   private boolean isFenced;
 
-  /** Batches stay with an instance that works, so a broken one delays few of them. */
-  private @Nullable ClientSession preferredSession;
+  /** After a failure, empty batches find an instance that reaches the database. */
+  private boolean isProbeDue;
 
+  /** The work that is repeated until an instance reports its results. */
+  private @Nullable Claim claim;
+
+  /** The deliveries of {@link #claim} that may have changed the database. */
+  private int claimDeliveryCount;
+
+  private @Nullable SentBatch batch;
+  private @Nullable ClientSession preferredSession;
   private @Nullable String lastFailure;
 
-  private record SentBatch(
-      long id, ClientSession session, Claim claim, boolean isFull, long sentMs, long deadlineMs) {}
+  /** A batch that awaits a report from any instance in {@code sendTimesMs}. */
+  private static final class SentBatch {
+    final OrderBatch.Builder message;
+    final @Nullable Claim claim;
+    final Map<ClientSession, Long> sendTimesMs = new HashMap<>();
+    long deadlineMs;
+    boolean isOverdue;
+
+    SentBatch(OrderBatch.Builder message, @Nullable Claim claim) {
+      this.message = message;
+      this.claim = claim;
+    }
+  }
 
   PhaseTwoDispatcher(LeaderContext context, Resource resource) {
     this.context = context;
     this.resource = resource;
-    this.backlog = new PhaseTwoBacklog(resource);
-    this.pacer = new PhaseTwoPacer(context.random);
+    this.backlog = new PhaseTwoBacklog(resource, context.nowMs);
   }
 
   int getInstanceCount() {
-    return polls.size() + inFlight.size() + (isAwaitingQuorum ? 1 : 0);
+    return countInstances();
   }
 
   @Nullable String getLastFailure() {
@@ -71,39 +95,37 @@ final class PhaseTwoDispatcher {
     }
   }
 
-  /** Handles a report. One for a batch that has timed out is ignored, as the batch is repeated. */
+  /** Handles a report, unless another instance has completed its batch. */
   void handleReport(ClientSession session, OrderReport report) {
-    SentBatch batch =
-        removeBatch(sent -> sent.id() == report.getBatchId() && sent.session().equals(session));
-    if (batch == null) {
+    SentBatch sent = batch;
+    if (sent == null
+        || sent.message.getBatchId() != report.getBatchId()
+        || !(sent.sendTimesMs.remove(session) instanceof Long sendTimeMs)) {
       return;
     }
     if (report.getFencingTerm() != 0) {
-      pacer.recordFailure(context.nowMs);
-      fail(batch, "the database has seen term " + report.getFencingTerm());
+      failDelivery(sent, session, "the database has seen term " + report.getFencingTerm());
     } else if (!report.getFailure().isEmpty()) {
-      pacer.recordFailure(context.nowMs);
-      fail(batch, AlertLog.truncate(report.getFailure()));
+      failDelivery(sent, session, AlertLog.truncate(report.getFailure()));
     } else {
-      complete(batch, report);
+      completeBatch(sent, session, report, context.nowMs - sendTimeMs);
     }
   }
 
   void handleSessionClosed(ClientSession session) {
     polls.removeIf(poll -> poll.session().equals(session));
-    while (removeBatch(sent -> sent.session().equals(session)) instanceof SentBatch batch) {
-      pacer.recordFailure(context.nowMs);
-      fail(batch, "the connection closed");
+    if (batch != null && batch.sendTimesMs.remove(session) != null) {
+      failDelivery(batch, session, "the connection closed");
     }
   }
 
   void expedite(long transactionId) {
-    backlog.orders.expedite(transactionId);
+    backlog.orders.expediteOrder(transactionId);
   }
 
   void onOrderPending(long transactionId, boolean isFirstDelivery) {
-    backlog.orders.add(transactionId, isFirstDelivery);
-    pacer.recordArrivals(PhaseTwoPacer.ORDER_COST);
+    backlog.orders.addOrder(transactionId, isFirstDelivery, context.nowMs);
+    recordArrivals(PhaseTwoWindow.ORDER_COST);
   }
 
   void onApplied(PhaseTwoDone result) {
@@ -111,65 +133,121 @@ final class PhaseTwoDispatcher {
   }
 
   void flush() {
-    if (!inFlight.isEmpty()
-        && removeBatch(sent -> sent.deadlineMs() <= context.nowMs) instanceof SentBatch batch) {
-      pacer.recordTimeout(context.nowMs);
-      fail(batch, "no report within " + (context.nowMs - batch.sentMs()) + " ms");
+    recordArrivals(backlog.takeCleanupArrivalCount(context.nowMs));
+    if (batch != null && !batch.isOverdue && context.nowMs >= batch.deadlineMs) {
+      batch.isOverdue = true;
+      recordFailure("an instance", "no report within " + REPORT_TIMEOUT_MS + " ms");
     }
-    pacer.recordArrivals(backlog.takeCleanupArrivalCount());
-    if (!isAwaitingQuorum
-        && !polls.isEmpty()
-        && pacer.maySend(inFlight.size(), context.nowMs)
-        && (isFenceDue() || backlog.isBatchDue(pacer.getBatchLimit(), context.nowMs))) {
+    if (!isAwaitingQuorum && !polls.isEmpty() && isDeliveryDue()) {
       // A quorum confirms this leader after the poll arrived and just before the orders leave (R8).
       Request poll = polls.remove();
       isAwaitingQuorum = true;
-      context.runtime.runAfterReadBarrier(() -> send(poll));
+      context.runtime.runAfterReadBarrier(() -> deliverBatch(poll));
     }
   }
 
-  private boolean isFenceDue() {
-    return !isFenced && inFlight.isEmpty();
+  private int countInstances() {
+    return polls.size()
+        + (batch == null ? 0 : batch.sendTimesMs.size())
+        + (isAwaitingQuorum ? 1 : 0);
   }
 
-  private void send(Request poll) {
+  /** What arrives while no instance polls is a backlog, of which a batch takes only a window. */
+  private void recordArrivals(long cost) {
+    if (countInstances() > 0) {
+      window.recordArrivals(cost);
+    }
+  }
+
+  private boolean isDeliveryDue() {
+    long nowMs = context.nowMs;
+    if (!batchBackoff.hasElapsed(nowMs) || !window.isOpen(nowMs)) {
+      return false;
+    } else if (batch != null) {
+      return batch.isOverdue;
+    }
+    return isProbeDue
+        || !isFenced
+        || claim != null
+        || backlog.isBatchDue(window.getCostLimit(), retryBackoff.hasElapsed(nowMs), nowMs);
+  }
+
+  private void deliverBatch(Request poll) {
     isAwaitingQuorum = false;
+    context.updateTime();
     if (poll.session().isClosed()) {
       return;
     }
-    context.updateTime();
-    int costLimit = pacer.getBatchLimit();
-    Claim claim = backlog.claim(costLimit, context.nowMs);
-    if (claim.getOrderCount() == 0 && !isFenceDue()) {
-      polls.addFirst(poll);
+    SentBatch sent = !isDeliveryDue() ? null : batch != null ? batch : createBatch();
+    if (sent == null) {
+      handlePoll(poll);
       return;
     }
-    SentBatch batch =
-        new SentBatch(
-            nextBatchId++,
-            poll.session(),
-            claim,
-            PhaseTwoBacklog.isFull(claim, costLimit),
-            context.nowMs,
-            context.nowMs + pacer.getTimeoutMs());
-    inFlight.add(batch);
-    pacer.recordSend(claim.getCost());
-    context.counters.add(Counter.ORDERS_DELIVERED, claim.getOrderCount());
-    poll.reply(
-        Reply.newBuilder()
-            .setOrders(backlog.encode(claim).setBatchId(batch.id()).setTerm(context.term)));
+    batch = sent;
+    sent.sendTimesMs.put(poll.session(), context.nowMs);
+    sent.deadlineMs = context.nowMs + REPORT_TIMEOUT_MS;
+    sent.isOverdue = false;
+    if (sent.claim != null) {
+      sent.message.setIsFirstDelivery(claimDeliveryCount++ == 0 && sent.claim.isFirstDelivery());
+      context.counters.add(Counter.ORDERS_DELIVERED, sent.claim.getOrderCount());
+    }
+    poll.reply(Reply.newBuilder().setOrders(sent.message));
   }
 
-  private void complete(SentBatch batch, OrderReport report) {
+  /** Returns null if the work that was due has been settled meanwhile. */
+  private @Nullable SentBatch createBatch() {
+    if (claim == null && !isProbeDue) {
+      Claim next =
+          backlog.claimWork(
+              window.getCostLimit(), retryBackoff.hasElapsed(context.nowMs), context.nowMs);
+      if (next.getOrderCount() > 0) {
+        window.recordClaim(next.getCost());
+        claim = next;
+        claimDeliveryCount = 0;
+      } else if (isFenced) {
+        return null;
+      }
+    }
+    Claim content = isProbeDue ? null : claim;
+    OrderBatch.Builder message =
+        content == null ? OrderBatch.newBuilder() : backlog.encodeClaim(content);
+    return new SentBatch(message.setBatchId(nextBatchId++).setTerm(context.term), content);
+  }
+
+  private void completeBatch(
+      SentBatch sent, ClientSession session, OrderReport report, long latencyMs) {
+    batch = null;
     isFenced = true;
-    lastFailure = null;
-    long latencyMs = context.nowMs - batch.sentMs();
-    preferredSession = latencyMs <= MAX_PREFERRED_LATENCY_MS ? batch.session() : null;
-    pacer.recordSuccess(batch.isFull(), latencyMs, context.nowMs);
-    if (batch.claim().getOrderCount() == 0) {
+    boolean isPreferred =
+        report.getBlockedTransactionIdsCount() == 0 && latencyMs <= REPORT_TIMEOUT_MS / 4;
+    preferredSession = isPreferred ? session : null;
+    if (sent.claim != null) {
+      claim = null;
+      logResults(sent.claim, report, latencyMs);
       return;
     }
-    PhaseTwoDone result = backlog.complete(batch.claim(), report, context.nowMs);
+    isProbeDue = false;
+    if (claim == null && !backlog.orders.hasBlockedOrders()) {
+      recordProgress();
+    }
+  }
+
+  private void logResults(Claim reported, OrderReport report, long latencyMs) {
+    PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
+    PhaseTwoDone result = completion.command();
+    window.recordReport(reported.isFull(), completion.appliedCost(), latencyMs, context.nowMs);
+    if (completion.hasSucceededRetry()) {
+      retryBackoff.recordProgress();
+    } else if (reported.retryCount() > 0) {
+      // The retries may have waited for lock timeouts, so other orders get as much time.
+      retryBackoff.recordFailure(countInstances() + 1, context.nowMs + latencyMs);
+    }
+    if (completion.appliedCost() > 0) {
+      recordProgress();
+    } else {
+      lastFailure = "all " + reported.getOrderCount() + " orders of the batch were blocked";
+      batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
+    }
     context.proposals.add(result.getSerializedSize()).addPhaseTwoResults(result);
     for (Conflict conflict : result.getConflictsList()) {
       raiseAlert(Counter.UNDO_CONFLICTS, conflict.getTransactionId(), "is parked on a conflict");
@@ -182,17 +260,32 @@ final class PhaseTwoDispatcher {
     }
   }
 
-  private void fail(SentBatch batch, String cause) {
+  private void recordProgress() {
+    lastFailure = null;
+    batchBackoff.recordProgress();
+  }
+
+  private void failDelivery(SentBatch sent, ClientSession session, String cause) {
+    recordFailure(session.connection.getName(), cause);
+    batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
+    sent.isOverdue = true;
+    if (sent.sendTimesMs.isEmpty()) {
+      batch = null;
+      isProbeDue = true;
+    }
+  }
+
+  private void recordFailure(String instanceName, String cause) {
     context.counters.increment(Counter.ORDER_BATCH_FAILURES);
     if (lastFailure == null) {
       context.alerts.raise(
           context.nowMs,
           "Phase two of %s failed at %s and will be repeated: %s"
-              .formatted(resource.getName(), batch.session().connection.getName(), cause));
+              .formatted(resource.getName(), instanceName, cause));
     }
     lastFailure = cause;
     preferredSession = null;
-    backlog.repeat(batch.claim());
+    window.recordFailure();
   }
 
   private void raiseAlert(Counter counter, long transactionId, String problem) {
@@ -201,14 +294,5 @@ final class PhaseTwoDispatcher {
         context.nowMs,
         "Transaction %s in %s %s"
             .formatted(TransactionIds.format(transactionId), resource.getName(), problem));
-  }
-
-  private @Nullable SentBatch removeBatch(Predicate<SentBatch> condition) {
-    for (int index = 0; index < inFlight.size(); index++) {
-      if (condition.test(inFlight.get(index))) {
-        return inFlight.remove(index);
-      }
-    }
-    return null;
   }
 }
