@@ -215,8 +215,7 @@ final class InsertPlan implements Plan.Write {
     WriteResult inserted =
         session.executeWithGeneratedKeys(
             sql,
-            insert -> {
-              int updateCount = insert.getUpdateCount();
+            (insert, updateCount) -> {
               capture.markWritten();
               return new WriteResult(updateCount, BufferedRows.readAll(insert.getGeneratedKeys()));
             });

@@ -37,7 +37,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   /** Reads the results of an executed statement, and closes those that it opens. */
   @FunctionalInterface
   public interface StatementReader<T extends @Nullable Object> {
-    T readResults(Statement statement) throws SQLException;
+    T readResults(Statement statement, int updateCount) throws SQLException;
   }
 
   private final Connection connection;
@@ -289,7 +289,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
   }
 
   public long executeUpdate(SqlBuilder sql) throws SQLException {
-    return executeStatement(sql, StatementSender.Kind.UPDATE, Statement::getUpdateCount);
+    return executeStatement(
+        sql, StatementSender.Kind.UPDATE, (statement, updateCount) -> updateCount);
   }
 
   /**
@@ -321,7 +322,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     return executeStatement(
         sql,
         StatementSender.Kind.QUERY,
-        statement -> {
+        (statement, updateCount) -> {
           for (int index = 0; index < resultIndex; index++) {
             statement.getMoreResults();
           }
@@ -341,7 +342,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
     for (String parameter : parameters) {
       bound.addBinding((statement, index) -> statement.setString(index, parameter));
     }
-    return executeStatement(bound, StatementSender.Kind.QUERY, StatementSender::hasLastRow);
+    return executeStatement(
+        bound,
+        StatementSender.Kind.QUERY,
+        (statement, updateCount) -> StatementSender.hasLastRow(statement));
   }
 
   /** Returns a statement that the caller passes to {@link #releaseStatement}, or closes. */

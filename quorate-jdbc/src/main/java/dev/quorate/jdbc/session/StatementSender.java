@@ -67,7 +67,7 @@ final class StatementSender {
     addIdleTimeout();
     if (!leadingStatements.isEmpty()) {
       SqlBuilder last = leadingStatements.remove(leadingStatements.size() - 1);
-      executeStatement(last, Kind.QUERY, StatementSender::hasLastRow);
+      executeStatement(last, Kind.QUERY, (statement, updateCount) -> hasLastRow(statement));
     }
   }
 
@@ -88,15 +88,12 @@ final class StatementSender {
       }
       script.bindAll(statement);
       activeStatement = statement;
-      if (kind == Kind.QUERY || leadingCount > 0) {
-        statement.execute();
-      } else {
-        statement.executeUpdate();
-      }
-      for (int index = 0; index < leadingCount; index++) {
-        statement.getMoreResults();
-      }
-      T result = reader.readResults(statement);
+      // After executeUpdate, sqlite-jdbc's getUpdateCount is stale.
+      int updateCount =
+          kind == Kind.QUERY || leadingCount > 0
+              ? executeAndSkipResults(statement, leadingCount)
+              : statement.executeUpdate();
+      T result = reader.readResults(statement, updateCount);
       isReusable = kind != Kind.UPDATE_WITH_KEYS && queryTimeoutSeconds == 0;
       return result;
     } catch (SQLException failure) {
@@ -148,6 +145,15 @@ final class StatementSender {
       }
     } while (statement.getMoreResults());
     return hasRow;
+  }
+
+  private static int executeAndSkipResults(PreparedStatement statement, int resultCount)
+      throws SQLException {
+    statement.execute();
+    for (int index = 0; index < resultCount; index++) {
+      statement.getMoreResults();
+    }
+    return statement.getUpdateCount();
   }
 
   private void addIdleTimeout() throws SQLException {
