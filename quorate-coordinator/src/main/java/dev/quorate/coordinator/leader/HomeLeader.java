@@ -61,10 +61,17 @@ final class HomeLeader implements HomeObserver {
           Status.LIMIT_EXCEEDED,
           "The timeout is %s ms; it must be from 1 to %d ms"
               .formatted(Integer.toUnsignedString(begin.getTimeoutMs()), Limits.MAX_TIMEOUT_MS));
-    } else if (openCount >= context.settings.maxOpenTransactionCount()
-        || context.proposals.isFull()) {
+    } else if (openCount >= context.settings.maxOpenTransactionCount()) {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
-      request.reply(Status.OVERLOADED);
+      request.refuse(
+          Status.OVERLOADED,
+          "The group has reached its limit of "
+              + context.settings.maxOpenTransactionCount()
+              + " undecided transactions");
+    } else if (context.proposals.isFull()) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      request.refuse(
+          Status.OVERLOADED, "The group has reached its limit on entries that await a quorum");
     } else {
       admission.addBegin(request, begin);
     }
