@@ -1,24 +1,25 @@
 package dev.quorate.jdbc.capture;
 
 import dev.quorate.jdbc.capture.Capture.BranchState;
+import dev.quorate.jdbc.capture.ReservationShape.Amount;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
-import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.Operand.Delta;
+import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.undo.Change.CounterChange;
-import dev.quorate.jdbc.undo.Change.Layout;
 import dev.quorate.jdbc.undo.Counters;
+import dev.quorate.jdbc.undo.Versions;
 import dev.quorate.protocol.LockKey;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,59 +28,33 @@ import org.jspecify.annotations.Nullable;
  * spends an amount that may be undone. Any other execution takes the write lock.
  */
 final class ReservationPlan implements Plan.Write {
-  private record Counter(
-      int columnIndex, Delta delta, Layout layout, BigDecimal lowerBound, boolean isInPredicate) {}
-
-  private record Reservation(Tuple key, LockKey lockKey, List<BigDecimal> amounts) {
-    boolean isDebit() {
-      return amounts.get(0).signum() < 0;
-    }
-  }
+  private record Reservation(Tuple key, LockKey lockKey, List<Amount> amounts) {}
 
   private final Modification statement;
   private final RowSelector selector;
   private final Table table;
-  private final List<Counter> counters;
+  private final ReservationShape shape;
+  private final boolean needsExactCounters;
   private final ModificationPlan exclusivePlan;
 
-  private ReservationPlan(
-      Modification statement,
-      RowSelector selector,
-      List<Counter> counters,
-      ModificationPlan exclusivePlan) {
-    this.statement = statement;
+  private ReservationPlan(Modification original, RowSelector selector) throws SQLException {
     this.selector = selector;
-    this.table = selector.getTable();
-    this.counters = counters;
-    this.exclusivePlan = exclusivePlan;
+    table = selector.getTable();
+    shape = new ReservationShape(original, table);
+    statement = shape.addsToReservableColumn() ? addVersionIncrement(original, table) : original;
+    // A guard without a key could match further rows after a credit.
+    needsExactCounters =
+        (shape.selectsByCounter() && !shape.namesUniqueKey())
+            || !shape.hasOnlyLowerBoundGuards()
+            || !original.returningList().isEmpty();
+    exclusivePlan = createExclusivePlan(statement, selector);
   }
 
   /** Returns the plan of an UPDATE or a DELETE, with reservations if its shape permits them. */
   static Plan.Write createPlan(Modification statement, RowSelector selector) throws SQLException {
-    Table table = selector.getTable();
-    Assignments assignments =
-        new Assignments(table, statement.assignments(), statement.selection().isJoin());
-    ModificationPlan exclusivePlan = new ModificationPlan(statement, selector, assignments);
-    List<Counter> counters = new ArrayList<>();
-    for (Map.Entry<Integer, Operand> entry : assignments.getValues().entrySet()) {
-      int columnIndex = entry.getKey();
-      BigDecimal lowerBound = table.getPolicy().lowerBounds().get(columnIndex);
-      if (lowerBound != null && entry.getValue() instanceof Delta delta) {
-        boolean isInPredicate =
-            statement.selection().predicateNames().stream()
-                .anyMatch(name -> table.findColumn(name) == columnIndex);
-        Layout layout = Counters.createLayout(table, columnIndex);
-        counters.add(new Counter(columnIndex, delta, layout, lowerBound, isInPredicate));
-      }
-    }
-    boolean isReservable =
-        statement.kind() == WriteKind.UPDATE
-            && counters.size() == statement.assignments().size()
-            && !statement.selection().isJoin()
-            && statement.selection().limitClause().isEmpty();
-    return isReservable
-        ? new ReservationPlan(statement, selector, counters, exclusivePlan)
-        : exclusivePlan;
+    return selector.getTable().getPolicy().lowerBounds().isEmpty()
+        ? createExclusivePlan(statement, selector)
+        : new ReservationPlan(statement, selector);
   }
 
   @Override
@@ -90,7 +65,7 @@ final class ReservationPlan implements Plan.Write {
   @Override
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
-    List<BigDecimal> amounts = evaluateAmounts(capture, parameters);
+    List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
     Reservation reservation = null;
     if (amounts != null) {
       List<Tuple> images = computeKeyImages(parameters);
@@ -109,20 +84,22 @@ final class ReservationPlan implements Plan.Write {
   @Override
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
-    List<BigDecimal> amounts = evaluateAmounts(capture, parameters);
+    List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
     List<Tuple> keyImages = computeKeyImages(parameters);
     Reservation reservation = null;
-    if (amounts != null) {
+    if (amounts != null
+        && !(needsExactCounters && capture.getPendingCredits().applyCredits(table))) {
       List<Tuple> images =
           keyImages != null ? keyImages : selector.lockRows(capture.getSession(), parameters);
       reservation = createReservation(capture, images, amounts);
     }
     if (reservation == null) {
-      return exclusivePlan.execute(capture, parameters, keyRequest);
+      return executeExclusively(capture, parameters, keyRequest);
     }
     capture.beginStatement();
     capture.getLocks().addReservationKey(reservation.lockKey);
-    if (reservation.isDebit()) {
+    if (shape.assignsOtherColumn()
+        || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0)) {
       return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
     }
     // A locking read, since a local writer that has passed its lock check may yet delete the row.
@@ -131,9 +108,54 @@ final class ReservationPlan implements Plan.Write {
             ? List.of(reservation.key)
             : table.selectKeys(selector.lockRows(capture.getSession(), parameters));
     for (Tuple key : keys) {
-      deferCredits(capture, key, reservation.amounts);
+      recordAmounts(capture, key, reservation.amounts);
     }
     return new WriteResult(keys.size(), null);
+  }
+
+  private static ModificationPlan createExclusivePlan(Modification statement, RowSelector selector)
+      throws SQLException {
+    return new ModificationPlan(
+        statement,
+        selector,
+        new Assignments(
+            selector.getTable(), statement.assignments(), statement.selection().isJoin()));
+  }
+
+  /** Otherwise the save of an entity that was read earlier would overwrite the amount. */
+  private static Modification addVersionIncrement(Modification update, Table table) {
+    int columnIndex = Versions.findOwnColumn(table);
+    if (columnIndex < 0
+        || update.assignments().stream()
+            .anyMatch(each -> table.findColumn(each.column().name()) == columnIndex)) {
+      return update;
+    }
+    Operand.ColumnReference column =
+        new Operand.ColumnReference(
+            null, new Identifier(table.getColumn(columnIndex).name(), true));
+    List<Assignment> assignments = new ArrayList<>(update.assignments());
+    assignments.add(new Assignment(column, new Delta(column, false, new Operand.Literal(1L))));
+    String head = update.head().text() + ", " + Versions.formatIncrement(table, columnIndex);
+    return new Modification(
+        update.kind(),
+        new SqlFragment(head, update.head().parameterIndexes()),
+        update.targets(),
+        assignments,
+        update.selection(),
+        update.returningList());
+  }
+
+  private WriteResult executeExclusively(
+      Capture capture, Parameters parameters, KeyRequest keyRequest) throws SQLException {
+    if (shape.selectsByCounter()) {
+      capture.getPendingCredits().applyCredits(table);
+    }
+    if (shape.addsToReservableColumn() && Versions.isSecondaryTable(table)) {
+      for (Tuple key : table.selectKeys(selector.lockRows(capture.getSession(), parameters))) {
+        capture.getPendingCredits().incrementSharedVersion(table, key);
+      }
+    }
+    return exclusivePlan.execute(capture, parameters, keyRequest);
   }
 
   private @Nullable List<Tuple> computeKeyImages(Parameters parameters) throws SQLException {
@@ -141,34 +163,13 @@ final class ReservationPlan implements Plan.Write {
     return keys == null ? null : keys.stream().map(table::createKeyImage).toList();
   }
 
-  /** Returns the signed amount of each counter, or null if they need the write lock. */
-  private @Nullable List<BigDecimal> evaluateAmounts(Capture capture, Parameters parameters)
-      throws SQLException {
-    if (capture.getBranch() == null) {
-      return null;
-    }
-    List<BigDecimal> amounts = new ArrayList<>();
-    for (Counter counter : counters) {
-      BigDecimal amount = Assignments.evaluateAmount(counter.delta, parameters);
-      if (amount == null
-          || !isExact(counter, amount, parameters)
-          || (!amounts.isEmpty() && (amounts.get(0).signum() < 0) != (amount.signum() < 0))) {
-        return null;
-      }
-      // A credit that depends on the counter, or returns it, cannot be deferred.
-      if ((amount.signum() > 0 && counter.isInPredicate)
-          || (amount.signum() >= 0 && !statement.returningList().isEmpty())) {
-        return null;
-      }
-      amounts.add(amount);
-    }
-    return amounts;
-  }
-
   /** Returns null unless {@code images} is one row whose write lock the branch does not hold. */
   private @Nullable Reservation createReservation(
-      Capture capture, @Nullable List<Tuple> images, List<BigDecimal> amounts) {
+      Capture capture, @Nullable List<Tuple> images, List<Amount> amounts) {
     BranchState branch = capture.getBranch();
+    if (images != null && images.size() > 1) {
+      shape.logWriteLock("it changes several rows");
+    }
     if (branch == null || images == null || images.size() != 1) {
       return null;
     }
@@ -176,16 +177,6 @@ final class ReservationPlan implements Plan.Write {
     return lockKey == null || branch.holdsWriteLock(lockKey)
         ? null
         : new Reservation(table.getKey().selectValues(images.get(0)), lockKey, amounts);
-  }
-
-  /** An amount that the column would round cannot be undone by its negation. */
-  private boolean isExact(Counter counter, BigDecimal amount, Parameters parameters)
-      throws SQLException {
-    Object magnitude =
-        parameters.evaluateOperand(counter.delta.amount()) instanceof Long
-            ? Counters.narrowDecimal(amount.abs())
-            : amount.abs();
-    return !Parameters.UNKNOWN_VALUE.equals(table.convertValue(counter.columnIndex, magnitude));
   }
 
   /** Unless the statement {@code namesKey}, a query has evaluated its predicate. */
@@ -204,43 +195,61 @@ final class ReservationPlan implements Plan.Write {
           .getKey()
           .bindValues(sql.appendText(" WHERE " + table.getKeyPredicate()), reservation.key);
     }
-    for (int index = 0; index < counters.size(); index++) {
-      Counter counter = counters.get(index);
-      BigDecimal minimum = counter.lowerBound.subtract(reservation.amounts.get(index));
-      sql.appendText(" AND ")
-          .appendText(table.getImageFormat().getColumnSql(counter.columnIndex))
-          .appendText(" >= ?")
-          .addBinding(Counters.bindAmount(minimum));
+    int debitedIndex = -1;
+    for (Amount amount : reservation.amounts) {
+      BigDecimal lowerBound = amount.counter().lowerBound();
+      if (lowerBound != null && amount.value().signum() < 0) {
+        debitedIndex = amount.counter().columnIndex();
+        sql.appendText(" AND ")
+            .appendText(table.getImageFormat().getColumnSql(debitedIndex))
+            .appendText(" >= ?")
+            .addBinding(Counters.bindAmount(lowerBound.subtract(amount.value())));
+      }
     }
     SqlFragment returningList =
         WriteExecutor.getReturningList(
             capture.getSession().getDialect(), statement.returningList(), keyRequest);
+    List<Amount> credits = reservation.amounts.stream().filter(Amount::isCredit).toList();
     WriteResult result =
-        returningList.isEmpty() && capture.mayDeferWrite(table)
+        returningList.isEmpty() && credits.isEmpty() && capture.mayDeferWrite(table)
             ? capture.deferWrite(sql)
             : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
                 .result();
     if (result.updateCount() == 0) {
-      if (!selector.lockRows(capture.getSession(), parameters).isEmpty()) {
-        throw Capture.createBoundViolation(table, counters.get(0).columnIndex);
+      if (capture.getPendingCredits().applyCredits(table)) {
+        return executeExclusively(capture, parameters, keyRequest);
+      } else if (debitedIndex >= 0
+          && !selector.lockRows(capture.getSession(), parameters).isEmpty()) {
+        throw Capture.createBoundViolation(table, debitedIndex);
       }
       return result;
     }
-    for (int index = 0; index < counters.size(); index++) {
-      capture.addChange(
-          new CounterChange(
-              counters.get(index).layout, reservation.key, reservation.amounts.get(index), false));
+    // The statement has added its credits too, and the row is still locked.
+    for (Amount credit : credits) {
+      Counters.addAmount(
+          capture.getSession(),
+          table,
+          credit.counter().columnIndex(),
+          reservation.key,
+          credit.value().negate(),
+          -1);
+      capture.countWrittenRows(table, 1);
     }
+    recordAmounts(capture, reservation.key, reservation.amounts);
+    capture.getPendingCredits().incrementSharedVersion(table, reservation.key);
     return result;
   }
 
-  private void deferCredits(Capture capture, Tuple key, List<BigDecimal> amounts) {
+  private void recordAmounts(Capture capture, Tuple key, List<Amount> amounts) {
     capture.markWritten();
-    for (int index = 0; index < counters.size(); index++) {
-      if (amounts.get(index).signum() > 0) {
+    for (Amount amount : amounts) {
+      if (amount.value().signum() != 0) {
         capture
             .getPendingCredits()
-            .deferCredit(counters.get(index).layout, key, amounts.get(index));
+            .recordAmount(
+                table,
+                new CounterChange(
+                    amount.counter().layout(), key, amount.value(), amount.isCredit()));
       }
     }
   }

@@ -140,19 +140,28 @@ public record TablePolicy(
         .orElse(-1);
   }
 
-  /** Returns why phase two might be unable to add to {@code column}, or null. */
-  public static @Nullable String findAdditionProblem(TableMetadata table, Column column) {
-    if (!column.hasTrait(Trait.EXACT_NUMERIC) || column.hasTrait(Trait.GENERATED)) {
-      return "it is not a stored integer or decimal";
-    }
+  /** Returns whether a unique or foreign key depends on {@code column}. */
+  public static boolean isInKey(TableMetadata table, Column column) {
     List<String> keyedNames = new ArrayList<>(table.primaryKey());
     table.uniqueKeys().forEach(keyedNames::addAll);
     table.foreignKeys().stream()
         .filter(foreignKey -> foreignKey.childTable().equals(table.name()))
         .forEach(foreignKey -> keyedNames.addAll(foreignKey.childColumns()));
+    return keyedNames.stream().anyMatch(compileMention(column).asPredicate());
+  }
+
+  private static Pattern compileMention(Column column) {
+    return Pattern.compile("(?i)(?<![\\w$])" + Pattern.quote(column.name()) + "(?![\\w$])");
+  }
+
+  /** Returns why phase two might be unable to add to {@code column}, or null. */
+  public static @Nullable String findAdditionProblem(TableMetadata table, Column column) {
+    if (!column.hasTrait(Trait.EXACT_NUMERIC) || column.hasTrait(Trait.GENERATED)) {
+      return "it is not a stored integer or decimal";
+    }
     String name = Pattern.quote(column.name());
-    Pattern mention = Pattern.compile("(?i)(?<![\\w$])" + name + "(?![\\w$])");
-    if (keyedNames.stream().anyMatch(mention.asPredicate())) {
+    Pattern mention = compileMention(column);
+    if (isInKey(table, column)) {
       return "it is part of a unique or foreign key";
     }
     Pattern lowerBound =

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.dialect;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +32,17 @@ public record Column(
     HIDDEN,
     /** An integer or decimal type, in which adding and then subtracting a value is exact. */
     EXACT_NUMERIC,
+    /** Holds a date and a time. */
+    TIMESTAMP,
+    /** PostgreSQL's {@code oid}, which may reference a large object. */
+    OBJECT_ID,
     /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
     NULLS_NOT_DISTINCT
   }
+
+  private static final Pattern MODIFICATION_NAME =
+      Pattern.compile(
+          "(?i)(last_?|gmt_?|date_?)?(updated?|modified|modify|modification|changed?)_?(at|on|time|date|datetime|timestamp|ts)?");
 
   public Column {
     traits = Set.copyOf(traits);
@@ -47,6 +56,12 @@ public record Column(
   public static Column createExpression(String expression, ValueCodec codec) {
     return new Column(
         expression, codec, Set.of(Trait.GENERATED, Trait.HIDDEN), expression, SqlTemplate.IDENTITY);
+  }
+
+  /** Returns whether the column holds the time of its row's last write, like {@code updated_at}. */
+  public boolean isModificationTime() {
+    return hasTrait(Trait.AUTO_UPDATED)
+        || (hasTrait(Trait.TIMESTAMP) && MODIFICATION_NAME.matcher(name).matches());
   }
 
   public boolean hasTrait(Trait trait) {

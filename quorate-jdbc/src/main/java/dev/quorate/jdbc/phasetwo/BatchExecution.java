@@ -161,8 +161,9 @@ final class BatchExecution {
         // The order touches only the undo table, so every other order would fail as well.
         throw failure;
       } else if (isConflict) {
-        LOGGER.error("Transaction {} has a conflict and awaits an operator", transactionId);
-        conflicts.add(new Conflict(order.transactionId(), String.valueOf(failure.getMessage())));
+        LOGGER.error(
+            "Transaction {} has a conflict and awaits an operator", transactionId, failure);
+        conflicts.add(new Conflict(order.transactionId(), ConflictReport.describeFailure(failure)));
       } else {
         LOGGER.warn(
             "Phase two of transaction {} failed and will be retried", transactionId, failure);

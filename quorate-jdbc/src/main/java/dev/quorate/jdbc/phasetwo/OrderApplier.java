@@ -3,26 +3,20 @@ package dev.quorate.jdbc.phasetwo;
 import dev.quorate.client.PhaseTwoBatch.Undo;
 import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.jdbc.catalog.Schema;
-import dev.quorate.jdbc.dialect.FailureKind;
-import dev.quorate.jdbc.phasetwo.RowOperation.Write;
 import dev.quorate.jdbc.session.Session;
-import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.undo.Change;
+import dev.quorate.jdbc.undo.Change.CounterChange;
+import dev.quorate.jdbc.undo.LargeObjects;
+import dev.quorate.jdbc.undo.References;
 import dev.quorate.jdbc.undo.UndoRecord;
-import dev.quorate.jdbc.undo.UndoRecord.Counter;
 import dev.quorate.jdbc.undo.UndoTable;
-import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 
 /** Applies the undo or the confirm of one transaction, in the session's open transaction. */
 final class OrderApplier {
-  private static final String SAVEPOINT = "SAVEPOINT quorate_undo";
-
   private final Session session;
   private final Schema schema;
   private final UndoTable undoTable;
@@ -48,18 +42,7 @@ final class OrderApplier {
       return undo.preparedBranchCount();
     }
     List<UndoRecord> records = undoTable.claimRecords(session, undo.transactionId());
-    List<List<Change>> statements = new ArrayList<>();
-    records.forEach(record -> statements.addAll(record.statements()));
-    for (List<RowOperation> operations :
-        UndoPlanner.planUndo(session, schema, statements, undo.mode() == UndoMode.VERIFY)) {
-      if (reordersRows) {
-        applyInAnyOrder(operations);
-      } else {
-        for (RowOperation operation : operations) {
-          operation.applyOperation(session);
-        }
-      }
-    }
+    undoChanges(undo.transactionId(), records, undo.mode() == UndoMode.RESTORE);
     undoTable.deleteRecords(session, transactionIds);
     return records.size();
   }
@@ -67,64 +50,83 @@ final class OrderApplier {
   /** Applies the deferred credits, and returns the number of records found and deleted. */
   int applyConfirm(long transactionId) throws SQLException {
     List<UndoRecord> records = undoTable.claimRecords(session, transactionId);
-    for (Map.Entry<Counter, BigDecimal> credit : UndoRecord.sumPendingCredits(records).entrySet()) {
-      Counter counter = credit.getKey();
-      LayoutBinding binding = LayoutBinding.bindLayout(session, schema, counter.layout(), true);
-      new RowOperation.Addition(
-              binding.table(), counter.key(), binding.getCounterIndex(), credit.getValue())
-          .applyOperation(session);
-    }
+    applyCredits(records);
     undoTable.deleteRecords(session, List.of(transactionId));
     return records.size();
   }
 
-  /** Alternating the direction resolves a chain, such as shifted unique values, in two passes. */
-  private void applyInAnyOrder(List<RowOperation> operations) throws SQLException {
-    List<RowOperation> remaining = operations;
-    while (!remaining.isEmpty()) {
-      List<RowOperation> rejected = new ArrayList<>();
-      String violation = "";
-      for (RowOperation operation : remaining) {
-        session.executeUpdate(new SqlBuilder(SAVEPOINT));
-        try {
-          operation.applyOperation(session);
-        } catch (SQLException failure) {
-          checkIsViolation(failure);
-          rejected.add(operation);
-          violation =
-              String.format(
-                  "Row %s of %s cannot be restored: %s",
-                  operation.key(), operation.table(), failure.getMessage());
-          session.executeUpdate(new SqlBuilder("ROLLBACK TO " + SAVEPOINT));
-        }
-        session.executeUpdate(new SqlBuilder("RELEASE " + SAVEPOINT));
+  /**
+   * With {@code restoresReportedRows}, overwrites the rows of the last report if they are
+   * unchanged.
+   */
+  void undoChanges(long transactionId, List<UndoRecord> records, boolean restoresReportedRows)
+      throws SQLException {
+    UndoRecord record = UndoRecord.combineRecords(records);
+    UndoPlanner.UndoPlan plan = UndoPlanner.planUndo(session, schema, record, restoresReportedRows);
+    if (!plan.report().isEmpty()) {
+      checkReport(transactionId, record, plan.report(), restoresReportedRows);
+    }
+    References references = plan.references();
+    if (reordersRows || references.hasOrphanedValues() || references.hasChildBeforeParent()) {
+      new UndoWriter(session, references).applyPlan(plan.statements());
+    } else {
+      for (List<RowOperation> operations : plan.statements()) {
+        applyOperations(operations);
       }
-      if (rejected.size() == remaining.size() && !removeCycle(rejected)) {
-        throw new UndoConflictException(violation);
+    }
+    LargeObjects.deleteCreatedObjects(session, record);
+  }
+
+  void applyCredits(List<UndoRecord> records) throws SQLException {
+    List<CounterChange> credits = new ArrayList<>();
+    UndoRecord.sumPendingCredits(records)
+        .forEach(
+            (counter, amount) ->
+                credits.add(new CounterChange(counter.layout(), counter.key(), amount, true)));
+    List<Change> changes = new ArrayList<>(credits);
+    changes.addAll(UndoRecord.combineRecords(records).listCreditedVersions());
+    LayoutBindings bindings = new LayoutBindings(session, schema);
+    VersionPlan versions = new VersionPlan(bindings, changes);
+    for (CounterChange credit : credits) {
+      LayoutBinding binding = bindings.getCounterBinding(credit);
+      int versionIndex = versions.takeColumnIndex(new RowId(binding.table(), credit.key()));
+      new RowOperation.Addition(
+              binding.table(),
+              credit.key(),
+              binding.getCounterIndex(),
+              credit.amount(),
+              versionIndex)
+          .applyOperation(session);
+    }
+    applyOperations(versions.listRemainingIncrements());
+  }
+
+  /**
+   * Only a comparing undo stores its report's digest. If a restore did, its redelivery would
+   * overwrite rows that no operator has seen.
+   */
+  private void checkReport(
+      long transactionId, UndoRecord record, ConflictReport report, boolean isRestore)
+      throws SQLException {
+    String digest = report.computeDigest();
+    if (!isRestore) {
+      // In the last attempt the order is alone in its transaction, and has written nothing.
+      if (reordersRows && !Objects.equals(digest, record.conflictDigest())) {
+        undoTable.storeConflictDigest(session, transactionId, digest);
+        session.commit();
       }
-      Collections.reverse(rejected);
-      remaining = rejected;
+      throw new UndoConflictException(report.formatSummary());
+    } else if (digest != null && !digest.equals(record.conflictDigest())) {
+      throw new UndoConflictException(
+          "Nothing was restored, because rows have changed since the conflict was reported; choose"
+              + " retry for a new report. "
+              + report.formatSummary());
     }
   }
 
-  /** Applies and removes operations that only succeed together, and returns whether any did. */
-  private boolean removeCycle(List<RowOperation> rejected) throws SQLException {
-    List<Write> writes =
-        rejected.stream().filter(Write.class::isInstance).map(Write.class::cast).toList();
-    try {
-      return !writes.isEmpty()
-          && rejected.removeAll(
-              new HashSet<>(new CycleWriter(session, schema).applyTogether(writes)));
-    } catch (SQLException failure) {
-      checkIsViolation(failure);
-      return false;
-    }
-  }
-
-  private void checkIsViolation(SQLException failure) throws SQLException {
-    FailureKind kind = session.getDialect().classifyFailure(failure);
-    if (kind != FailureKind.DUPLICATE_KEY && kind != FailureKind.CONSTRAINT) {
-      throw failure;
+  private void applyOperations(List<RowOperation> operations) throws SQLException {
+    for (RowOperation operation : operations) {
+      operation.applyOperation(session);
     }
   }
 }

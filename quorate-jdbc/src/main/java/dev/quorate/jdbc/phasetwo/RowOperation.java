@@ -7,8 +7,10 @@ import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.undo.Counters;
+import dev.quorate.jdbc.undo.Versions;
 import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,10 @@ sealed interface RowOperation {
   Table table();
 
   Tuple key();
+
+  default RowId getRowId() {
+    return new RowId(table(), key());
+  }
 
   void applyOperation(Session session) throws SQLException;
 
@@ -51,8 +57,11 @@ sealed interface RowOperation {
   record Update(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
     @Override
     public void applyOperation(Session session) throws SQLException {
-      if (values.keySet().stream().anyMatch(index -> !table.getKey().contains(index))) {
-        Write.super.applyOperation(session);
+      if (values.keySet().stream().anyMatch(index -> !table.getKey().contains(index))
+          && session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect())) == 0
+          && table.lockRows(session, List.of(key)).isEmpty()) {
+        throw new UndoConflictException(
+            "The undo would cascade to a row of " + table + " that it must restore");
       }
     }
 
@@ -84,16 +93,24 @@ sealed interface RowOperation {
     }
   }
 
-  record Addition(Table table, Tuple key, int columnIndex, BigDecimal amount)
+  /** Also increments the column with {@code versionIndex}, unless that is -1. */
+  record Addition(Table table, Tuple key, int columnIndex, BigDecimal amount, int versionIndex)
       implements RowOperation {
     @Override
     public void applyOperation(Session session) throws SQLException {
-      if (!Counters.addAmount(session, table, columnIndex, key, amount)) {
+      if (!Counters.addAmount(session, table, columnIndex, key, amount, versionIndex)) {
         throw new UndoConflictException(
             String.format(
-                "Row %s of %s does not exist, so %s cannot be added to %s",
-                key, table, amount, table.getColumn(columnIndex).name()));
+                "A row of %s does not exist, so an amount cannot be added to its %s",
+                table, table.getColumn(columnIndex).name()));
       }
+    }
+  }
+
+  record VersionIncrement(Table table, Tuple key, int columnIndex) implements RowOperation {
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      Versions.incrementVersion(session, table, columnIndex, key);
     }
   }
 }

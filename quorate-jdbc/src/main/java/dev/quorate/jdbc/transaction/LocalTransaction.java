@@ -207,6 +207,11 @@ public final class LocalTransaction {
     for (int attemptCount = 1; locks != null; attemptCount++) {
       WrittenTables tables = holder.getSession().getWrittenTables();
       try {
+        if (locks instanceof BranchLocks branch) {
+          branch
+              .getUndoRecord()
+              .completeRecord(holder.getSession(), participant.catalog().getSchema());
+        }
         tables.verifyDefinitions(
             tables.isEmpty() ? null : holder.findOutsideReader(),
             getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);

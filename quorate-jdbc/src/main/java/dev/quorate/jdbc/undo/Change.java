@@ -38,10 +38,24 @@ public sealed interface Change {
    *     it
    */
   record CounterChange(Layout layout, Tuple key, BigDecimal amount, boolean isDeferred)
-      implements Change {
+      implements KeyedChange {}
+
+  /** A change of the row with the version column that ends the layout, or of a secondary row. */
+  record VersionChange(Layout layout, Tuple key) implements KeyedChange {}
+
+  /** A value of the layout's foreign-key columns that had no parent row before the branch. */
+  record OrphanedValue(Layout layout, Tuple key) implements KeyedChange {}
+
+  /** A large object that the branch created, by its oid. */
+  record CreatedObject(Layout layout, Tuple key) implements KeyedChange {}
+
+  /** A change without row images. */
+  sealed interface KeyedChange extends Change {
+    Tuple key();
+
     @Override
-    public Tuple getKey() {
-      return key;
+    default Tuple getKey() {
+      return key();
     }
   }
 }

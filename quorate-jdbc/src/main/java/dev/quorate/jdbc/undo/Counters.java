@@ -58,14 +58,20 @@ public final class Counters {
         : (statement, index) -> statement.setBigDecimal(index, amount);
   }
 
-  /** Adds a non-zero {@code amount} to one row's counter, and returns whether the row exists. */
+  /**
+   * Adds a non-zero {@code amount} to one row's counter, and returns whether the row exists.
+   *
+   * @param versionIndex the column to increment as well, or -1
+   */
   public static boolean addAmount(
-      Session session, Table table, int columnIndex, Tuple key, BigDecimal amount)
+      Session session, Table table, int columnIndex, Tuple key, BigDecimal amount, int versionIndex)
       throws SQLException {
     String column = table.getImageFormat().getColumnSql(columnIndex);
     SqlBuilder update =
         new SqlBuilder("UPDATE " + table.getSqlName() + " SET " + column + " = " + column + " + ?")
             .addBinding(bindAmount(amount))
+            .appendText(
+                versionIndex < 0 ? "" : ", " + Versions.formatIncrement(table, versionIndex))
             .appendText(" WHERE ")
             .appendText(table.getKeyPredicate());
     return session.executeUpdate(table.getKey().bindValues(update, key)) > 0;

@@ -5,8 +5,11 @@ import com.google.protobuf.CodedOutputStream;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.undo.Change.CounterChange;
+import dev.quorate.jdbc.undo.Change.CreatedObject;
 import dev.quorate.jdbc.undo.Change.Layout;
+import dev.quorate.jdbc.undo.Change.OrphanedValue;
 import dev.quorate.jdbc.undo.Change.RowChange;
+import dev.quorate.jdbc.undo.Change.VersionChange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,14 +26,15 @@ import org.jspecify.annotations.Nullable;
  * The stored form of an undo record. Counts are varints, and texts are length-prefixed UTF-8.
  *
  * <pre>
- * record    = version statementCount statement*
+ * record    = version statementCount statement* [conflictDigest]
  * statement = changeCount change*
  * change    = kind layoutIndex [layout, at the first use of its index] value*
  * layout    = schema table keyColumnCount columnCount name*
  * value     = tag [payload]
  * </pre>
  *
- * An update stores its key once. A counter change stores its key and its amount.
+ * An update stores its key once. A counter change stores its key and its amount, and the remaining
+ * kinds only a key.
  */
 public final class UndoEncoding {
   private static final int VERSION = 1;
@@ -41,6 +45,9 @@ public final class UndoEncoding {
   private static final int UPDATE = 2;
   private static final int APPLIED_DELTA = 3;
   private static final int DEFERRED_DELTA = 4;
+  private static final int VERSION_CHANGE = 5;
+  private static final int ORPHANED_VALUE = 6;
+  private static final int CREATED_OBJECT = 7;
 
   private static final int NULL = 0;
   private static final int LONG = 1;
@@ -48,6 +55,15 @@ public final class UndoEncoding {
   private static final int DECIMAL = 3;
   private static final int TEXT = 4;
   private static final int BYTES = 5;
+
+  /** A payload is damaged or of another version. The message contains no row values. */
+  public static final class UnreadableRecordException extends SQLDataException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableRecordException(Exception cause) {
+      super("An undo record is not readable: " + cause.getMessage(), "22000", cause);
+    }
+  }
 
   private UndoEncoding() {}
 
@@ -63,6 +79,9 @@ public final class UndoEncoding {
         for (Change change : statement) {
           writeChange(output, change, layoutIndexes);
         }
+      }
+      if (record.conflictDigest() != null) {
+        output.writeStringNoTag(record.conflictDigest());
       }
       output.flush();
     } catch (IOException impossible) {
@@ -92,13 +111,13 @@ public final class UndoEncoding {
         }
         record.statements().add(statement);
       }
-      if (!input.isAtEnd()) {
+      String digest = input.isAtEnd() ? null : input.readString();
+      if (!input.isAtEnd() || "".equals(digest)) {
         throw new IOException("it has trailing bytes");
       }
-      return record;
+      return new UndoRecord(record.statements(), digest);
     } catch (IOException | NumberFormatException failure) {
-      throw new SQLDataException(
-          "An undo record is not readable: " + failure.getMessage(), "22000", failure);
+      throw new UnreadableRecordException(failure);
     }
   }
 
@@ -116,6 +135,13 @@ public final class UndoEncoding {
       writeLayout(output, row.layout(), layoutIndexes);
       writeValues(output, row.before(), 0);
       writeValues(output, row.after(), row.before() == null ? 0 : row.layout().keyColumnCount());
+    } else {
+      output.writeUInt32NoTag(
+          change instanceof VersionChange
+              ? VERSION_CHANGE
+              : change instanceof OrphanedValue ? ORPHANED_VALUE : CREATED_OBJECT);
+      writeLayout(output, change.layout(), layoutIndexes);
+      writeValues(output, change.getKey(), 0);
     }
   }
 
@@ -134,12 +160,16 @@ public final class UndoEncoding {
       }
       case APPLIED_DELTA, DEFERRED_DELTA ->
           new CounterChange(
-              layout,
-              readValues(input, new Object[layout.keyColumnCount()], 0),
-              readDecimal(input),
-              kind == DEFERRED_DELTA);
+              layout, readKey(input, layout), readDecimal(input), kind == DEFERRED_DELTA);
+      case VERSION_CHANGE -> new VersionChange(layout, readKey(input, layout));
+      case ORPHANED_VALUE -> new OrphanedValue(layout, readKey(input, layout));
+      case CREATED_OBJECT -> new CreatedObject(layout, readKey(input, layout));
       default -> throw new IOException("it has the unknown change kind " + kind);
     };
+  }
+
+  private static Tuple readKey(CodedInputStream input, Layout layout) throws IOException {
+    return readValues(input, new Object[layout.keyColumnCount()], 0);
   }
 
   private static void writeLayout(

@@ -110,6 +110,28 @@ public final class UndoTable {
         new SqlBuilder(lockRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
   }
 
+  /** Replaces the conflict digest in the first of a transaction's claimed records. */
+  public void storeConflictDigest(Session session, long transactionId, @Nullable String digest)
+      throws SQLException {
+    String query = selectRecordsSql.replaceFirst("payload", "payload, branch_id") + " LIMIT 1";
+    session.executeUpdate(
+        session.executeQuery(
+            new SqlBuilder(query).addLong(transactionId),
+            row -> {
+              row.next();
+              UndoRecord stored = UndoEncoding.decodeRecord(row.getBytes(1));
+              byte[] payload =
+                  UndoEncoding.encodeRecord(new UndoRecord(stored.statements(), digest));
+              return new SqlBuilder(
+                      "UPDATE "
+                          + sqlName
+                          + " SET payload = ? WHERE transaction_id = ? AND branch_id = ?")
+                  .addBinding((statement, index) -> statement.setBytes(index, payload))
+                  .addLong(transactionId)
+                  .addLong(row.getLong(2));
+            }));
+  }
+
   /** Deletes the records of {@code transactionIds} and leaves their barriers. */
   public void deleteRecords(Session session, List<Long> transactionIds) throws SQLException {
     for (List<Long> chunk : splitIds(transactionIds)) {

@@ -10,7 +10,9 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undo after a writer that bypasses the wrapper, and the operator's choices. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
@@ -32,7 +34,7 @@ final class ConflictTest extends EngineTest {
     database.execute("UPDATE stock SET quantity = 50 WHERE id = 1");
     transaction.rollback();
 
-    assertThat(wrapped.waitForConflict())
+    assertThat(wrapped.waitForConflictRows(transaction))
         .contains(
             "before: {id=1, quantity=10}",
             "after: {id=1, quantity=9}",
@@ -48,7 +50,7 @@ final class ConflictTest extends EngineTest {
     database.execute("UPDATE stock SET quantity = quantity + 1 WHERE id = 1");
     transaction.rollback();
 
-    assertThat(wrapped.waitForConflict()).contains("current: {id=1, quantity=10}");
+    assertThat(wrapped.waitForConflictRows(transaction)).contains("current: {id=1, quantity=10}");
   }
 
   @Test
@@ -85,6 +87,40 @@ final class ConflictTest extends EngineTest {
   }
 
   @Test
+  void everyChangedRowIsReportedAndOnlyDatabaseShowsValues() throws Exception {
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 29 WHERE id = 3");
+    database.execute("UPDATE stock SET quantity = 987654");
+    transaction.rollback();
+
+    assertThat(wrapped.waitForConflict()).contains("2 rows", "[quantity]").doesNotContain("987654");
+    assertThat(wrapped.waitForConflictRows(transaction))
+        .contains("current: {id=1, quantity=987654}", "current: {id=3, quantity=987654}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE stock SET quantity = 51 WHERE id = 1",
+        "INSERT INTO stock VALUES (2, 0, 0)"
+      })
+  void restoreOverwritesNothingThatChangedAfterReport(String laterWrite) throws Exception {
+    database.execute("UPDATE stock SET quantity = 50 WHERE id = 1");
+    transaction.rollback();
+    wrapped.waitForConflict();
+    database.execute(laterWrite);
+    List<String> unreportedRows = readStock();
+
+    // A choice is accepted only once the one before it has parked the transaction again.
+    for (UndoOrder.Mode mode :
+        List.of(UndoOrder.Mode.RESTORE, UndoOrder.Mode.RESTORE, UndoOrder.Mode.VERIFY)) {
+      submitChoice(mode);
+    }
+    assertThat(readStock()).isEqualTo(unreportedRows);
+    resolveConflict(UndoOrder.Mode.RESTORE);
+    assertThat(readStock()).containsExactly("1,10,1", "2,20,2", "3,30,2");
+  }
+
+  @Test
   void keepResolvesUnreadableRecord() throws Exception {
     database.execute("UPDATE quorate_undo SET payload = " + chooseSql("x'09'", "'\\x09'", "x'09'"));
     transaction.rollback();
@@ -98,12 +134,14 @@ final class ConflictTest extends EngineTest {
   void uniqueValueTakenOutsideWrapperIsConflict() throws Exception {
     database.execute(
         "CREATE TABLE alias (id INT PRIMARY KEY, code INT UNIQUE)",
-        "INSERT INTO alias VALUES (1, 5)");
+        "INSERT INTO alias VALUES (1, 987654)");
     wrapped.execute(transaction, "DELETE FROM alias WHERE id = 1");
-    database.execute("INSERT INTO alias VALUES (2, 5)");
+    database.execute("INSERT INTO alias VALUES (2, 987654)");
     transaction.rollback();
 
-    assertThat(wrapped.waitForConflict()).contains("alias cannot be restored");
+    assertThat(wrapped.waitForConflict())
+        .contains("alias cannot be restored")
+        .doesNotContain("987654");
     assertThat(readStock()).containsExactly("1,9,1", "3,30,2");
   }
 
@@ -118,7 +156,8 @@ final class ConflictTest extends EngineTest {
     database.execute("INSERT INTO line VALUES (2, 1)");
     transaction.rollback();
 
-    assertThat(wrapped.waitForConflict()).contains("Row [2] of", "line was written outside");
+    assertThat(wrapped.waitForConflictRows(transaction))
+        .contains("Row {id=2} of", "line was written outside");
     assertThat(database.queryRows("SELECT id FROM line ORDER BY id")).containsExactly("1", "2");
   }
 
@@ -146,9 +185,13 @@ final class ConflictTest extends EngineTest {
     assertThat(readStock()).containsExactly("2,20,2", "3,30,2");
   }
 
-  private void resolveConflict(UndoOrder.Mode mode) {
+  private void submitChoice(UndoOrder.Mode mode) {
     createWait()
         .until(() -> TestCluster.resolveConflict(database.getName(), transaction.getId(), mode));
+  }
+
+  private void resolveConflict(UndoOrder.Mode mode) {
+    submitChoice(mode);
     createWait().until(() -> QuorateSchema.listUndoRecords(database.getConnection()).isEmpty());
   }
 

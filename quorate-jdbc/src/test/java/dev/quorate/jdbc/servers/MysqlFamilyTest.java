@@ -210,6 +210,6 @@ class MysqlFamilyTest extends EngineTest {
     database.execute("UPDATE listing SET changed_at = '2001-02-03'");
     transaction.rollback();
 
-    assertThat(wrapped.waitForConflict()).contains("2001-02-03");
+    assertThat(wrapped.waitForConflictRows(transaction)).contains("2001-02-03");
   }
 }

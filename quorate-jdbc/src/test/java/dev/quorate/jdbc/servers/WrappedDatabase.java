@@ -11,6 +11,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.phasetwo.RecordRepair;
 import dev.quorate.server.admin.ResourceStatus;
 import java.io.IOException;
 import java.sql.Connection;
@@ -147,6 +148,14 @@ public final class WrappedDatabase implements AutoCloseable {
   /** Returns the description of the first conflict. */
   public String waitForConflict() {
     return createWait().until(this::listConflicts, conflicts -> !conflicts.isEmpty()).get(0);
+  }
+
+  /** Returns what an operator reads from the database about the conflict of {@code transaction}. */
+  public String waitForConflictRows(GlobalTransaction transaction) throws SQLException {
+    waitForConflict();
+    try (RecordRepair repair = new RecordRepair(database.createDataSource(""))) {
+      return String.join("\n", repair.describeConflicts(transaction.getId()));
+    }
   }
 
   public ResourceStatus readStatus() throws IOException {

@@ -1,0 +1,138 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An undo or a reservation never leaves a version that an earlier read could have seen. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class VersionColumnTest extends EngineTest {
+  private static final String SAVE =
+      "UPDATE item SET price = price + 1, version = version + 1 WHERE id = 1";
+  private static final String DEBIT = "UPDATE item SET quantity = quantity - 1 WHERE id = 1";
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return super.createOptions()
+        .addReservableColumn("item", "quantity", 0)
+        .addReservableColumn("book", "copies", 0);
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    database.execute(
+        "CREATE TABLE item (id INT PRIMARY KEY, price INT, quantity INT, version SMALLINT)",
+        "CREATE TABLE book (item_id INT PRIMARY KEY, title VARCHAR(9), copies INT)",
+        "INSERT INTO item VALUES (1, 100, 10, 5)",
+        "INSERT INTO book VALUES (1, 'a', 3)");
+    wrapped.getInstance().getDataSource().addVersionColumn("item", "VERSION", "book");
+  }
+
+  @Test
+  void undoSetsHighestVersionPlusOne() throws Exception {
+    assertVersionAfterUndo(8, SAVE, SAVE);
+    assertVersionAfterUndo(9, "UPDATE item SET price = 1 WHERE id = 1");
+    assertVersionAfterUndo(11, SAVE, "DELETE FROM item WHERE id = 1");
+    assertVersionAfterUndo(
+        12, "DELETE FROM item WHERE id = 1", "INSERT INTO item VALUES (1, 7, 7, 0)", SAVE);
+    assertVersionAfterUndo(15, DEBIT, DEBIT);
+    assertVersionAfterUndo(19, DEBIT, SAVE, DEBIT);
+  }
+
+  @Test
+  void undoInSecondaryTableAdvancesSharedVersion() throws Exception {
+    assertVersionAfterUndo(6, "UPDATE book SET title = 'b' WHERE item_id = 1");
+    assertVersionAfterUndo(8, SAVE, "DELETE FROM book WHERE item_id = 1");
+    assertVersionAfterUndo(10, "UPDATE book SET copies = copies - 1 WHERE item_id = 1");
+    assertThat(database.queryRows("SELECT * FROM book")).containsExactly("1,a,3");
+  }
+
+  @Test
+  void undoOfSecondaryRowIsNoConflictForWriterOfPrimaryRow() throws Exception {
+    GlobalTransaction primary = wrapped.beginTransaction();
+    GlobalTransaction secondary = wrapped.beginTransaction();
+    wrapped.execute(primary, SAVE);
+    wrapped.execute(secondary, "UPDATE book SET title = 'b' WHERE item_id = 1");
+    secondary.rollback();
+    createWait().until(() -> readItem().equals("101,10,7"));
+    wrapped.rollBack(primary);
+
+    assertThat(readItem()).isEqualTo("100,10,8");
+  }
+
+  @Test
+  void instanceWithoutDeclarationAdvancesVersion() throws Exception {
+    ServiceInstance other = wrapped.startInstance();
+    GlobalTransaction transaction = other.getClient().beginAsync(TestCluster.TIMEOUT).join();
+    wrapped.execute(transaction, SAVE);
+    wrapped.getInstance().getDataSource().close();
+    wrapped.rollBack(transaction);
+
+    assertThat(readItem()).isEqualTo("100,10,7");
+  }
+
+  @Test
+  void versionContinuesAtMinimumOfItsType() throws Exception {
+    long max = engine == Engine.SQLITE ? Long.MAX_VALUE : Short.MAX_VALUE;
+    database.execute("UPDATE item SET version = " + (max - 1));
+    assertVersionAfterUndo(~max, SAVE);
+    database.execute("UPDATE item SET version = " + max);
+    assertVersionAfterUndo(
+        ~max + 1, "UPDATE item SET price = 1, version = " + ~max + " WHERE id = 1");
+    database.execute("UPDATE item SET version = " + max);
+    assertVersionAfterUndo(~max + 1, DEBIT);
+  }
+
+  @Test
+  void everyAdditionToReservableColumnAdvancesVersion() throws Exception {
+    commitStatement(DEBIT, "100,9,6");
+    commitStatement("UPDATE item SET quantity = quantity + 5 WHERE id = 1", "100,14,7");
+    commitStatement(
+        "UPDATE item SET quantity = quantity - 1, version = version + 1 WHERE id = 1", "100,13,8");
+    commitStatement("UPDATE item SET quantity = quantity - 1, price = 1 WHERE id = 1", "1,12,9");
+    commitStatement("UPDATE book SET copies = copies - 1 WHERE item_id = 1", "1,12,10");
+    commitStatement("UPDATE book SET copies = copies + 1 WHERE item_id = 1", "1,12,11");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      executeSql(connection, DEBIT);
+      executeSql(connection, "UPDATE book SET copies = copies - 1 WHERE item_id = 1");
+    }
+    assertThat(readItem()).isEqualTo("1,11,13");
+  }
+
+  @Test
+  void timestampVersionIsRefused() throws Exception {
+    database.execute("CREATE TABLE note (id INT PRIMARY KEY, version TIMESTAMP NULL)");
+    wrapped.getInstance().getDataSource().addVersionColumn("note", "version");
+
+    wrapped.assertRefused(
+        "note", "INSERT INTO note VALUES (1, NULL)", "version column note.version");
+  }
+
+  private void commitStatement(String sql, String expectedItem) throws SQLException {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, sql);
+    transaction.commit();
+    wrapped.waitUntilSettled();
+    assertThat(readItem()).as(sql).isEqualTo(expectedItem);
+  }
+
+  private void assertVersionAfterUndo(long expectedVersion, String... statements)
+      throws SQLException {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, statements);
+    wrapped.rollBack(transaction);
+    assertThat(readItem()).isEqualTo("100,10," + expectedVersion);
+  }
+
+  private String readItem() throws SQLException {
+    return database.queryRows("SELECT price, quantity, version FROM item").get(0);
+  }
+}
