@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.capture;
 
+import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.catalog.Schema;
@@ -203,6 +204,9 @@ public final class Capture implements SessionSupplier {
     if (before != null && table.mayAffectChildRows(before, after)) {
       getSession().getWrittenTables().recordReferencedChange(table.getMetadata());
     }
+    if (branch != null && before != null && !before.equals(after)) {
+      checkRestorable(table, before);
+    }
     ColumnList columns = table.getStoredColumns();
     if (before != null && after != null) {
       if (before.equals(after)) {
@@ -230,6 +234,15 @@ public final class Capture implements SessionSupplier {
             + " would fall below its lower bound of "
             + table.getPolicy().lowerBounds().get(columnIndex),
         "23514");
+  }
+
+  private static void checkRestorable(Table table, Tuple before) throws SQLException {
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      if (table.getColumn(index).hasTrait(Trait.VIOLATION) && before.getValue(index) != null) {
+        throw SqlErrors.createRefusal(
+            "a write to a row of " + table + " that violates a CHECK constraint, because no undo could restore it; repair it outside a global transaction");
+      }
+    }
   }
 
   private static void checkLowerBounds(Table table, Tuple before, Tuple after) throws SQLException {

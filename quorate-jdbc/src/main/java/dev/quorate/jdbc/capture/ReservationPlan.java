@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * spends an amount that may be undone. Any other execution takes the write lock.
  */
 final class ReservationPlan implements Plan.Write {
-  private record Reservation(Tuple key, LockKey lockKey, List<Amount> amounts) {}
+  private record Reservation(Tuple image, Tuple key, LockKey lockKey, List<Amount> amounts) {}
 
   private final Modification statement;
   private final RowSelector selector;
@@ -77,7 +77,7 @@ final class ReservationPlan implements Plan.Write {
     if (reservation == null) {
       exclusivePlan.predictLocks(capture, parameters, mayRead);
     } else {
-      capture.getLocks().addReservationKey(reservation.lockKey);
+      addLocks(capture, reservation);
     }
   }
 
@@ -97,9 +97,8 @@ final class ReservationPlan implements Plan.Write {
       return executeExclusively(capture, parameters, keyRequest);
     }
     capture.beginStatement();
-    capture.getLocks().addReservationKey(reservation.lockKey);
-    if (shape.assignsOtherColumn()
-        || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0)) {
+    addLocks(capture, reservation);
+    if (writesRow(reservation)) {
       return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
     }
     // A locking read, since a local writer that has passed its lock check may yet delete the row.
@@ -158,6 +157,18 @@ final class ReservationPlan implements Plan.Write {
     return exclusivePlan.execute(capture, parameters, keyRequest);
   }
 
+  /** Returns false for a statement that consists of credits. */
+  private boolean writesRow(Reservation reservation) {
+    return shape.assignsOtherColumn() || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
+  }
+
+  private void addLocks(Capture capture, Reservation reservation) {
+    capture.getLocks().addReservationKey(reservation.lockKey);
+    if (writesRow(reservation)) {
+      table.getMarkFormat().addDebitMarks(reservation.image, capture.getLocks());
+    }
+  }
+
   private @Nullable List<Tuple> computeKeyImages(Parameters parameters) throws SQLException {
     List<Tuple> keys = selector.computeKeys(parameters);
     return keys == null ? null : keys.stream().map(table::createKeyImage).toList();
@@ -176,7 +187,7 @@ final class ReservationPlan implements Plan.Write {
     LockKey lockKey = table.getLockKeyFormat().createRowKey(images.get(0));
     return lockKey == null || branch.holdsWriteLock(lockKey)
         ? null
-        : new Reservation(table.getKey().selectValues(images.get(0)), lockKey, amounts);
+        : new Reservation(images.get(0), table.getKey().selectValues(images.get(0)), lockKey, amounts);
   }
 
   /** Unless the statement {@code namesKey}, a query has evaluated its predicate. */

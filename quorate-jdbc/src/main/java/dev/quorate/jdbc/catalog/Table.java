@@ -207,6 +207,15 @@ public final class Table {
           index,
           !before.hasSameValue(after, index) || getColumn(index).hasTrait(Trait.AUTO_UPDATED));
     }
+    // The undo needs the whole value of a reference that has changed.
+    for (ForeignKey foreignKey : metadata.foreignKeys()) {
+      if (foreignKey.childColumns().size() > 1 && foreignKey.childTable().equals(getName())) {
+        ColumnList reference = createColumnList(foreignKey.childColumns());
+        if (reference.streamIndexes().anyMatch(changed::get)) {
+          reference.streamIndexes().forEach(changed::set);
+        }
+      }
+    }
     ColumnList columns = changedColumnLists.get(changed);
     if (columns == null) {
       columns = createKeyedColumnList(changed.stream());

@@ -36,6 +36,8 @@ public record Column(
     TIMESTAMP,
     /** PostgreSQL's {@code oid}, which may reference a large object. */
     OBJECT_ID,
+    /** An expression that is not NULL if the row violates a CHECK constraint. */
+    VIOLATION,
     /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
     NULLS_NOT_DISTINCT
   }
@@ -56,6 +58,17 @@ public record Column(
   public static Column createExpression(String expression, ValueCodec codec) {
     return new Column(
         expression, codec, Set.of(Trait.GENERATED, Trait.HIDDEN), expression, SqlTemplate.IDENTITY);
+  }
+
+  /** Creates the hidden column for a {@code check} that existing rows need not satisfy. */
+  public static Column createViolation(String check, ValueCodec codec) {
+    String expression = "CASE WHEN NOT (" + check + ") THEN 1 END";
+    return new Column(
+        expression,
+        codec,
+        Set.of(Trait.GENERATED, Trait.HIDDEN, Trait.VIOLATION),
+        expression,
+        SqlTemplate.IDENTITY);
   }
 
   /** Returns whether the column holds the time of its row's last write, like {@code updated_at}. */

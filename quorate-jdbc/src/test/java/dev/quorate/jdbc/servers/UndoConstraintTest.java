@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
 
 import java.sql.SQLException;
@@ -67,6 +68,20 @@ final class UndoConstraintTest extends EngineTest {
         wrapped.assertUndone(TABLES, connection -> executeSql(connection, sql));
       }
     }
+  }
+
+  @Test
+  void writeToRowThatViolatesCheckIsRefused() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL || engine == Engine.MARIADB, "validates existing rows");
+    createStock();
+    wrapped.assertUndone("stock", "DELETE FROM stock WHERE id = 1");
+    database.execute(
+        chooseSql("SELECT 1", "SET check_constraint_checks = 0"),
+        "ALTER TABLE stock ADD CHECK (quantity > 15)" + chooseSql(" NOT VALID", ""));
+
+    wrapped.assertRefused("stock", "DELETE FROM stock WHERE id = 1", "violates");
+    wrapped.assertRefused("stock", "UPDATE stock SET quantity = 16", "violates");
+    wrapped.assertUndone("stock", "DELETE FROM stock WHERE id = 2");
   }
 
   private void assertBranchUndone(String... statements) throws SQLException {

@@ -2,6 +2,8 @@ package dev.quorate.jdbc.dialect.mysql;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.dialect.support.IntegerCodec;
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Comparison;
@@ -125,6 +127,13 @@ final class MysqlCatalog {
       }
     }
     List<String> checkConstraints = readCheckConstraints(connection, name);
+    if (settings.isMariadb()) {
+      // A session without check_constraint_checks may have stored rows that violate them.
+      for (String check : checkConstraints) {
+        Column violation = Column.createViolation(check, IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE));
+        columns.put(violation.name(), violation);
+      }
+    }
     List<Trigger> triggers = readTriggers(connection, name);
     List<String> triggerNames = triggers.stream().map(Trigger::name).toList();
     DefinitionVersion version =
@@ -249,7 +258,8 @@ final class MysqlCatalog {
             Trait.GENERATED, isGenerated,
             Trait.AUTO_UPDATED, extra.contains("on update"),
             Trait.HIDDEN, extra.contains("invisible"),
-            Trait.EXACT_NUMERIC, row.type().isExactNumeric()));
+Trait.TIMESTAMP, row.type().name().matches("datetime|timestamp"),
+ Trait.EXACT_NUMERIC, row.type().isExactNumeric()));
   }
 
   private Optional<Table> findTable(Connection connection, TableName name) throws SQLException {

@@ -110,7 +110,7 @@ final class PostgresqlCatalog {
         ARRAY(SELECT CAST(attname AS text) FROM pg_attribute
               WHERE attrelid = k.confrelid AND attnum = ANY (k.confkey)
               ORDER BY array_position(k.confkey, attnum)),
-        k.confdeltype, k.confupdtype
+        k.confdeltype, k.confupdtype, k.convalidated
       FROM pg_constraint k
       JOIN pg_class child ON child.oid = k.conrelid
       JOIN pg_namespace child_schema ON child_schema.oid = child.relnamespace
@@ -125,6 +125,8 @@ final class PostgresqlCatalog {
       SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint
       WHERE conrelid = CAST(? AS oid) AND contype = 'c' ORDER BY oid
       """;
+
+  private static final String UNVALIDATED_CHECKS_SQL = CHECKS_SQL.replace("ORDER BY", "AND NOT convalidated ORDER BY");
 
   /** A write to a partitioned table also fires the triggers of its partitions. */
   private static final String TRIGGERS_SQL =
@@ -213,6 +215,10 @@ final class PostgresqlCatalog {
       if (attribute.comparison != null) {
         comparisons.put(attribute.column.name(), attribute.comparison);
       }
+    }
+    for (String check : Queries.queryStrings(connection, UNVALIDATED_CHECKS_SQL, oid)) {
+      Column violation = Column.createViolation(escapeQuestionMarks(check), PREDICATE_CODEC);
+      columns.put(violation.name(), violation);
     }
     List<String> primaryKey = List.of();
     List<List<String>> uniqueKeys = new ArrayList<>();
@@ -310,6 +316,8 @@ final class PostgresqlCatalog {
             Trait.HAS_DEFAULT, row.getBoolean("has_default"),
             Trait.AUTO_INCREMENT, row.getBoolean("is_auto_increment"),
             Trait.GENERATED, row.getBoolean("is_generated"),
+            Trait.TIMESTAMP, row.getString("typname").startsWith("timestamp"),
+            Trait.OBJECT_ID, row.getString("typname").equals("oid"),
             Trait.EXACT_NUMERIC, PostgresqlCodecs.isExactNumeric(codec));
     return new Attribute(
         CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait),
@@ -341,7 +349,7 @@ final class PostgresqlCatalog {
         new TableName(row.getString(4), row.getString(5)),
         List.of((String[]) row.getArray(6).getArray()),
         parseAction(row.getString(7)),
-        parseAction(row.getString(8)));
+        parseAction(row.getString(8)), row.getBoolean(9));
   }
 
   private static ForeignKey.Action parseAction(String code) {

@@ -37,7 +37,7 @@ record PostgresqlValidity(
       + (SELECT sum(CAST(CAST(xmin AS text) AS bigint)) FROM pg_catalog.pg_attribute
         WHERE attrelid = %1$s AND attnum > 0)
       + (SELECT 8 * CAST(oid AS bigint) + 4 * CAST(relhasrules AS int)
-          + 2 * CAST(relhassubclass AS int) + CAST(relrowsecurity AS int)
+          + 2 * CAST(relhassubclass AS int) + CAST(relrowsecurity AS int) + 8 * relchecks
         FROM pg_catalog.pg_class WHERE oid = CAST(%3$s AS regclass))
       """;
 

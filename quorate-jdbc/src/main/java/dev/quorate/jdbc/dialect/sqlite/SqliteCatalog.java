@@ -200,7 +200,8 @@ final class SqliteCatalog {
             isRowId,
             Trait.GENERATED,
             row.isGenerated,
-            Trait.EXACT_NUMERIC,
+Trait.TIMESTAMP, row.type.matches("(DATETIME|TIMESTAMP).*"),
+ Trait.EXACT_NUMERIC,
             row.type.contains("INT")));
   }
 
