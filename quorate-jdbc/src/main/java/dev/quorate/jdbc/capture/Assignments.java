@@ -61,7 +61,8 @@ final class Assignments {
     }
     hasImplicitChanges =
         table.hasTriggers()
-            || table.getMetadata().columns().stream().filter(column -> !column.hasTrait(Trait.VIOLATION))
+            || table.getMetadata().columns().stream()
+                .filter(column -> !column.hasTrait(Trait.VIOLATION))
                 .anyMatch(
                     column ->
                         column.hasTrait(Trait.GENERATED) || column.hasTrait(Trait.AUTO_UPDATED))

@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.capture;
 
-import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.session.SqlBuilder;
@@ -240,7 +240,9 @@ public final class Capture implements SessionSupplier {
     for (int index = 0; index < table.getColumnCount(); index++) {
       if (table.getColumn(index).hasTrait(Trait.VIOLATION) && before.getValue(index) != null) {
         throw SqlErrors.createRefusal(
-            "a write to a row of " + table + " that violates a CHECK constraint, because no undo could restore it; repair it outside a global transaction");
+            "a write to a row of "
+                + table
+                + " that violates a CHECK constraint, because no undo could restore it; repair it outside a global transaction");
       }
     }
   }

@@ -63,7 +63,7 @@ public final class PendingCredits {
           capture.countWrittenRows(table, 1);
           capture.markWritten();
           table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
- table.getMarkFormat().addMarks(image, image, capture.getLocks());
+          table.getMarkFormat().addMarks(image, image, capture.getLocks());
           capture.beginStatement();
           capture.addChange(new CounterChange(layout, key, amount.negate(), true));
           recordAmount(table, new CounterChange(layout, key, amount, false));

@@ -159,7 +159,8 @@ final class ReservationPlan implements Plan.Write {
 
   /** Returns false for a statement that consists of credits. */
   private boolean writesRow(Reservation reservation) {
-    return shape.assignsOtherColumn() || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
+    return shape.assignsOtherColumn()
+        || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
   }
 
   private void addLocks(Capture capture, Reservation reservation) {
@@ -187,7 +188,8 @@ final class ReservationPlan implements Plan.Write {
     LockKey lockKey = table.getLockKeyFormat().createRowKey(images.get(0));
     return lockKey == null || branch.holdsWriteLock(lockKey)
         ? null
-        : new Reservation(images.get(0), table.getKey().selectValues(images.get(0)), lockKey, amounts);
+        : new Reservation(
+            images.get(0), table.getKey().selectValues(images.get(0)), lockKey, amounts);
   }
 
   /** Unless the statement {@code namesKey}, a query has evaluated its predicate. */

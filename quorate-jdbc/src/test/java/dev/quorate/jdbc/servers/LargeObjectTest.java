@@ -47,5 +47,4 @@ final class LargeObjectTest extends EngineTest {
     assertThat(database.queryRows(objectQuery)).containsExactly(sharedOid);
     assertThat(database.queryRows("SELECT * FROM document")).containsExactly("1," + sharedOid);
   }
-
 }

@@ -31,7 +31,8 @@ final class ReservationTest extends EngineTest {
   DataSourceOptions.Builder createOptions() {
     return DataSourceOptions.builder()
         .addReservableColumn("wallet", "cents", 0)
-        .addReservableColumn("quota", "used", 0).addReservableColumn("quota", "held", 0);
+        .addReservableColumn("quota", "used", 0)
+        .addReservableColumn("quota", "held", 0);
   }
 
   @BeforeEach
@@ -152,7 +153,8 @@ final class ReservationTest extends EngineTest {
   @Test
   void lowerBoundAlsoHoldsUnderWriteLock() throws Exception {
     database.execute(
-        "CREATE TABLE quota (id INT PRIMARY KEY, used INT, held INT)", "INSERT INTO quota VALUES (1, 1, 0)");
+        "CREATE TABLE quota (id INT PRIMARY KEY, used INT, held INT)",
+        "INSERT INTO quota VALUES (1, 1, 0)");
 
     assertThatThrownBy(() -> executeInNewTransaction("UPDATE quota SET used = -1"))
         .extracting("SQLState")
@@ -166,7 +168,8 @@ final class ReservationTest extends EngineTest {
         "CREATE TABLE quota (id INT PRIMARY KEY, used INT, held INT, sold INT, updated_at TIMESTAMP NULL, expires_at TIMESTAMP NULL)",
         "INSERT INTO quota VALUES (1, 10, 0, 0, NULL, NULL)");
     String debit = "UPDATE quota SET used = used - 1, %s WHERE id = 1 AND used >= 1";
-    String sale = debit.formatted("held = held + 1, sold = sold + 1, updated_at = CURRENT_TIMESTAMP");
+    String sale =
+        debit.formatted("held = held + 1, sold = sold + 1, updated_at = CURRENT_TIMESTAMP");
     GlobalTransaction undone = executeInNewTransaction(sale);
     GlobalTransaction committed = executeInNewTransaction(sale);
     assertThat(database.queryRows("SELECT used, held, sold FROM quota")).containsExactly("8,0,2");
@@ -175,12 +178,14 @@ final class ReservationTest extends EngineTest {
 
     wrapped.assertWaits(sale, debit.formatted("expires_at = CURRENT_TIMESTAMP"));
     wrapped.assertWaits(sale, debit.formatted("sold = sold - 1"));
-    assertThat(database.queryRows("SELECT used, held, sold, expires_at FROM quota")).containsExactly("9,1,1,null");
+    assertThat(database.queryRows("SELECT used, held, sold, expires_at FROM quota"))
+        .containsExactly("9,1,1,null");
   }
 
   @Test
   void columnWithUpperBoundIsRefused() throws Exception {
-    database.execute("CREATE TABLE quota (id INT PRIMARY KEY, used INT CHECK (used <= 5), held INT)");
+    database.execute(
+        "CREATE TABLE quota (id INT PRIMARY KEY, used INT CHECK (used <= 5), held INT)");
 
     wrapped.assertRefused(
         "quota", "UPDATE quota SET used = used + 1 WHERE id = 1", "not a constant lower bound");

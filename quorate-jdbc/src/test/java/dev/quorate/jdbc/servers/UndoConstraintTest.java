@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.servers;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.sql.SQLException;
 import java.util.List;

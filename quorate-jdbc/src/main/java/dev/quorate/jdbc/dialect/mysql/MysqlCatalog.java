@@ -2,8 +2,6 @@ package dev.quorate.jdbc.dialect.mysql;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.jdbc.dialect.support.IntegerCodec;
-import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Comparison;
@@ -11,10 +9,12 @@ import dev.quorate.jdbc.dialect.DefinitionVersion;
 import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.ReadDefinition;
 import dev.quorate.jdbc.dialect.SqlBody;
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.ValueCodec;
 import dev.quorate.jdbc.dialect.support.CatalogRows;
+import dev.quorate.jdbc.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -130,7 +130,9 @@ final class MysqlCatalog {
     if (settings.isMariadb()) {
       // A session without check_constraint_checks may have stored rows that violate them.
       for (String check : checkConstraints) {
-        Column violation = Column.createViolation(check, IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE));
+        Column violation =
+            Column.createViolation(
+                check, IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE));
         columns.put(violation.name(), violation);
       }
     }
@@ -252,14 +254,22 @@ final class MysqlCatalog {
         codec,
         row.type().getConversion(),
         Map.of(
-            Trait.NOT_NULL, !row.isNullable(),
-            Trait.HAS_DEFAULT, hasDefault,
-            Trait.AUTO_INCREMENT, isAutoIncrement,
-            Trait.GENERATED, isGenerated,
-            Trait.AUTO_UPDATED, extra.contains("on update"),
-            Trait.HIDDEN, extra.contains("invisible"),
-Trait.TIMESTAMP, row.type().name().matches("datetime|timestamp"),
- Trait.EXACT_NUMERIC, row.type().isExactNumeric()));
+            Trait.NOT_NULL,
+            !row.isNullable(),
+            Trait.HAS_DEFAULT,
+            hasDefault,
+            Trait.AUTO_INCREMENT,
+            isAutoIncrement,
+            Trait.GENERATED,
+            isGenerated,
+            Trait.AUTO_UPDATED,
+            extra.contains("on update"),
+            Trait.HIDDEN,
+            extra.contains("invisible"),
+            Trait.TIMESTAMP,
+            row.type().name().matches("datetime|timestamp"),
+            Trait.EXACT_NUMERIC,
+            row.type().isExactNumeric()));
   }
 
   private Optional<Table> findTable(Connection connection, TableName name) throws SQLException {

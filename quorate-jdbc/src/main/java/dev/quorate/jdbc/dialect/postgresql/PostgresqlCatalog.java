@@ -126,7 +126,8 @@ final class PostgresqlCatalog {
       WHERE conrelid = CAST(? AS oid) AND contype = 'c' ORDER BY oid
       """;
 
-  private static final String UNVALIDATED_CHECKS_SQL = CHECKS_SQL.replace("ORDER BY", "AND NOT convalidated ORDER BY");
+  private static final String UNVALIDATED_CHECKS_SQL =
+      CHECKS_SQL.replace("ORDER BY", "AND NOT convalidated ORDER BY");
 
   /** A write to a partitioned table also fires the triggers of its partitions. */
   private static final String TRIGGERS_SQL =
@@ -349,7 +350,8 @@ final class PostgresqlCatalog {
         new TableName(row.getString(4), row.getString(5)),
         List.of((String[]) row.getArray(6).getArray()),
         parseAction(row.getString(7)),
-        parseAction(row.getString(8)), row.getBoolean(9));
+        parseAction(row.getString(8)),
+        row.getBoolean(9));
   }
 
   private static ForeignKey.Action parseAction(String code) {

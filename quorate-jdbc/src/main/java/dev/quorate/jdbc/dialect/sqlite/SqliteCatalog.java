@@ -200,8 +200,9 @@ final class SqliteCatalog {
             isRowId,
             Trait.GENERATED,
             row.isGenerated,
-Trait.TIMESTAMP, row.type.matches("(DATETIME|TIMESTAMP).*"),
- Trait.EXACT_NUMERIC,
+            Trait.TIMESTAMP,
+            row.type.matches("(DATETIME|TIMESTAMP).*"),
+            Trait.EXACT_NUMERIC,
             row.type.contains("INT")));
   }
 
