@@ -162,11 +162,14 @@ public final class References {
 
   /** Inserts with generated keys are too common to query for, and their keys are new. */
   private static boolean mayBeOrphaned(Reference reference) {
+    if (reference.removesEarlierParent) {
+      // Children that outlast such a delete have escaped the key's action.
+      return reference.createsParent && reference.key.deleteAction() != ForeignKey.Action.RESTRICT;
+    }
     return !reference.key.isValidated()
         && (reference.createsParent
-            ? reference.removesEarlierParent
-                || !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT)
-            : reference.removesEarlierChild && !reference.removesEarlierParent);
+            ? !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT)
+            : reference.removesEarlierChild);
   }
 
   /** A created parent had orphans if it has other children than those that the branch wrote. */
