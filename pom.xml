@@ -25,8 +25,9 @@
     <module>quorate-raft</module>
     <module>quorate-coordinator</module>
     <module>quorate-server</module>
-    <module>quorate-testkit</module>
     <module>quorate-cli</module>
+    <module>quorate-testkit</module>
+    <module>quorate-distribution</module>
     <module>quorate-sdk</module>
     <module>quorate-spring-boot-starter</module>
     <module>quorate-spring-boot-4-tests</module>

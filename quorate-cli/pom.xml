@@ -10,26 +10,25 @@
   </parent>
 
   <artifactId>quorate-cli</artifactId>
-  <description>The quorate command.</description>
-
-  <properties>
-    <!-- One test JVM per 16 processors, and at least one. Each runs whole clusters of processes. -->
-    <forkCount>0.0625C</forkCount>
-  </properties>
+  <description>The quorate command: the server and the operator commands.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.quorate</groupId>
-      <artifactId>quorate-testkit</artifactId>
+      <artifactId>quorate-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.quorate</groupId>
+      <artifactId>quorate-jdbc</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 
@@ -50,7 +49,7 @@
   </build>
 
   <profiles>
-    <!-- Collects the runtime class path for bin/quorate. -->
+    <!-- Lists the class path of a node for bin/quorate. -->
     <profile>
       <id>dist</id>
       <build>
@@ -61,11 +60,12 @@
               <execution>
                 <phase>package</phase>
                 <goals>
-                  <goal>copy-dependencies</goal>
+                  <goal>build-classpath</goal>
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
-                  <outputDirectory>${project.build.directory}/dist/lib</outputDirectory>
+                  <prefix>lib</prefix>
+                  <outputFile>${project.build.directory}/server.classpath</outputFile>
                 </configuration>
               </execution>
             </executions>

@@ -19,11 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.quorate</groupId>
-      <artifactId>quorate-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.quorate</groupId>
-      <artifactId>quorate-jdbc</artifactId>
+      <artifactId>quorate-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>com.zaxxer</groupId>

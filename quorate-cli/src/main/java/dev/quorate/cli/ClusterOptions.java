@@ -3,8 +3,6 @@ package dev.quorate.cli;
 import dev.quorate.protocol.Framing;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.config.Address;
-import dev.quorate.testkit.cluster.ClusterFiles;
-import dev.quorate.testkit.cluster.Ports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,7 +33,7 @@ final class ClusterOptions {
     if (seeds == null && configFile != null) {
       return ClusterFiles.createAdminClient(configFile, AdminClient.DEFAULT_TIMEOUT);
     }
-    List<String> addresses = seeds == null ? List.of(Ports.LOOPBACK_HOST) : seeds;
+    List<String> addresses = seeds == null ? List.of("127.0.0.1") : seeds;
     return AdminClient.create(
         addresses.stream().map(Address::parse).toList(), null, AdminClient.DEFAULT_TIMEOUT);
   }

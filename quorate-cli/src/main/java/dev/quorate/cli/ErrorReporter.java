@@ -1,7 +1,6 @@
 package dev.quorate.cli;
 
 import dev.quorate.server.config.ConfigException;
-import dev.quorate.testkit.cluster.Workspace;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -19,8 +18,7 @@ final class ErrorReporter implements IExecutionExceptionHandler {
   @Override
   public int handleExecutionException(
       Exception exception, CommandLine commandLine, ParseResult parseResult) {
-    if (Workspace.isJvmExiting()) {
-      // Ctrl-C has killed the processes that the command was using.
+    if (commandLine.getCommand() instanceof Subcommand command && command.isFailureExpected()) {
       return ExitCode.SOFTWARE;
     }
     Throwable cause = unwrapCause(exception);

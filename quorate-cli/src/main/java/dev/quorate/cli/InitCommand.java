@@ -6,7 +6,6 @@ import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;

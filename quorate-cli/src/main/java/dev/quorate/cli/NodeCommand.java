@@ -10,7 +10,6 @@ import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

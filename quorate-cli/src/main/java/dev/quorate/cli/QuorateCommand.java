@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import java.security.Security;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -14,8 +15,6 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     versionProvider = QuorateCommand.ManifestVersion.class,
     subcommands = {
-      DemoCommand.class,
-      DevCommand.class,
       InitCommand.class,
       ServerCommand.class,
       StatusCommand.class,
@@ -24,9 +23,6 @@ import picocli.CommandLine.ScopeType;
       CertificatesCommand.class,
       RecoverCommand.class,
       SchemaCommand.class,
-      SimulateCommand.class,
-      BenchCommand.class,
-      HistoryCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {
@@ -40,7 +36,9 @@ public final class QuorateCommand {
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new QuorateCommand())
+    CommandLine commandLine = new CommandLine(new QuorateCommand());
+    ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(new ErrorReporter());

@@ -23,7 +23,6 @@ import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.TlsConfig;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -8,12 +8,17 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** A command whose result is its exit code. */
-abstract class Subcommand implements Callable<Integer> {
+/** A command whose result is its exit code. Another jar adds its own as services. */
+public abstract class Subcommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
 
   /** Returns standard output, which tests replace. */
-  final PrintWriter getOutput() {
+  protected final PrintWriter getOutput() {
     return requireNonNull(spec).commandLine().getOut();
+  }
+
+  /** Returns whether an exception of this command needs no message. */
+  protected boolean isFailureExpected() {
+    return false;
   }
 }

@@ -6,24 +6,24 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Rows of text in aligned columns. */
-final class TextTable {
+public final class TextTable {
   private static final int COLUMN_GAP = 2;
 
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] columnWidths;
 
-  TextTable(String... headings) {
+  public TextTable(String... headings) {
     columnWidths = new int[headings.length];
     addRow((Object[]) headings);
   }
 
-  void addRow(Object... cells) {
+  public void addRow(Object... cells) {
     List<String> row = Arrays.stream(cells).map(String::valueOf).toList();
     Arrays.setAll(columnWidths, column -> Math.max(columnWidths[column], row.get(column).length()));
     rows.add(row);
   }
 
-  void printRows(PrintWriter output) {
+  public void printRows(PrintWriter output) {
     for (List<String> row : rows) {
       StringBuilder line = new StringBuilder();
       for (int column = 0; column < row.size(); column++) {

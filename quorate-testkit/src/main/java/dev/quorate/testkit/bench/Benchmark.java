@@ -1,5 +1,6 @@
 package dev.quorate.testkit.bench;
 
+import dev.quorate.cli.ClusterFiles;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.toml.TomlTable;
 import dev.quorate.server.config.ClusterConfig;
@@ -15,7 +16,6 @@ import dev.quorate.testkit.bench.remote.HostServer;
 import dev.quorate.testkit.bench.remote.RemoteHost;
 import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.check.CheckResult;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import dev.quorate.testkit.cluster.ClusterObserver;
 import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.cluster.Ports;

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.cluster;
 
+import dev.quorate.cli.ClusterFiles;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterStatus;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.cluster;
 
+import dev.quorate.cli.ClusterFiles;
 import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.QuorateServer;
 import dev.quorate.server.config.ClusterConfig;

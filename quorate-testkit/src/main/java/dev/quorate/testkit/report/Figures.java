@@ -19,6 +19,7 @@ public record Figures(
     @Nullable Double failoverP99Ms,
     @Nullable Double failoverCommitShare,
     List<Double> failoverBeginMs,
+    long leaderFailureCount,
     @Nullable Double maxRefusalMs,
     double maxBacklogDrainS,
     @Nullable Double recoveryP99Ms,

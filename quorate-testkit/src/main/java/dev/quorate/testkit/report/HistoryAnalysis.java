@@ -113,6 +113,7 @@ public final class HistoryAnalysis {
         failoverLatencies.computePercentileMs(99),
         Figures.computeShare(undecidedCommitCount.doubleValue(), undecidedCount.sum()),
         beginMeter.computeMaxBeginMs(listFailoverTrials()),
+        log.streamEvents(FaultEvent.LeaderFailure.class).count(),
         computeMaxRefusalMs(),
         drains.computeMaxDrainS(),
         recoveryLatencies.computePercentileMs(99),

@@ -1,9 +1,9 @@
 package dev.quorate.testkit.bench.host;
 
+import dev.quorate.cli.ClusterFiles;
 import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.bench.worker.RunSpec;
 import dev.quorate.testkit.bench.worker.WorkerSpec;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import dev.quorate.testkit.cluster.ManagedProcess;
 import dev.quorate.testkit.cluster.Workspace;
 import dev.quorate.testkit.fault.ClockStepAgent;

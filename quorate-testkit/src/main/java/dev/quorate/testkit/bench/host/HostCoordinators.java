@@ -1,9 +1,9 @@
 package dev.quorate.testkit.bench.host;
 
+import dev.quorate.cli.ClusterFiles;
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import dev.quorate.testkit.cluster.CoordinatorProcess;
 import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.cluster.ManagedProcess;

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.bench.remote;
 
+import dev.quorate.cli.ClusterFiles;
 import dev.quorate.client.toml.TomlTable;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
@@ -8,7 +9,6 @@ import dev.quorate.server.security.CertificateAuthority;
 import dev.quorate.server.security.TlsCredentials;
 import dev.quorate.testkit.bench.host.HostPlan;
 import dev.quorate.testkit.bench.worker.ParticipantKind;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.workload.DatabasePartition;

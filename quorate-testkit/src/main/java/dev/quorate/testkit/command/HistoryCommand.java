@@ -1,7 +1,8 @@
-package dev.quorate.cli;
+package dev.quorate.testkit.command;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.cli.Subcommand;
 import dev.quorate.testkit.bench.host.OutputDirectory;
 import dev.quorate.testkit.history.History;
 import java.io.BufferedWriter;
@@ -14,7 +15,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "Print the history of a benchmark, one record per line.")
-final class HistoryCommand extends Subcommand {
+public final class HistoryCommand extends Subcommand {
   @Parameters(paramLabel = "DIRECTORY", description = "The --output directory of 'quorate bench'.")
   private @Nullable Path outputDirectory;
 

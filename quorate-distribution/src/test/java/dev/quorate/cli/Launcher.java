@@ -35,8 +35,9 @@ final class Launcher implements AutoCloseable {
     copyFile(
         "quorate-server/src/main/resources/dev/quorate/server/jvm.options",
         installation.resolve("build/dist/jvm.options"));
-    writeClassPathJar(
-        Files.createDirectories(installation.resolve("build/dist/lib")).resolve("class-path.jar"));
+    Path libraryDirectory = Files.createDirectories(installation.resolve("build/dist/lib"));
+    writeClassPathJar(libraryDirectory.resolve("class-path.jar"));
+    Files.writeString(libraryDirectory.resolve("server.classpath"), "lib/class-path.jar");
     link =
         Files.createSymbolicLink(
             directory.resolve("quorate"),

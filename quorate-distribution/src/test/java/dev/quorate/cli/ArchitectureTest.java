@@ -29,7 +29,8 @@ class ArchitectureTest {
     "raft, ''",
     "coordinator, protocol",
     "server, protocol raft coordinator",
-    "testkit, protocol client jdbc raft coordinator server testdatabases",
+    "cli, protocol client jdbc raft coordinator server",
+    "testkit, cli protocol client jdbc raft coordinator server testdatabases",
   })
   void moduleDependsOnlyOnLowerModules(String module, String lowerModules) {
     String[] allowedPackages =

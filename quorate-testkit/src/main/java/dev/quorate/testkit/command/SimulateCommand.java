@@ -1,5 +1,6 @@
-package dev.quorate.cli;
+package dev.quorate.testkit.command;
 
+import dev.quorate.cli.Subcommand;
 import dev.quorate.testkit.simulation.SeedRunner;
 import dev.quorate.testkit.simulation.Simulation;
 import dev.quorate.testkit.simulation.SimulationResult;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
       "Run the whole system under random faults on virtual time, and check its invariants.",
       "A seed reproduces its run exactly. Exits with 1 if any run fails."
     })
-final class SimulateCommand extends Subcommand {
+public final class SimulateCommand extends Subcommand {
   private static final String LOG_LEVEL_VARIABLE = "QUORATE_LOG_LEVEL";
 
   @Option(names = "--seed", description = "The first seed (default: ${DEFAULT-VALUE}).")

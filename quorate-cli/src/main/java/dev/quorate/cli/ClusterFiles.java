@@ -1,4 +1,4 @@
-package dev.quorate.testkit.cluster;
+package dev.quorate.cli;
 
 import static java.util.stream.Collectors.joining;
 

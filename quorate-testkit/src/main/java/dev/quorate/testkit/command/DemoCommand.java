@@ -1,4 +1,4 @@
-package dev.quorate.cli;
+package dev.quorate.testkit.command;
 
 import dev.quorate.testkit.demo.Demo;
 import java.io.IOException;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description = "Run checkouts, kill a leader, and show that money and stock add up.")
-final class DemoCommand extends Subcommand {
+public final class DemoCommand extends ProcessSubcommand {
   @Option(
       names = "--output",
       paramLabel = "DIRECTORY",

@@ -1,5 +1,6 @@
-package dev.quorate.cli;
+package dev.quorate.testkit.command;
 
+import dev.quorate.cli.TextTable;
 import dev.quorate.protocol.Framing;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Option;
       "Each node is a process on a loopback address, without TLS. A node that is killed is restarted."
     },
     sortOptions = false)
-final class DevCommand extends Subcommand {
+public final class DevCommand extends ProcessSubcommand {
   private static final int MAX_NODE_COUNT = 15;
   private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(3);
 

@@ -23,7 +23,6 @@ import dev.quorate.server.QuorateServer;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfigFile;
-import dev.quorate.testkit.cluster.ClusterFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,4 +1,4 @@
-package dev.quorate.cli;
+package dev.quorate.testkit.command;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
       "Run a workload on a new cluster and check the result.",
       "The last line of the output is a JSON report. The exit code is 0 if the safety checks and the required expectations hold, 1 if not, and 2 for a usage error. See docs/benchmark.md."
     })
-final class BenchCommand extends Subcommand {
+public final class BenchCommand extends ProcessSubcommand {
   private static final int MAX_NODE_COUNT = 64;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
