@@ -170,13 +170,26 @@
   </dependencies>
 
   <build>
-    <testSourceDirectory>../quorate-spring-boot-starter/src/test/java</testSourceDirectory>
     <testResources>
       <testResource>
         <directory>../quorate-spring-boot-starter/src/test/resources</directory>
       </testResource>
     </testResources>
     <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots>
+                <root>${project.basedir}/../quorate-spring-boot-starter/src/test/java</root>
+                <root>${project.build.testSourceDirectory}</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

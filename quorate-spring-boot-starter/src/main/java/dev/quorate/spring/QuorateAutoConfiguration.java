@@ -7,11 +7,22 @@ import dev.quorate.client.tcc.TccStore;
 import dev.quorate.spring.executor.ExecutorPostProcessor;
 import dev.quorate.spring.jdbc.DataSourcePostProcessor;
 import dev.quorate.spring.jdbc.ManagedDataSource;
+import dev.quorate.spring.local.GlobalEventListenerFactory;
+import dev.quorate.spring.local.OutcomeCallbacks;
+import dev.quorate.spring.local.TransactionManagerPostProcessor;
+import dev.quorate.spring.remote.ParticipantHosts;
+import dev.quorate.spring.transaction.AnnotationValidator;
 import dev.quorate.spring.transaction.GlobalTransactionAdvisor;
+import dev.quorate.spring.transaction.Initiator;
+import java.lang.reflect.Modifier;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import javax.sql.DataSource;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.Advisor;
 import org.springframework.aop.config.AopConfigUtils;
+import org.springframework.aop.support.NameMatchMethodPointcutAdvisor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
@@ -26,6 +37,9 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Lazy;
 import org.springframework.context.annotation.Role;
 import org.springframework.core.env.Environment;
+import org.springframework.jdbc.support.incrementer.MySQLMaxValueIncrementer;
+import org.springframework.scheduling.annotation.AsyncConfigurer;
+import org.springframework.util.function.SingletonSupplier;
 
 /** Connects to the cluster, and enlists data sources, executors and actions. */
 @AutoConfiguration
@@ -48,8 +62,67 @@ public final class QuorateAutoConfiguration {
   @Bean
   @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
   static GlobalTransactionAdvisor globalTransactionAdvisor(
-      ObjectProvider<QuorateClient> client, ObjectProvider<QuorateProperties> properties) {
-    return new GlobalTransactionAdvisor(client::getObject, () -> properties.getObject().timeout());
+      ObjectProvider<QuorateClient> client, ObjectProvider<Initiator> initiator) {
+    return new GlobalTransactionAdvisor(client::getObject, initiator::getObject);
+  }
+
+  @Bean
+  Initiator quorateInitiator(
+      QuorateClient client, OutcomeCallbacks callbacks, QuorateProperties properties) {
+    return new Initiator(client, callbacks, properties.timeout());
+  }
+
+  @Bean
+  OutcomeCallbacks quorateOutcomeCallbacks(QuorateClient client) {
+    return new OutcomeCallbacks(client);
+  }
+
+  @Bean
+  static GlobalEventListenerFactory quorateEventListenerFactory(
+      ObjectProvider<OutcomeCallbacks> callbacks) {
+    return new GlobalEventListenerFactory(SingletonSupplier.of(callbacks::getObject));
+  }
+
+  @Bean
+  static TransactionManagerPostProcessor quorateTransactionManagerPostProcessor(
+      ObjectProvider<QuorateProperties> properties, ObjectProvider<OutcomeCallbacks> callbacks) {
+    return new TransactionManagerPostProcessor(properties::getObject, callbacks::getObject);
+  }
+
+  @Bean
+  static AnnotationValidator quorateAnnotationValidator(
+      ObjectProvider<QuorateProperties> properties) {
+    return new AnnotationValidator(properties::getObject);
+  }
+
+  /** It is lazy, so that only a service with an HTTP or gRPC client needs the properties. */
+  @Bean
+  @Lazy
+  ParticipantHosts quorateParticipantHosts(QuorateProperties properties) {
+    return properties.createParticipantHosts();
+  }
+
+  /** The executor that an {@link AsyncConfigurer} returns is seldom a bean. */
+  @Bean
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  static Advisor quorateAsyncExecutorAdvisor() {
+    return createAdvisor(
+        AsyncConfigurer.class,
+        "getAsyncExecutor",
+        call ->
+            call.proceed() instanceof Executor executor
+                ? ExecutorPostProcessor.wrapExecutor(executor)
+                : null);
+  }
+
+  /** It keeps a block of ids in memory, so an undo of the allocation would issue them twice. */
+  @Bean
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  static Advisor quorateIncrementerAdvisor() {
+    return createAdvisor(
+        MySQLMaxValueIncrementer.class,
+        "next*Value",
+        call -> ManagedDataSource.callUnwrapped(call::proceed));
   }
 
   @Bean
@@ -90,5 +163,14 @@ public final class QuorateAutoConfiguration {
       List<BranchAction> actions,
       QuorateProperties properties) {
     return TccParticipant.start(client, store, actions, properties.tcc().createOptions());
+  }
+
+  private static Advisor createAdvisor(
+      Class<?> beanType, String methodPattern, MethodInterceptor interceptor) {
+    NameMatchMethodPointcutAdvisor advisor = new NameMatchMethodPointcutAdvisor(interceptor);
+    advisor.setClassFilter(
+        type -> beanType.isAssignableFrom(type) && !Modifier.isFinal(type.getModifiers()));
+    advisor.setMappedName(methodPattern);
+    return advisor;
   }
 }

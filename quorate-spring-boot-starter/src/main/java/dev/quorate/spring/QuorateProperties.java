@@ -3,6 +3,8 @@ package dev.quorate.spring;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.spring.jdbc.DataSourceProperties;
+import dev.quorate.spring.local.RequiresNew;
+import dev.quorate.spring.remote.ParticipantHosts;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +24,9 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param dataSource the settings of that data source
  * @param dataSources the settings of data sources by bean name
  * @param joinIncomingRequests false ignores the transaction header of incoming requests
+ * @param participantHosts patterns of the hosts that get the transaction header
+ * @param externalHosts patterns of the hosts whose calls are outside global transactions
+ * @param requiresNew what {@code @Transactional(propagation = REQUIRES_NEW)} means
  */
 @ConfigurationProperties(prefix = "quorate", ignoreUnknownFields = false)
 public record QuorateProperties(
@@ -35,6 +40,9 @@ public record QuorateProperties(
     @Nullable DataSourceProperties dataSource,
     @DefaultValue Map<String, DataSourceProperties> dataSources,
     @DefaultValue("true") boolean joinIncomingRequests,
+    @Nullable List<String> participantHosts,
+    @DefaultValue List<String> externalHosts,
+    @Nullable RequiresNew requiresNew,
     @DefaultValue Tcc tcc) {
 
   public QuorateProperties {
@@ -96,6 +104,15 @@ public record QuorateProperties(
               ? defaults.firstCancelRepeatDelay()
               : firstCancelRepeatDelay);
     }
+  }
+
+  ParticipantHosts createParticipantHosts() {
+    if (participantHosts == null && externalHosts.isEmpty()) {
+      throw new IllegalArgumentException(
+          "This service has an HTTP or gRPC client. Set quorate.participant-hosts to the hosts that join its transactions, such as *.shop.internal, and quorate.external-hosts to any others that they call. See the upgrade steps in CHANGELOG.md");
+    }
+    return new ParticipantHosts(
+        participantHosts == null ? List.of() : participantHosts, externalHosts);
   }
 
   ClientConfig createClientConfig(String clientName) {

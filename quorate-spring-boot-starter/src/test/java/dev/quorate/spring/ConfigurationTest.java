@@ -85,6 +85,8 @@ class ConfigurationTest {
     "quorate.data-sources.auditDataSource.resource-name=orders, different URLs",
     "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.other.strict=true, names no pool",
     "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.ordersDataSource.strict=true;quorate.data-source.strict=true, applies to none",
+    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-source.strict, Set quorate.data-source.strict",
+    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.auditDataSource.strict, Set quorate.data-sources.auditDataSource.strict",
     "quorate.resource-nmae=orders, quorate.resource-nmae",
     "quorate.seeds=, Set quorate.seeds",
     "quorate.timeout=2h, quorate.timeout must be",
@@ -105,7 +107,11 @@ class ConfigurationTest {
   }
 
   private ConfigurableApplicationContext startTwoDatabases(String... properties) {
-    Stream<String> defaults = Stream.of("directory=" + directory, "quorate.resource-name=orders");
+    Stream<String> defaults =
+        Stream.of(
+            "directory=" + directory,
+            "quorate.resource-name=orders",
+            "quorate.data-sources.auditDataSource.strict=false");
     return startApplication(
         TwoDatabases.class, Stream.concat(defaults, Stream.of(properties)).toArray(String[]::new));
   }

@@ -35,7 +35,11 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DataSourceTransactionManager;
 import org.springframework.transaction.IllegalTransactionStateException;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.support.DefaultTransactionDefinition;
+import org.springframework.transaction.support.TransactionTemplate;
 import reactor.core.publisher.Mono;
 
 class GlobalTransactionalTest {
@@ -96,6 +100,7 @@ class GlobalTransactionalTest {
             "spring.task.execution.mode=force",
             "spring.task.execution.pool.core-size=1",
             "quorate.resource-name=annotations",
+            "quorate.requires-new=branch",
             "quorate.data-source.reservable-columns[0].table=counter",
             "quorate.data-source.reservable-columns[0].column=quantity",
             "quorate.data-source.reservable-columns[0].lower-bound=2");
@@ -161,6 +166,32 @@ class GlobalTransactionalTest {
     assertThat(readSettledEntries(database))
         .contains("independent", "outside")
         .doesNotContain("joined");
+  }
+
+  @Test
+  void requiresNewBranchIsUndone() {
+    transactions.runAndRollBack(
+        () ->
+            createTemplate(TransactionDefinition.PROPAGATION_REQUIRES_NEW)
+                .executeWithoutResult(status -> insertEntry(database, "new")));
+
+    assertThat(readSettledEntries(database)).doesNotContain("new");
+  }
+
+  @Test
+  void rollbackToSavepointPermitsTheCommit() throws Exception {
+    transactions.runGlobalAndLocal(
+        () -> {
+          insertEntry(database, "outer");
+          createTemplate(TransactionDefinition.PROPAGATION_NESTED)
+              .executeWithoutResult(
+                  status -> {
+                    insertEntry(database, "nested");
+                    status.setRollbackOnly();
+                  });
+        });
+
+    assertThat(readSettledEntries(database)).contains("outer").doesNotContain("nested");
   }
 
   @Test
@@ -262,5 +293,11 @@ class GlobalTransactionalTest {
                 assertThat(payment.calls)
                     .containsExactlyInAnyOrder(
                         "confirm authorization-1", "cancel authorization-2"));
+  }
+
+  private static TransactionTemplate createTemplate(int propagation) {
+    return new TransactionTemplate(
+        application.getBean(DataSourceTransactionManager.class),
+        new DefaultTransactionDefinition(propagation));
   }
 }

@@ -2,19 +2,19 @@ package dev.quorate.spring;
 
 import static dev.quorate.spring.Applications.waitForPhaseTwo;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.quorate.spring.Transactions.IntendedFailure;
 import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.Cacheable;
 import jakarta.persistence.Column;
 import jakarta.persistence.ElementCollection;
 import jakarta.persistence.Entity;
 import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityManagerFactory;
 import jakarta.persistence.FetchType;
 import jakarta.persistence.GeneratedValue;
 import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
+import jakarta.persistence.LockModeType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,16 +28,18 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** The state that Hibernate keeps in memory stays correct after an undo. */
 @ParameterizedClass
-@EnumSource(DatabaseProduct.class)
+@MethodSource(DatabaseServers.PRODUCTS)
 class HibernateTest {
   private static final int ID_BLOCK_SIZE = 50;
 
@@ -71,6 +73,12 @@ class HibernateTest {
   @Entity(name = "parcel")
   public static class Parcel {
     @Id @GeneratedValue Long id;
+  }
+
+  @Entity(name = "account")
+  public static class Account {
+    @Id int id;
+    int balance = 100;
   }
 
   @Entity(name = "price")
@@ -149,6 +157,26 @@ class HibernateTest {
   }
 
   @Test
+  void openEntityManagerKeepsNoUndoneValue() throws Exception {
+    transactions.runGlobalAndLocal(() -> entities.persist(new Account()));
+    Transactions.Work debit =
+        () -> entities.find(Account.class, 0, LockModeType.PESSIMISTIC_WRITE).balance -= 10;
+    EntityManagerFactory factory = application.getBean(EntityManagerFactory.class);
+
+    // This is the binding that spring.jpa.open-in-view makes for a request.
+    try (EntityManager requestEntities = factory.createEntityManager()) {
+      TransactionSynchronizationManager.bindResource(
+          factory, new EntityManagerHolder(requestEntities));
+      runAndUndo(debit, () -> {});
+      transactions.runGlobalAndLocal(debit);
+    } finally {
+      TransactionSynchronizationManager.unbindResource(factory);
+    }
+
+    assertThat(entities.find(Account.class, 0).balance).isEqualTo(90);
+  }
+
+  @Test
   void excludedTableIsCached() throws Exception {
     transactions.runLocal(() -> entities.persist(new Country()));
 
@@ -168,14 +196,11 @@ class HibernateTest {
 
   /** Commits {@code branch} locally, runs {@code beforeDecision}, and waits for the undo. */
   private static void runAndUndo(Transactions.Work branch, Transactions.Work beforeDecision) {
-    assertThatThrownBy(
-            () ->
-                transactions.runAndFail(
-                    () -> {
-                      transactions.runLocal(branch);
-                      transactions.runOutside(beforeDecision);
-                    }))
-        .isInstanceOf(IntendedFailure.class);
+    transactions.runAndRollBack(
+        () -> {
+          transactions.runLocal(branch);
+          transactions.runOutside(beforeDecision);
+        });
     waitForPhaseTwo(application.getBean(DataSource.class));
   }
 }

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.Transactions.IntendedFailure;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +18,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -30,9 +30,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.cloud.openfeign.EnableFeignClients;
+import org.springframework.cloud.openfeign.FeignClient;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 import org.springframework.web.reactive.function.client.WebClient;
@@ -53,7 +56,14 @@ class HttpPropagationTest {
     String sendRequest(String url) throws Exception;
   }
 
+  @FeignClient(name = "participant", url = "http://127.0.0.1")
+  interface ParticipantClient {
+    @GetMapping
+    String sendRequest(URI url);
+  }
+
   @EnableAutoConfiguration
+  @EnableFeignClients(clients = ParticipantClient.class)
   @Import(Transactions.class)
   static class Caller {
     @Bean
@@ -88,14 +98,16 @@ class HttpPropagationTest {
             "spring.datasource.url=" + Applications.formatUrl(directory.resolve("participant.db")),
             "spring.flyway.enabled=true",
             "quorate.resource-name=participant");
+    baseUrl = Applications.getBaseUrl(participant);
     caller =
         Applications.startApplication(
             Caller.class,
             "spring.datasource.url=" + Applications.formatUrl(directory.resolve("caller.db")),
+            "quorate.participant-hosts=127.0.0.1",
+            "quorate.external-hosts=localhost:" + URI.create(baseUrl).getPort(),
             "quorate.resource-name=caller");
     transactions = caller.getBean(Transactions.class);
     database = participant.getBean(DataSource.class);
-    baseUrl = "http://127.0.0.1:" + participant.getEnvironment().getProperty("local.server.port");
   }
 
   @AfterAll
@@ -115,6 +127,9 @@ class HttpPropagationTest {
     WebClient webClient = caller.getBean(WebClient.class);
     HttpClient httpClient = caller.getBean(HttpClient.class);
     return Stream.of(
+        Named.of(
+            "OpenFeign",
+            url -> caller.getBean(ParticipantClient.class).sendRequest(URI.create(url))),
         Named.of("RestClient", url -> restClient.get().uri(url).retrieve().body(String.class)),
         Named.of(
             "RestClient.Builder", url -> builtClient.get().uri(url).retrieve().body(String.class)),
@@ -154,7 +169,7 @@ class HttpPropagationTest {
   @ParameterizedTest
   @MethodSource("listSenders")
   void rollbackOnlyHeaderMarksTheCaller(Sender sender) {
-    assertRollback(
+    transactions.assertRollback(
         () -> {
           assertThat(sender.sendRequest(baseUrl + "/fail-handled")).isEqualTo("handled");
           assertThat(TransactionContext.getCurrent().isRollbackOnly()).isTrue();
@@ -164,18 +179,18 @@ class HttpPropagationTest {
   @ParameterizedTest
   @MethodSource("listSenders")
   void swallowedConnectionFailureRollsBack(Sender sender) throws Exception {
-    try (Socket reservedPort = new Socket()) {
-      reservedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    try (Socket reservedPort = reservePort()) {
       String url = "http://127.0.0.1:" + reservedPort.getLocalPort();
 
-      assertRollback(() -> assertThat(catchThrowable(() -> sender.sendRequest(url))).isNotNull());
+      transactions.assertRollback(
+          () -> assertThat(catchThrowable(() -> sender.sendRequest(url))).isNotNull());
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"/fail", "/fail-handled", "/fail-async", "/fail-in-filter"})
   void failureRollsBackEvenIfTheCallerIgnoresTheResponse(String path) throws Exception {
-    assertRollback(
+    transactions.assertRollback(
         () -> {
           sendPlainRequest("/insert/ignored", TransactionContext.getCurrent().getHeaderValue());
           sendPlainRequest(path, TransactionContext.getCurrent().getHeaderValue());
@@ -183,6 +198,82 @@ class HttpPropagationTest {
 
     assertThat(sendPlainRequest("/context", null).body()).isEqualTo("null");
     assertThat(readSettledEntries(database)).doesNotContain("ignored");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSenders")
+  void externalHostGetsNoHeader(Sender sender) throws Exception {
+    String url = baseUrl.replace("127.0.0.1", "localhost") + "/context";
+
+    assertThat(transactions.callGlobal(() -> sender.sendRequest(url))).isEqualTo("null");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSenders")
+  void unlistedHostIsRefused(Sender sender) throws Exception {
+    try (Socket reservedPort = reservePort()) {
+      String url = "http://localhost:" + reservedPort.getLocalPort();
+
+      transactions.assertRollback(
+          () ->
+              assertThatThrownBy(() -> sender.sendRequest(url))
+                  .hasMessageContaining("neither quorate.participant-hosts"));
+    }
+  }
+
+  @Test
+  void unauthenticatedRequestDoesNotRollBack() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          TransactionContext context = TransactionContext.getCurrent();
+          String unsignedHeader =
+              TransactionContext.forTransaction(context.getTransactionId()).getHeaderValue();
+          sendPlainRequest("/insert/authenticated", context.getHeaderValue());
+
+          assertThat(sendPlainRequest("/secured/fail", context.getHeaderValue()).statusCode())
+              .isEqualTo(401);
+          assertThat(sendPlainRequest("/require-api-key", context.getHeaderValue()).statusCode())
+              .isEqualTo(403);
+          assertThat(sendPlainRequest("/fail", unsignedHeader).statusCode()).isEqualTo(403);
+        });
+
+    assertThat(readSettledEntries(database)).contains("authenticated");
+  }
+
+  @Test
+  void callerWhoseOwnRequestIsUnauthenticatedRollsBack() {
+    transactions.assertRollback(
+        () ->
+            caller
+                .getBean(HttpClient.class)
+                .send(createRequest(baseUrl + "/secured/fail").build(), ofString()));
+  }
+
+  @Test
+  void commitWaitsForUnawaitedCallAndItsTask() throws Exception {
+    transactions.runGlobal(
+        () ->
+            createExchange(caller.getBean(WebClient.class), baseUrl + "/insert-later/unawaited")
+                .subscribe());
+
+    assertThat(readSettledEntries(database)).contains("unawaited");
+  }
+
+  @Test
+  void listenersOfParticipantFollowTheOutcome() throws Exception {
+    List<String> calls = participant.getBean(ParticipantService.class).listenerCalls;
+    RestTemplate template = caller.getBean(RestTemplate.class);
+
+    transactions.runGlobal(
+        () -> {
+          template.getForObject(baseUrl + "/publish/first", String.class);
+          assertThat(calls).isEmpty();
+        });
+    transactions.runAndRollBack(
+        () -> template.getForObject(baseUrl + "/publish/second", String.class));
+
+    Applications.waitUntilAsserted(
+        () -> assertThat(calls).containsExactlyInAnyOrder("confirm first", "cancel second"));
   }
 
   @Test
@@ -227,9 +318,10 @@ class HttpPropagationTest {
     assertThat(participant.containsBean("dbHealthContributor")).isTrue();
   }
 
-  private static void assertRollback(Transactions.Work work) {
-    assertThatThrownBy(() -> transactions.runGlobal(work))
-        .isInstanceOf(TransactionRolledBackException.class);
+  private static Socket reservePort() throws Exception {
+    Socket socket = new Socket();
+    socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return socket;
   }
 
   private static Mono<String> createExchange(WebClient client, String url) {

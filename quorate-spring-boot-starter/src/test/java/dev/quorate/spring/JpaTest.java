@@ -14,7 +14,7 @@ import jakarta.persistence.Id;
 import jakarta.persistence.Version;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -45,7 +45,7 @@ class JpaTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @MethodSource(DatabaseServers.PRODUCTS)
   void entityChangesFollowTheOutcome(DatabaseProduct product) throws Exception {
     try (ConfigurableApplicationContext application =
         Applications.startApplication(

@@ -1,11 +1,18 @@
 package dev.quorate.spring;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.GlobalTransactional.Propagation;
 import java.util.concurrent.Callable;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.transaction.annotation.Transactional;
 
 /** A bean that runs a test's code under each combination of annotations. */
 class Transactions {
+  @Autowired private ObjectProvider<Transactions> proxy;
+
   /** Work that may throw a checked exception. */
   interface Work {
     void run() throws Exception;
@@ -57,6 +64,18 @@ class Transactions {
   public void runAndFail(Work work) throws Exception {
     work.run();
     throw new IntendedFailure();
+  }
+
+  /** Like {@link #runAndFail}, but returns normally. */
+  public void runAndRollBack(Work work) {
+    assertThatThrownBy(() -> proxy.getObject().runAndFail(work))
+        .isInstanceOf(IntendedFailure.class);
+  }
+
+  /** Asserts that {@code work} returns normally, and that its global transaction rolls back. */
+  public void assertRollback(Work work) {
+    assertThatThrownBy(() -> proxy.getObject().runGlobal(work))
+        .isInstanceOf(TransactionRolledBackException.class);
   }
 
   /** It is checked, so {@code @Transactional} would commit. */

@@ -1,9 +1,11 @@
 package dev.quorate.spring.executor;
 
-import dev.quorate.client.TransactionContext;
 import java.lang.reflect.Method;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionHandler;
+import java.util.concurrent.ThreadPoolExecutor;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
@@ -25,6 +27,11 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
     this.beanFactory = beanFactory;
   }
 
+  /** Returns a propagating view of an executor that need not be a bean. */
+  public static Executor wrapExecutor(Executor executor) {
+    return task -> new PropagatedTask(task).submitTo(executor);
+  }
+
   @Override
   public Object postProcessBeforeInitialization(Object bean, String beanName) {
     if (bean instanceof TaskScheduler) {
@@ -32,6 +39,7 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
     }
     if (bean instanceof ThreadPoolTaskExecutor executor) {
       executor.setTaskDecorator(extendDecorator(executor));
+      executor.setRejectedExecutionHandler(extendRejectionHandler(executor));
     } else if (bean instanceof SimpleAsyncTaskExecutor executor) {
       executor.setTaskDecorator(extendDecorator(executor));
     } else if (bean instanceof ConcurrentTaskExecutor executor) {
@@ -67,7 +75,25 @@ public final class ExecutorPostProcessor implements BeanPostProcessor {
   private static TaskDecorator extendDecorator(Object executor) {
     return new DirectFieldAccessor(executor).getPropertyValue("taskDecorator")
             instanceof TaskDecorator existing
-        ? task -> TransactionContext.wrap(existing.decorate(task))
-        : TransactionContext::wrap;
+        ? task -> new PropagatedTask(existing.decorate(task))
+        : PropagatedTask::new;
+  }
+
+  private static RejectedExecutionHandler extendRejectionHandler(ThreadPoolTaskExecutor executor) {
+    RejectedExecutionHandler existing =
+        (RejectedExecutionHandler)
+            Objects.requireNonNull(
+                new DirectFieldAccessor(executor).getPropertyValue("rejectedExecutionHandler"));
+    return (task, pool) -> {
+      boolean isDropped = true;
+      try {
+        existing.rejectedExecution(task, pool);
+        isDropped = existing instanceof ThreadPoolExecutor.DiscardPolicy;
+      } finally {
+        if (isDropped && task instanceof PropagatedTask propagated) {
+          propagated.recordRejection();
+        }
+      }
+    };
   }
 }

@@ -1,6 +1,5 @@
 package dev.quorate.spring.executor;
 
-import dev.quorate.client.TransactionContext;
 import java.util.List;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.ExecutorService;
@@ -16,7 +15,7 @@ final class PropagatingExecutorService extends AbstractExecutorService {
 
   @Override
   public void execute(Runnable task) {
-    delegate.execute(TransactionContext.wrap(task));
+    new PropagatedTask(task).submitTo(delegate);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.quorate.spring.http;
 
+import dev.quorate.spring.remote.ClientPostProcessor;
+import dev.quorate.spring.remote.ParticipantHosts;
+import feign.Capability;
 import java.net.http.HttpClient;
-import java.util.function.UnaryOperator;
-import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -22,38 +24,32 @@ public final class HttpClientAutoConfiguration {
   private HttpClientAutoConfiguration() {}
 
   @Bean
-  static BeanPostProcessor quorateHttpClientPostProcessor() {
-    return createPostProcessor(
-        bean -> bean instanceof HttpClient client ? TransactionalHttpClient.wrap(client) : bean);
-  }
-
-  private static BeanPostProcessor createPostProcessor(UnaryOperator<Object> decorator) {
-    return new BeanPostProcessor() {
-      @Override
-      public Object postProcessAfterInitialization(Object bean, String beanName) {
-        return decorator.apply(bean);
-      }
-    };
+  static ClientPostProcessor quorateHttpClientPostProcessor(
+      ObjectProvider<ParticipantHosts> hosts) {
+    return bean ->
+        bean instanceof HttpClient client
+            ? TransactionalHttpClient.wrap(client, hosts.getObject())
+            : bean;
   }
 
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(RestClient.class)
   static class RestClients {
     @Bean
-    static BeanPostProcessor quorateRestClientPostProcessor() {
-      return createPostProcessor(RestClients::addInterceptor);
-    }
-
-    private static Object addInterceptor(Object bean) {
-      if (bean instanceof RestClient client) {
-        return TransactionRequestInterceptor.addTo(client.mutate()).build();
-      }
-      if (bean instanceof RestClient.Builder builder) {
-        TransactionRequestInterceptor.addTo(builder);
-      } else if (bean instanceof RestTemplate template) {
-        TransactionRequestInterceptor.addTo(template);
-      }
-      return bean;
+    static ClientPostProcessor quorateRestClientPostProcessor(
+        ObjectProvider<ParticipantHosts> hosts) {
+      return bean -> {
+        if (bean instanceof RestClient client) {
+          return new TransactionRequestInterceptor(hosts.getObject())
+              .enlistBuilder(client.mutate())
+              .build();
+        } else if (bean instanceof RestClient.Builder builder) {
+          new TransactionRequestInterceptor(hosts.getObject()).enlistBuilder(builder);
+        } else if (bean instanceof RestTemplate template) {
+          new TransactionRequestInterceptor(hosts.getObject()).enlistTemplate(template);
+        }
+        return bean;
+      };
     }
   }
 
@@ -61,17 +57,28 @@ public final class HttpClientAutoConfiguration {
   @ConditionalOnClass(WebClient.class)
   static class WebClients {
     @Bean
-    static BeanPostProcessor quorateWebClientPostProcessor() {
-      return createPostProcessor(WebClients::addFilter);
+    static ClientPostProcessor quorateWebClientPostProcessor(
+        ObjectProvider<ParticipantHosts> hosts) {
+      return bean -> {
+        if (bean instanceof WebClient client) {
+          return new TransactionExchangeFilter(hosts.getObject())
+              .enlistBuilder(client.mutate())
+              .build();
+        } else if (bean instanceof WebClient.Builder builder) {
+          new TransactionExchangeFilter(hosts.getObject()).enlistBuilder(builder);
+        }
+        return bean;
+      };
     }
+  }
 
-    private static Object addFilter(Object bean) {
-      if (bean instanceof WebClient client) {
-        return TransactionExchangeFilter.addTo(client.mutate()).build();
-      }
-      return bean instanceof WebClient.Builder builder
-          ? TransactionExchangeFilter.addTo(builder)
-          : bean;
+  /** Spring Cloud OpenFeign adds every capability bean to every {@code @FeignClient}. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(Capability.class)
+  static class FeignClients {
+    @Bean
+    Capability quorateFeignCapability(ObjectProvider<ParticipantHosts> hosts) {
+      return new TransactionCapability(hosts::getObject);
     }
   }
 
@@ -83,8 +90,10 @@ public final class HttpClientAutoConfiguration {
   })
   static class Boot3RestCustomizers {
     @Bean
-    org.springframework.boot.web.client.RestTemplateCustomizer quorateRestTemplateCustomizer() {
-      return TransactionRequestInterceptor::addTo;
+    org.springframework.boot.web.client.RestTemplateCustomizer quorateRestTemplateCustomizer(
+        ObjectProvider<ParticipantHosts> hosts) {
+      return template ->
+          new TransactionRequestInterceptor(hosts.getObject()).enlistTemplate(template);
     }
   }
 
@@ -93,13 +102,14 @@ public final class HttpClientAutoConfiguration {
   @ConditionalOnClass(RestClientCustomizer.class)
   static class Boot4RestClientCustomizers {
     @Bean
-    RestClientCustomizer quorateRestClientCustomizer() {
-      return TransactionRequestInterceptor::addTo;
+    RestClientCustomizer quorateRestClientCustomizer(ObjectProvider<ParticipantHosts> hosts) {
+      return builder -> new TransactionRequestInterceptor(hosts.getObject()).enlistBuilder(builder);
     }
 
     @Bean
-    RestTemplateCustomizer quorateRestTemplateCustomizer() {
-      return TransactionRequestInterceptor::addTo;
+    RestTemplateCustomizer quorateRestTemplateCustomizer(ObjectProvider<ParticipantHosts> hosts) {
+      return template ->
+          new TransactionRequestInterceptor(hosts.getObject()).enlistTemplate(template);
     }
   }
 
@@ -107,8 +117,8 @@ public final class HttpClientAutoConfiguration {
   @ConditionalOnClass(WebClientCustomizer.class)
   static class Boot4WebClientCustomizers {
     @Bean
-    WebClientCustomizer quorateWebClientCustomizer() {
-      return TransactionExchangeFilter::addTo;
+    WebClientCustomizer quorateWebClientCustomizer(ObjectProvider<ParticipantHosts> hosts) {
+      return builder -> new TransactionExchangeFilter(hosts.getObject()).enlistBuilder(builder);
     }
   }
 }

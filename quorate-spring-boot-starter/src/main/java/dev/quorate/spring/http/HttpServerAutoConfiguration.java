@@ -7,6 +7,7 @@ import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -33,11 +34,21 @@ public final class HttpServerAutoConfiguration {
     @Bean
     FilterRegistrationBean<Filter> quorateTransactionFilter(
         QuorateClient client, QuorateProperties properties) {
-      FilterRegistrationBean<Filter> registration =
-          new FilterRegistrationBean<>(
-              new TransactionFilter(client, properties.joinIncomingRequests()));
+      return registerFilter(
+          new TransactionFilter(client, properties.joinIncomingRequests()), FILTER_ORDER);
+    }
+
+    @Bean
+    FilterRegistrationBean<Filter> quorateJoinFilter(
+        @Value("${spring.security.filter.order:-100}") int securityFilterOrder) {
+      return registerFilter(
+          TransactionFilter::joinTransaction, Math.max(securityFilterOrder, FILTER_ORDER) + 1);
+    }
+
+    private static FilterRegistrationBean<Filter> registerFilter(Filter filter, int order) {
+      FilterRegistrationBean<Filter> registration = new FilterRegistrationBean<>(filter);
       registration.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC);
-      registration.setOrder(FILTER_ORDER);
+      registration.setOrder(order);
       return registration;
     }
   }

@@ -1,82 +1,74 @@
 package dev.quorate.spring.http;
 
-import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.transaction.ParticipantFailures;
+import dev.quorate.spring.remote.IncomingCall;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 
-/** Reports a participant's failure before anything can send the response to the caller. */
+/** Completes a participant's work before anything can send the response to the caller. */
 final class ParticipantResponse extends HttpServletResponseWrapper {
-  private final QuorateClient client;
-  private final TransactionContext context;
-  private volatile boolean isReported;
+  private final ServletRequest request;
+  private final IncomingCall call;
 
-  ParticipantResponse(
-      HttpServletResponse response, QuorateClient client, TransactionContext context) {
+  ParticipantResponse(ServletRequest request, HttpServletResponse response, IncomingCall call) {
     super(response);
-    this.client = client;
-    this.context = context;
+    this.request = request;
+    this.call = call;
   }
 
-  TransactionContext getContext() {
-    return context;
-  }
-
-  /** If the request has failed, tells the home group, and the caller through a header (R2). */
-  void reportFailure() {
-    if (!context.isRollbackOnly() && !RemoteCalls.isServerError(getStatus())) {
-      return;
+  void prepareResponse(int status) {
+    // The tasks of an asynchronous request produce its response.
+    if (!request.isAsyncStarted()) {
+      call.waitForPendingWork();
     }
-    setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
-    if (!isReported) {
-      isReported = true;
-      ParticipantFailures.abortTransaction(client, context);
+    if (call.prepareResponse(status)) {
+      setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
     }
   }
 
   @Override
   public ServletOutputStream getOutputStream() throws IOException {
-    reportFailure();
+    prepareResponse(getStatus());
     return super.getOutputStream();
   }
 
   @Override
   public PrintWriter getWriter() throws IOException {
-    reportFailure();
+    prepareResponse(getStatus());
     return super.getWriter();
   }
 
   @Override
   public void flushBuffer() throws IOException {
-    reportFailure();
+    prepareResponse(getStatus());
     super.flushBuffer();
   }
 
   @Override
   public void sendError(int status) throws IOException {
-    reportError();
+    prepareError(status);
     super.sendError(status);
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
-    reportError();
+    prepareError(status);
     super.sendError(status, message);
   }
 
   @Override
   public void sendRedirect(String location) throws IOException {
-    reportFailure();
+    prepareResponse(SC_FOUND);
     super.sendRedirect(location);
   }
 
   /** Filters, such as Spring Security's, turn their exceptions into sendError. */
-  private void reportError() {
-    context.markRollbackOnly();
-    reportFailure();
+  private void prepareError(int status) {
+    call.markRollbackOnly();
+    prepareResponse(status);
   }
 }

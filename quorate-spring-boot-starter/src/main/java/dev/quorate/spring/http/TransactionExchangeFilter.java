@@ -1,7 +1,8 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.TransactionContext;
-import java.util.concurrent.atomic.AtomicBoolean;
+import dev.quorate.spring.remote.ParticipantHosts;
+import dev.quorate.spring.remote.RemoteCall;
 import org.reactivestreams.Publisher;
 import org.springframework.web.reactive.function.client.ClientRequest;
 import org.springframework.web.reactive.function.client.ClientResponse;
@@ -25,12 +26,27 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
         TransactionExchangeFilter.class.getName(), TransactionExchangeFilter::captureTransaction);
   }
 
-  /** Adds a filter to {@code builder}, unless it has one. */
+  private final ParticipantHosts hosts;
+
+  /** Creates a filter that sends the transaction to every host. */
+  public TransactionExchangeFilter() {
+    this(ParticipantHosts.ALL);
+  }
+
+  TransactionExchangeFilter(ParticipantHosts hosts) {
+    this.hosts = hosts;
+  }
+
+  /** Adds a filter for every host to {@code builder}, unless it has one. */
   public static WebClient.Builder addTo(WebClient.Builder builder) {
+    return new TransactionExchangeFilter().enlistBuilder(builder);
+  }
+
+  WebClient.Builder enlistBuilder(WebClient.Builder builder) {
     return builder.filters(
         filters -> {
           if (filters.stream().noneMatch(TransactionExchangeFilter.class::isInstance)) {
-            filters.add(new TransactionExchangeFilter());
+            filters.add(this);
           }
         });
   }
@@ -38,40 +54,31 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   @Override
   public Mono<ClientResponse> filter(ClientRequest request, ExchangeFunction next) {
     return Mono.deferContextual(
-        view ->
-            view.<TransactionContext>getOrEmpty(TransactionContext.class)
-                .map(context -> exchangeInTransaction(request, next, context))
-                .orElseGet(() -> next.exchange(request)));
+        view -> {
+          RemoteCall call =
+              hosts.beginCall(
+                  view.<TransactionContext>getOrEmpty(TransactionContext.class).orElse(null),
+                  request.url().getRawAuthority());
+          return call == null ? next.exchange(request) : exchangeInTransaction(request, next, call);
+        });
   }
 
   private static Mono<ClientResponse> exchangeInTransaction(
-      ClientRequest request, ExchangeFunction next, TransactionContext context) {
-    AtomicBoolean isAnswered = new AtomicBoolean();
-    return next.exchange(
-            ClientRequest.from(request)
-                .headers(
-                    headers ->
-                        headers.set(
-                            TransactionContext.TRANSACTION_ID_HEADER, context.getHeaderValue()))
-                .build())
+      ClientRequest request, ExchangeFunction next, RemoteCall call) {
+    ClientRequest requestWithHeader =
+        ClientRequest.from(request)
+            .headers(
+                headers ->
+                    headers.set(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue()))
+            .build();
+    return Mono.defer(() -> next.exchange(requestWithHeader))
         .doOnNext(
-            response -> {
-              isAnswered.set(true);
-              RemoteCalls.recordResponse(
-                  context,
-                  response.statusCode().value(),
-                  response
-                      .headers()
-                      .asHttpHeaders()
-                      .getFirst(TransactionContext.ROLLBACK_ONLY_HEADER));
-            })
-        .doOnError(failure -> context.markRollbackOnly())
-        .doOnCancel(
-            () -> {
-              if (!isAnswered.get()) {
-                context.markRollbackOnly();
-              }
-            });
+            response ->
+                call.recordResponse(
+                    response.statusCode().value(),
+                    !response.headers().header(TransactionContext.ROLLBACK_ONLY_HEADER).isEmpty()))
+        .doOnTerminate(call::close)
+        .doOnCancel(call::close);
   }
 
   /** An inner subscription keeps its chain's transaction, whichever thread makes it. */

@@ -1,23 +1,27 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.context.TransactionScope;
+import dev.quorate.spring.remote.IncomingCall;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 
 /**
- * Runs each dispatch of a request in the transaction that its header names, or in none, and clears
- * the thread on every exit.
+ * Verifies a request's transaction header, reports its failure to the caller, and clears the thread
+ * on every exit. {@link #joinTransaction} is a second filter, which follows authentication.
  */
 final class TransactionFilter extends HttpFilter {
   private static final long serialVersionUID = 1;
-  private static final String CONTEXT_ATTRIBUTE = TransactionContext.class.getName();
+  private static final String CALL_ATTRIBUTE = IncomingCall.class.getName();
 
   private final transient QuorateClient client;
   private final boolean joinsRequests;
@@ -29,8 +33,21 @@ final class TransactionFilter extends HttpFilter {
 
   /** Marks the transaction of {@code request}, if it has one, before the response is written. */
   static void markRollbackOnly(ServletRequest request) {
-    if (request.getAttribute(CONTEXT_ATTRIBUTE) instanceof TransactionContext context) {
-      context.markRollbackOnly();
+    if (request.getAttribute(CALL_ATTRIBUTE) instanceof IncomingCall call) {
+      call.markRollbackOnly();
+    }
+  }
+
+  /** Runs the rest of {@code chain} in the transaction of {@code request}, if it has one. */
+  static void joinTransaction(ServletRequest request, ServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    if (request.getAttribute(CALL_ATTRIBUTE) instanceof IncomingCall call) {
+      boolean hasPrincipal = ((HttpServletRequest) request).getUserPrincipal() != null;
+      try (TransactionScope ignored = call.joinTransaction(hasPrincipal)) {
+        chain.doFilter(request, response);
+      }
+    } else {
+      chain.doFilter(request, response);
     }
   }
 
@@ -41,33 +58,40 @@ final class TransactionFilter extends HttpFilter {
     String header = request.getHeader(TransactionContext.TRANSACTION_ID_HEADER);
     if (joinsRequests && header != null && request.getDispatcherType() == DispatcherType.REQUEST) {
       try {
-        request.setAttribute(CONTEXT_ATTRIBUTE, TransactionContext.fromHeader(header));
-      } catch (IllegalArgumentException invalidHeader) {
-        response.sendError(
-            HttpServletResponse.SC_BAD_REQUEST,
-            TransactionContext.TRANSACTION_ID_HEADER + ": " + invalidHeader.getMessage());
+        request.setAttribute(CALL_ATTRIBUTE, new IncomingCall(client, header));
+      } catch (IllegalArgumentException malformedHeader) {
+        refuseHeader(response, HttpServletResponse.SC_BAD_REQUEST, malformedHeader);
+        return;
+      } catch (QuorateException forgedHeader) {
+        refuseHeader(response, HttpServletResponse.SC_FORBIDDEN, forgedHeader);
         return;
       }
     }
-    if (request.getAttribute(CONTEXT_ATTRIBUTE) instanceof TransactionContext context) {
-      dispatchInTransaction(request, new ParticipantResponse(response, client, context), chain);
-    } else {
-      try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+    try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+      if (request.getAttribute(CALL_ATTRIBUTE) instanceof IncomingCall call) {
+        dispatchCall(request, new ParticipantResponse(request, response, call), chain);
+      } else {
         chain.doFilter(request, response);
       }
     }
   }
 
-  private static void dispatchInTransaction(
+  private static void refuseHeader(HttpServletResponse response, int status, Exception cause)
+      throws IOException {
+    response.setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
+    response.sendError(
+        status, TransactionContext.TRANSACTION_ID_HEADER + ": " + cause.getMessage());
+  }
+
+  private static void dispatchCall(
       HttpServletRequest request, ParticipantResponse response, FilterChain chain)
       throws IOException, ServletException {
-    try (TransactionContext.Scope ignored = response.getContext().bind()) {
+    int status = HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
+    try {
       chain.doFilter(request, response);
-    } catch (IOException | ServletException | RuntimeException | Error failure) {
-      response.getContext().markRollbackOnly();
-      throw failure;
+      status = response.getStatus();
     } finally {
-      response.reportFailure();
+      response.prepareResponse(status);
     }
   }
 }

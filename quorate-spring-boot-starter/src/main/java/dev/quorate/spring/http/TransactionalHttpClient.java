@@ -1,6 +1,8 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.remote.ParticipantHosts;
+import dev.quorate.spring.remote.RemoteCall;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.Authenticator;
@@ -27,29 +29,34 @@ import org.springframework.util.ReflectionUtils;
 @SuppressWarnings("MissingOverride") // Java 21 added the lifecycle methods.
 public final class TransactionalHttpClient extends HttpClient {
   private final HttpClient delegate;
+  private final ParticipantHosts hosts;
 
-  private TransactionalHttpClient(HttpClient delegate) {
+  private TransactionalHttpClient(HttpClient delegate, ParticipantHosts hosts) {
     this.delegate = delegate;
+    this.hosts = hosts;
   }
 
-  /** Returns a client that sends through {@code client}. Beans are wrapped automatically. */
+  /** Returns a client that sends the transaction to every host. Beans are wrapped automatically. */
   public static HttpClient wrap(HttpClient client) {
-    return client instanceof TransactionalHttpClient ? client : new TransactionalHttpClient(client);
+    return wrap(client, ParticipantHosts.ALL);
+  }
+
+  static HttpClient wrap(HttpClient client, ParticipantHosts hosts) {
+    return client instanceof TransactionalHttpClient
+        ? client
+        : new TransactionalHttpClient(client, hosts);
   }
 
   @Override
   public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler)
       throws IOException, InterruptedException {
-    TransactionContext context = TransactionContext.getCurrent();
-    if (context == null) {
-      return delegate.send(request, handler);
-    }
-    HttpResponse<T> response = null;
-    try {
-      response = delegate.send(addHeader(request, context), handler);
+    try (RemoteCall call = beginCall(request)) {
+      if (call == null) {
+        return delegate.send(request, handler);
+      }
+      HttpResponse<T> response = delegate.send(addHeader(request, call), handler);
+      recordResponse(call, response);
       return response;
-    } finally {
-      recordResult(context, response);
     }
   }
 
@@ -62,17 +69,12 @@ public final class TransactionalHttpClient extends HttpClient {
   @Override
   public <T> CompletableFuture<HttpResponse<T>> sendAsync(
       HttpRequest request, BodyHandler<T> handler, @Nullable PushPromiseHandler<T> pushHandler) {
-    TransactionContext context = TransactionContext.getCurrent();
-    if (context == null) {
-      return delegate.sendAsync(request, handler, pushHandler);
-    }
-    CompletableFuture<HttpResponse<T>> result =
-        delegate
-            .sendAsync(addHeader(request, context), handler, pushHandler)
-            .whenComplete((response, failure) -> recordResult(context, response));
-    // The caller can fail the result itself, through cancel or orTimeout.
-    var unused = result.whenComplete((response, failure) -> recordResult(context, response));
-    return result;
+    RemoteCall call = beginCall(request);
+    return call == null
+        ? delegate.sendAsync(request, handler, pushHandler)
+        : call.sendAsync(
+            () -> delegate.sendAsync(addHeader(request, call), handler, pushHandler),
+            TransactionalHttpClient::recordResponse);
   }
 
   @Override
@@ -146,20 +148,19 @@ public final class TransactionalHttpClient extends HttpClient {
     return method == null ? null : ReflectionUtils.invokeMethod(method, delegate, arguments);
   }
 
-  private static HttpRequest addHeader(HttpRequest request, TransactionContext context) {
+  private @Nullable RemoteCall beginCall(HttpRequest request) {
+    return hosts.beginCall(TransactionContext.getCurrent(), request.uri().getRawAuthority());
+  }
+
+  private static HttpRequest addHeader(HttpRequest request, RemoteCall call) {
     return HttpRequest.newBuilder(request, (name, value) -> true)
-        .setHeader(TransactionContext.TRANSACTION_ID_HEADER, context.getHeaderValue())
+        .setHeader(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue())
         .build();
   }
 
-  private static void recordResult(TransactionContext context, @Nullable HttpResponse<?> response) {
-    if (response == null) {
-      context.markRollbackOnly();
-    } else {
-      RemoteCalls.recordResponse(
-          context,
-          response.statusCode(),
-          response.headers().firstValue(TransactionContext.ROLLBACK_ONLY_HEADER).orElse(null));
-    }
+  private static void recordResponse(RemoteCall call, HttpResponse<?> response) {
+    call.recordResponse(
+        response.statusCode(),
+        response.headers().firstValue(TransactionContext.ROLLBACK_ONLY_HEADER).isPresent());
   }
 }

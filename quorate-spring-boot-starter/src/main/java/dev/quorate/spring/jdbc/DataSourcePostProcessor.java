@@ -127,6 +127,15 @@ public final class DataSourcePostProcessor
           "Data source bean '%s' routes to several databases; declare each target as a bean"
               .formatted(beanName));
     }
+    if (settings.strict() == null) {
+      throw new IllegalArgumentException(
+          "Set %s.strict to true if this service writes resource %s only in global transactions, or to false if it also makes local writes. See the upgrade steps in CHANGELOG.md"
+              .formatted(
+                  properties.dataSources().containsKey(beanName)
+                      ? "quorate.data-sources." + beanName
+                      : "quorate.data-source",
+                  resourceName));
+    }
     ManagedDataSource source =
         new ManagedDataSource(
             pool,

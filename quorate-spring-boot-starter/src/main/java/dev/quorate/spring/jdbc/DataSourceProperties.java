@@ -12,15 +12,17 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * The settings of one data source bean; {@link DataSourceOptions.Builder} describes most of them.
  *
  * @param enabled false leaves the bean unwrapped, so that its writes are never undone
+ * @param strict whether writes outside global transactions are refused; it has no default
  */
 public record DataSourceProperties(
     @DefaultValue("true") boolean enabled,
     @Nullable String resourceName,
     @DefaultValue List<ReservableColumn> reservableColumns,
+    @DefaultValue List<VersionColumn> versionColumns,
     @DefaultValue List<String> excludedTables,
     @DefaultValue List<String> tablesWithSafeTriggers,
     @DefaultValue List<String> safeFunctions,
-    boolean strict,
+    @Nullable Boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
     @Nullable Duration lockWaitTimeout,
@@ -38,14 +40,24 @@ public record DataSourceProperties(
     }
   }
 
+  /** A column for optimistic locking that Hibernate does not map. */
+  public record VersionColumn(String table, String column) {
+    public VersionColumn {
+      if (table == null || column == null) {
+        throw new IllegalArgumentException("A version column needs both table and column");
+      }
+    }
+  }
+
   DataSourceOptions createOptions() {
     DataSourceOptions.Builder builder = DataSourceOptions.builder();
     reservableColumns.forEach(
         column -> builder.addReservableColumn(column.table, column.column, column.lowerBound));
+    versionColumns.forEach(version -> builder.addVersionColumn(version.table, version.column));
     excludedTables.forEach(builder::excludeTable);
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
     safeFunctions.forEach(builder::declareFunctionSafe);
-    if (strict) {
+    if (Boolean.TRUE.equals(strict)) {
       builder.enableStrictMode();
     }
     if (!checkDurability) {

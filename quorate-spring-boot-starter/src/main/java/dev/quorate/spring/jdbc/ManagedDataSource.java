@@ -10,7 +10,7 @@ import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
-import dev.quorate.spring.transaction.Invocation;
+import dev.quorate.spring.context.Invocation;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -3,7 +3,6 @@ package dev.quorate.spring.transaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.spring.GlobalTransactional;
 import java.lang.reflect.Method;
-import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
@@ -18,14 +17,17 @@ import org.springframework.util.function.SingletonSupplier;
 public final class GlobalTransactionAdvisor extends StaticMethodMatcherPointcutAdvisor {
   private static final long serialVersionUID = 1;
 
-  /** Outside {@code @Transactional}, whose local commit must precede the global one. */
-  public static final int ORDER = Ordered.LOWEST_PRECEDENCE - 100;
+  /**
+   * Outside {@code @Transactional}, whose local commit must precede the global one, and inside
+   * retry advice. Spring Retry has the same order, and comes first because it is registered first.
+   */
+  public static final int ORDER = Ordered.LOWEST_PRECEDENCE - 1;
 
   /** The arguments are suppliers because advisors are created before ordinary beans. */
-  public GlobalTransactionAdvisor(Supplier<QuorateClient> client, Supplier<Duration> timeout) {
+  public GlobalTransactionAdvisor(Supplier<QuorateClient> client, Supplier<Initiator> initiator) {
     super(
         new GlobalTransactionInterceptor(
-            SingletonSupplier.of(client), SingletonSupplier.of(timeout)));
+            SingletonSupplier.of(client), SingletonSupplier.of(initiator)));
     setOrder(ORDER);
     setClassFilter(type -> AnnotationUtils.isCandidateClass(type, GlobalTransactional.class));
   }

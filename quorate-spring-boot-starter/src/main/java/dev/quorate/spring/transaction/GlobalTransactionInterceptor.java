@@ -2,34 +2,31 @@ package dev.quorate.spring.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.GlobalTransactional;
-import java.time.Duration;
+import dev.quorate.spring.context.ParticipantFailures;
+import dev.quorate.spring.context.TransactionScope;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.core.MethodClassKey;
-import org.springframework.core.ReactiveAdapterRegistry;
-import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Begins, joins or hides a global transaction around a method call. */
 final class GlobalTransactionInterceptor implements MethodInterceptor {
   private final Supplier<QuorateClient> client;
-  private final Supplier<Duration> defaultTimeout;
+  private final Supplier<Initiator> initiator;
   private final Map<MethodClassKey, GlobalTransactional> annotations = new ConcurrentHashMap<>();
 
-  GlobalTransactionInterceptor(Supplier<QuorateClient> client, Supplier<Duration> defaultTimeout) {
+  GlobalTransactionInterceptor(Supplier<QuorateClient> client, Supplier<Initiator> initiator) {
     this.client = client;
-    this.defaultTimeout = defaultTimeout;
+    this.initiator = initiator;
   }
 
   @Override
@@ -42,7 +39,8 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
       case NOT_SUPPORTED -> runOutside(call);
       case MANDATORY -> {
         if (current == null) {
-          throw createRefusal(call, "needs a global transaction, and its caller has none");
+          throw MethodResults.createRefusal(
+              call, "needs a global transaction, and its caller has none");
         }
         yield runInCurrent(call, current);
       }
@@ -60,22 +58,12 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   private @Nullable Object runInNew(MethodInvocation call, GlobalTransactional annotation)
       throws Throwable {
     if (TransactionSynchronizationManager.isActualTransactionActive()) {
-      throw createRefusal(
+      throw MethodResults.createRefusal(
           call,
           "cannot begin a global transaction inside a local one, which would commit after the"
               + " global decision. Put @GlobalTransactional on the outermost @Transactional method");
     }
-    Duration timeout =
-        annotation.timeoutMs() == 0
-            ? defaultTimeout.get()
-            : Duration.ofMillis(annotation.timeoutMs());
-    try (GlobalTransaction transaction = client.get().begin(timeout)) {
-      Object result = call.proceed();
-      if (!isFailedResult(call, result)) {
-        transaction.commit();
-      }
-      return result;
-    }
+    return initiator.get().runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs());
   }
 
   private @Nullable Object runInCurrent(MethodInvocation call, TransactionContext context)
@@ -83,7 +71,7 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
     boolean isFailed = true;
     try {
       Object result = call.proceed();
-      isFailed = isFailedResult(call, result);
+      isFailed = MethodResults.isFailedResult(call, result);
       return result;
     } finally {
       if (isFailed) {
@@ -93,38 +81,8 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   }
 
   private static @Nullable Object runOutside(MethodInvocation call) throws Throwable {
-    try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+    try (TransactionScope ignored = TransactionScope.suspendContext()) {
       return call.proceed();
     }
-  }
-
-  /** Accepts a completed future, which an {@code @Async} method returns, but no pending work. */
-  private static boolean isFailedResult(MethodInvocation call, @Nullable Object result)
-      throws InterruptedException {
-    if (result instanceof Future<?> future && future.isDone()) {
-      try {
-        future.get();
-        return false;
-      } catch (ExecutionException failure) {
-        return true;
-      }
-    }
-    if (result instanceof Future
-        || (result != null
-            && ReactiveAdapterRegistry.getSharedInstance().getAdapter(result.getClass()) != null)) {
-      throw createRefusal(
-          call, "returned an unfinished " + result.getClass().getName() + "; wait for it first");
-    }
-    return false;
-  }
-
-  private static IllegalTransactionStateException createRefusal(
-      MethodInvocation call, String problem) {
-    return new IllegalTransactionStateException(
-        "@GlobalTransactional method %s.%s %s"
-            .formatted(
-                call.getMethod().getDeclaringClass().getName(),
-                call.getMethod().getName(),
-                problem));
   }
 }

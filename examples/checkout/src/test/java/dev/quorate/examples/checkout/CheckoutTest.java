@@ -46,10 +46,14 @@ class CheckoutTest {
       HttpResponse<String> committed = sendRequest("POST", orderUrl + 2);
       HttpResponse<String> unpaid = sendRequest("POST", orderUrl + 2);
       HttpResponse<String> outOfStock = sendRequest("POST", orderUrl + 11);
+      HttpResponse<String> withoutTransaction =
+          sendRequest("POST", walletUrl + "/wallets/ada/debits?amount=1");
 
       assertThat(committed.statusCode()).as(order.readLog()).isEqualTo(200);
       assertThat(unpaid.body()).startsWith("Rolled back: 402");
       assertThat(outOfStock.body()).startsWith("Rolled back: 409").contains("Out of stock");
+      assertThat(withoutTransaction.statusCode()).isEqualTo(500);
+      wallet.waitForLog("(needs a global transaction)");
       await()
           .atMost(TIMEOUT)
           .untilAsserted(

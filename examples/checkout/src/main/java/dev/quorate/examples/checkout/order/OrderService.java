@@ -7,7 +7,7 @@ import org.springframework.web.client.RestClient;
 /** The initiator of checkouts. */
 @SpringBootApplication
 public class OrderService {
-  /** As a bean, it carries the transaction id to the services that it calls. */
+  /** As a bean, it carries the transaction to {@code quorate.participant-hosts}. */
   @Bean
   RestClient restClient() {
     return RestClient.create();

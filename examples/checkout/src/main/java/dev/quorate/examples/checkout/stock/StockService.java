@@ -1,5 +1,7 @@
 package dev.quorate.examples.checkout.stock;
 
+import dev.quorate.spring.GlobalTransactional;
+import dev.quorate.spring.GlobalTransactional.Propagation;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.dao.DataIntegrityViolationException;
 import org.springframework.http.HttpStatus;
@@ -24,7 +26,8 @@ public class StockService {
   }
 
   @PostMapping("/stock/{product}/debits")
-  void debitStock(@PathVariable String product, @RequestParam int quantity) {
+  @GlobalTransactional(propagation = Propagation.MANDATORY)
+  public void debitStock(@PathVariable String product, @RequestParam int quantity) {
     String sql = "UPDATE stock SET quantity = quantity - ? WHERE product = ?";
     if (quantity < 1 || database.update(sql, quantity, product) == 0) {
       throw new ResponseStatusException(HttpStatus.BAD_REQUEST, "Invalid product or quantity");

@@ -1,5 +1,7 @@
 package dev.quorate.examples.checkout.wallet;
 
+import dev.quorate.spring.GlobalTransactional;
+import dev.quorate.spring.GlobalTransactional.Propagation;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.http.HttpStatus;
 import org.springframework.jdbc.core.JdbcTemplate;
@@ -11,7 +13,7 @@ import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.server.ResponseStatusException;
 
-/** A participant with an ordinary local transaction, and no Quorate code. */
+/** A participant with an ordinary local transaction. */
 @SpringBootApplication
 @RestController
 public class WalletService {
@@ -22,6 +24,7 @@ public class WalletService {
   }
 
   @PostMapping("/wallets/{customer}/debits")
+  @GlobalTransactional(propagation = Propagation.MANDATORY)
   @Transactional
   public void debitWallet(@PathVariable String customer, @RequestParam long amount) {
     String sql = "UPDATE wallet SET balance = balance - ? WHERE customer = ? AND balance >= ?";

@@ -1,4 +1,4 @@
-package dev.quorate.spring.transaction;
+package dev.quorate.spring.context;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
@@ -15,13 +15,15 @@ public final class ParticipantFailures {
   /**
    * Marks {@code context} rollback-only and waits for its home group to log the rollback, so that a
    * caller that ignores the failure cannot commit first. If the home group does not answer, only
-   * the flag remains.
+   * the flag remains, and the result is false.
    */
-  public static void abortTransaction(QuorateClient client, TransactionContext context) {
+  public static boolean abortTransaction(QuorateClient client, TransactionContext context) {
     try {
       client.abortTransaction(context);
+      return true;
     } catch (QuorateException failure) {
       LOGGER.warn("The rollback of transaction {} failed: {}", context, failure.getMessage());
+      return false;
     }
   }
 }

@@ -1,4 +1,4 @@
-package dev.quorate.spring.transaction;
+package dev.quorate.spring.context;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,0 +1,46 @@
+package dev.quorate.spring.executor;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.context.PendingWork;
+import dev.quorate.spring.context.TransactionScope;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A task that belongs to the global transaction of the thread that creates it, or to none. */
+final class PropagatedTask implements Runnable {
+  private final @Nullable TransactionContext context = TransactionContext.getCurrent();
+  private final @Nullable PendingWork work =
+      context == null ? null : PendingWork.beginWork(context);
+  private final Runnable delegate;
+
+  PropagatedTask(Runnable delegate) {
+    this.delegate = delegate;
+  }
+
+  void submitTo(Executor executor) {
+    try {
+      executor.execute(this);
+    } catch (RuntimeException rejection) {
+      recordRejection();
+      throw rejection;
+    }
+  }
+
+  /** Stops the transaction from waiting for this task. */
+  void recordRejection() {
+    if (work != null) {
+      work.endWork();
+    }
+  }
+
+  @Override
+  public void run() {
+    try (TransactionScope ignored = TransactionScope.bindContext(context)) {
+      if (work == null) {
+        delegate.run();
+      } else {
+        work.runTask(delegate);
+      }
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.quorate.spring.grpc;
+
+import dev.quorate.client.TransactionContext;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.net.HttpURLConnection;
+
+/** Maps gRPC to the headers and statuses in which the failure rules are defined. */
+final class GrpcProtocol {
+  static final Metadata.Key<String> TRANSACTION_KEY =
+      Metadata.Key.of(TransactionContext.TRANSACTION_ID_HEADER, Metadata.ASCII_STRING_MARSHALLER);
+  static final Metadata.Key<String> ROLLBACK_ONLY_KEY =
+      Metadata.Key.of(TransactionContext.ROLLBACK_ONLY_HEADER, Metadata.ASCII_STRING_MARSHALLER);
+
+  private GrpcProtocol() {}
+
+  /** A code that the gRPC library can generate by itself may mean that there was no response. */
+  static int convertToHttpStatus(Status status) {
+    return switch (status.getCode()) {
+      case OK -> HttpURLConnection.HTTP_OK;
+      case INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS, FAILED_PRECONDITION, OUT_OF_RANGE ->
+          HttpURLConnection.HTTP_BAD_REQUEST;
+      default -> HttpURLConnection.HTTP_INTERNAL_ERROR;
+    };
+  }
+}

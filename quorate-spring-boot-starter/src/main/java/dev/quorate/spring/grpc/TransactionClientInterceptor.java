@@ -1,0 +1,112 @@
+package dev.quorate.spring.grpc;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.context.TransactionScope;
+import dev.quorate.spring.remote.ParticipantHosts;
+import dev.quorate.spring.remote.RemoteCall;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Propagates the calling thread's global transaction through a gRPC channel. */
+public final class TransactionClientInterceptor implements ClientInterceptor {
+  /** A stub and its channel can both have an interceptor. */
+  private static final CallOptions.Key<Boolean> IS_INTERCEPTED =
+      CallOptions.Key.createWithDefault(TransactionClientInterceptor.class.getName(), false);
+
+  private final ParticipantHosts hosts;
+
+  /** Creates an interceptor that sends the transaction to every host. */
+  public TransactionClientInterceptor() {
+    this(ParticipantHosts.ALL);
+  }
+
+  TransactionClientInterceptor(ParticipantHosts hosts) {
+    this.hosts = hosts;
+  }
+
+  @Override
+  public <RequestT, ResponseT> ClientCall<RequestT, ResponseT> interceptCall(
+      MethodDescriptor<RequestT, ResponseT> method, CallOptions options, Channel next) {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context == null
+        || options.getOption(IS_INTERCEPTED)
+        || !hosts.isParticipant(context, next.authority())) {
+      return next.newCall(method, options);
+    }
+    return new SimpleForwardingClientCall<>(
+        next.newCall(method, options.withOption(IS_INTERCEPTED, true))) {
+      @Override
+      public void start(Listener<ResponseT> listener, Metadata headers) {
+        RemoteCall call = new RemoteCall(context);
+        headers.put(GrpcProtocol.TRANSACTION_KEY, call.getHeaderValue());
+        super.start(
+            new ResponseListener<>(
+                listener, context, call, method.getType().serverSendsOneMessage()),
+            headers);
+      }
+    };
+  }
+
+  /**
+   * Delivers a single response together with its status, which carries the participant's failure.
+   * The callbacks run in the transaction, so that a call that they make belongs to it.
+   */
+  private static final class ResponseListener<T> extends SimpleForwardingClientCallListener<T> {
+    private final TransactionContext context;
+    private final RemoteCall call;
+    private final boolean isSingleResponse;
+    private final List<T> undeliveredMessages = new ArrayList<>(1);
+
+    ResponseListener(
+        ClientCall.Listener<T> delegate,
+        TransactionContext context,
+        RemoteCall call,
+        boolean isSingleResponse) {
+      super(delegate);
+      this.context = context;
+      this.call = call;
+      this.isSingleResponse = isSingleResponse;
+    }
+
+    @Override
+    public void onMessage(T message) {
+      if (isSingleResponse) {
+        undeliveredMessages.add(message);
+      } else {
+        try (TransactionScope ignored = TransactionScope.bindContext(context)) {
+          super.onMessage(message);
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      call.recordResponse(
+          GrpcProtocol.convertToHttpStatus(status),
+          trailers.containsKey(GrpcProtocol.ROLLBACK_ONLY_KEY));
+      try (TransactionScope ignored = TransactionScope.bindContext(context)) {
+        super.onClose(deliverMessages(status), trailers);
+      }
+    }
+
+    /** Returns the final status: gRPC cancels a call whose listener throws. */
+    private Status deliverMessages(Status status) {
+      try {
+        undeliveredMessages.forEach(super::onMessage);
+        return status;
+      } catch (RuntimeException failure) {
+        context.markRollbackOnly();
+        return Status.CANCELLED.withCause(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.quorate.spring.transaction;
+
+import static org.springframework.transaction.support.TransactionSynchronization.STATUS_COMMITTED;
+import static org.springframework.transaction.support.TransactionSynchronization.STATUS_ROLLED_BACK;
+import static org.springframework.transaction.support.TransactionSynchronization.STATUS_UNKNOWN;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.spring.context.PendingWork;
+import dev.quorate.spring.context.TransactionScope;
+import dev.quorate.spring.local.OutcomeCallbacks;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.ProxyMethodInvocation;
+
+/** Runs a method call in a global transaction that it begins and decides. */
+public final class Initiator {
+  /** Retry advice repeats clones of one invocation, and the clones share their attributes. */
+  private static final String ATTEMPT_ATTRIBUTE = Attempt.class.getName();
+
+  private final QuorateClient client;
+  private final OutcomeCallbacks callbacks;
+  private final Duration defaultTimeout;
+
+  public Initiator(QuorateClient client, OutcomeCallbacks callbacks, Duration defaultTimeout) {
+    this.client = client;
+    this.callbacks = callbacks;
+    this.defaultTimeout = defaultTimeout;
+  }
+
+  /**
+   * A retry after an unknown outcome repeats the commit request, and runs the method again only if
+   * that transaction rolled back.
+   *
+   * @param timeoutMs 0 for the default timeout
+   */
+  @Nullable Object runTransaction(ProxyMethodInvocation call, long timeoutMs) throws Throwable {
+    if (call.getUserAttribute(ATTEMPT_ATTRIBUTE) instanceof Attempt previous
+        && previous.status == STATUS_UNKNOWN
+        && previous.repeatCommit()) {
+      return previous.result;
+    }
+    Attempt attempt =
+        new Attempt(client.begin(timeoutMs == 0 ? defaultTimeout : Duration.ofMillis(timeoutMs)));
+    call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
+    callbacks.registerInitiator(attempt.transaction.getId());
+    try {
+      attempt.runMethod(call);
+      return attempt.result;
+    } finally {
+      if (attempt.status != STATUS_COMMITTED) {
+        PersistenceContexts.clearEntityManagers();
+      }
+      callbacks.completeTransaction(attempt.transaction.getId(), attempt.status);
+    }
+  }
+
+  /** One execution of the method, and its transaction. */
+  private static final class Attempt {
+    final GlobalTransaction transaction;
+    @Nullable Object result;
+
+    /** Only the initiator can commit, so the outcome is certain until it asks to. */
+    int status = STATUS_ROLLED_BACK;
+
+    Attempt(GlobalTransaction transaction) {
+      this.transaction = transaction;
+    }
+
+    void runMethod(ProxyMethodInvocation call) throws Throwable {
+      try (transaction;
+          TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
+        result = call.proceed();
+        if (!MethodResults.isFailedResult(call, result)) {
+          PendingWork.waitUntilFinished(transaction.getContext());
+          commit();
+        }
+      }
+    }
+
+    /** Returns whether the transaction committed. */
+    boolean repeatCommit() {
+      try {
+        commit();
+        return true;
+      } catch (TransactionRolledBackException rollback) {
+        return false;
+      }
+    }
+
+    private void commit() {
+      status = STATUS_UNKNOWN;
+      try {
+        transaction.commit();
+        status = STATUS_COMMITTED;
+      } catch (TransactionRolledBackException rollback) {
+        status = STATUS_ROLLED_BACK;
+        throw rollback;
+      }
+    }
+  }
+}

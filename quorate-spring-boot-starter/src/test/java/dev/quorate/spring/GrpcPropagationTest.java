@@ -1,0 +1,267 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.insertEntry;
+import static dev.quorate.spring.Applications.readSettledEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.StringValue;
+import dev.quorate.client.TransactionContext;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.AbstractStub;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.boot.SpringBootVersion;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.grpc.client.GrpcChannelFactory;
+import org.springframework.grpc.server.exception.GrpcExceptionHandler;
+import org.springframework.grpc.server.lifecycle.GrpcServerLifecycle;
+
+class GrpcPropagationTest {
+  private static final MethodDescriptor.Marshaller<StringValue> MARSHALLER =
+      ProtoUtils.marshaller(StringValue.getDefaultInstance());
+  private static final MethodDescriptor<StringValue, StringValue> METHOD =
+      MethodDescriptor.newBuilder(MARSHALLER, MARSHALLER)
+          .setType(MethodDescriptor.MethodType.UNARY)
+          .setFullMethodName("Entries/RunCommand")
+          .build();
+
+  private static ConfigurableApplicationContext participant;
+  private static ConfigurableApplicationContext caller;
+  private static Transactions transactions;
+  private static DataSource database;
+  private static String address;
+  private static ManagedChannel plainChannel;
+
+  @EnableAutoConfiguration
+  static class Participant {
+    @Bean
+    BindableService entryService(@Qualifier("applicationTaskExecutor") Executor executor) {
+      return () ->
+          ServerServiceDefinition.builder("Entries")
+              .addMethod(
+                  METHOD,
+                  ServerCalls.asyncUnaryCall(
+                      (request, response) -> runCommand(request.getValue(), response, executor)))
+              .build();
+    }
+
+    /** The status NOT_FOUND hides the failure from the caller. */
+    @Bean
+    GrpcExceptionHandler exceptionHandler() {
+      return failure ->
+          failure instanceof UnsupportedOperationException ? Status.NOT_FOUND.asException() : null;
+    }
+
+    private static void runCommand(
+        String command, StreamObserver<StringValue> response, Executor executor) {
+      String[] words = command.split(" ", 2);
+      switch (words[0]) {
+        case "insert" -> insertEntry(database, words[1]);
+        case "insert-later" ->
+            executor.execute(() -> Applications.insertEntryAfterDelay(database, words[1]));
+        case "async" -> {
+          executor.execute(() -> runCommand(words[1], response, executor));
+          return;
+        }
+        case "return" -> {
+          response.onError(Status.Code.valueOf(words[1]).toStatus().asException());
+          return;
+        }
+        case "throw-handled" -> throw new UnsupportedOperationException("Intended failure");
+        default -> throw new IllegalStateException("Intended failure");
+      }
+      response.onNext(StringValue.of(String.valueOf(TransactionContext.getCurrent())));
+      response.onCompleted();
+    }
+  }
+
+  static final class EntryStub extends AbstractStub<EntryStub> {
+    EntryStub(Channel channel) {
+      super(channel);
+    }
+
+    @Override
+    protected EntryStub build(Channel channel, CallOptions options) {
+      return new EntryStub(channel);
+    }
+  }
+
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Caller {
+    @Bean
+    ManagedChannel channel() {
+      return createChannel();
+    }
+
+    @Bean
+    EntryStub stub() {
+      return new EntryStub(plainChannel);
+    }
+  }
+
+  @BeforeAll
+  static void startServices(@TempDir Path directory) {
+    participant =
+        Applications.startWithEntryTable(
+            Participant.class,
+            directory,
+            "grpc-participant",
+            "spring.grpc.server.enabled=true",
+            "spring.grpc.server.port=0",
+            "spring.grpc.server."
+                + (SpringBootVersion.getVersion().startsWith("3.") ? "host" : "address")
+                + "=127.0.0.1");
+    address = "127.0.0.1:" + participant.getBean(GrpcServerLifecycle.class).getPort();
+    plainChannel = createChannel();
+    caller =
+        Applications.startWithEntryTable(
+            Caller.class, directory, "grpc-caller", "quorate.participant-hosts=" + address);
+    transactions = caller.getBean(Transactions.class);
+    database = participant.getBean(DataSource.class);
+  }
+
+  @AfterAll
+  static void stopServices() {
+    caller.close();
+    plainChannel.shutdownNow();
+    participant.close();
+  }
+
+  static Stream<Named<Channel>> listChannels() {
+    return Stream.of(
+        Named.of("Spring gRPC", caller.getBean(GrpcChannelFactory.class).createChannel(address)),
+        Named.of("channel bean", caller.getBean(ManagedChannel.class)),
+        Named.of("stub bean", caller.getBean(EntryStub.class).getChannel()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChannels")
+  void remoteWriteFollowsTheOutcome(Channel channel) throws Exception {
+    String committed = "committed-" + System.identityHashCode(channel);
+
+    transactions.runGlobal(() -> sendCommand(channel, "async insert " + committed));
+    transactions.runAndRollBack(
+        () -> {
+          sendCommand(channel, "insert undone");
+          sendCommand(channel, "async insert undone-async");
+        });
+
+    assertThat(readSettledEntries(database))
+        .contains(committed)
+        .doesNotContain("undone", "undone-async");
+    assertThat(sendCommand(channel, "insert local-" + committed)).isEqualTo("null");
+  }
+
+  @Test
+  void commitWaitsForUnawaitedCallAndItsTask() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          var unused =
+              ClientCalls.futureUnaryCall(
+                  caller.getBean(Channel.class).newCall(METHOD, CallOptions.DEFAULT),
+                  StringValue.of("insert-later unawaited"));
+        });
+
+    assertThat(readSettledEntries(database)).contains("unawaited");
+  }
+
+  @Test
+  void swallowedDeadlineRollsBack() {
+    CallOptions expiredOptions = CallOptions.DEFAULT.withDeadlineAfter(-1, TimeUnit.SECONDS);
+
+    transactions.assertRollback(
+        () ->
+            assertThatThrownBy(
+                    () ->
+                        ClientCalls.blockingUnaryCall(
+                            caller.getBean(Channel.class),
+                            METHOD,
+                            expiredOptions,
+                            StringValue.of("insert late")))
+                .hasMessageStartingWith("DEADLINE_EXCEEDED"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"throw", "throw-handled", "return INTERNAL", "async return UNAVAILABLE"})
+  void failureRollsBackEvenIfTheCallerIgnoresTheStatus(String command) {
+    transactions.assertRollback(
+        () -> sendFailingCommand(TransactionContext.getCurrent().getHeaderValue(), command));
+  }
+
+  @Test
+  void applicationStatusWithoutExceptionCommits() throws Exception {
+    transactions.runGlobal(
+        () ->
+            assertThatThrownBy(() -> sendCommand(caller.getBean(Channel.class), "return NOT_FOUND"))
+                .hasMessageStartingWith("NOT_FOUND"));
+  }
+
+  @Test
+  void unauthenticatedCallDoesNotRollBack() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          TransactionContext context = TransactionContext.getCurrent();
+          sendFailingCommand(context.getHeaderValue(), "return UNAUTHENTICATED");
+          sendFailingCommand(
+              TransactionContext.forTransaction(context.getTransactionId()).getHeaderValue(),
+              "insert unsigned");
+        });
+
+    assertThat(readSettledEntries(database)).doesNotContain("unsigned");
+  }
+
+  private static ManagedChannel createChannel() {
+    return ManagedChannelBuilder.forTarget(address).usePlaintext().build();
+  }
+
+  private static void sendFailingCommand(String transactionHeader, String command) {
+    Metadata headers = new Metadata();
+    headers.put(
+        Metadata.Key.of(TransactionContext.TRANSACTION_ID_HEADER, Metadata.ASCII_STRING_MARSHALLER),
+        transactionHeader);
+    Channel channel =
+        ClientInterceptors.intercept(
+            plainChannel, MetadataUtils.newAttachHeadersInterceptor(headers));
+
+    assertThatThrownBy(() -> sendCommand(channel, command))
+        .isInstanceOf(StatusRuntimeException.class);
+  }
+
+  private static String sendCommand(Channel channel, String command) {
+    return ClientCalls.blockingUnaryCall(
+            channel, METHOD, CallOptions.DEFAULT, StringValue.of(command))
+        .getValue();
+  }
+}

@@ -1,0 +1,355 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.insertEntry;
+import static dev.quorate.spring.Applications.readSettledEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.springframework.transaction.interceptor.TransactionAspectSupport.currentTransactionStatus;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.registerSynchronization;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.testdatabases.DatabaseProduct;
+import jakarta.persistence.Entity;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.Id;
+import jakarta.persistence.PostPersist;
+import jakarta.persistence.Transient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.orm.jpa.JpaTransactionManager;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.EnableAsync;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.event.TransactionPhase;
+import org.springframework.transaction.event.TransactionalEventListener;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** JPA's local transactions and their callbacks inside a global transaction. */
+class LocalTransactionTest {
+  private static final List<String> CALLS = new CopyOnWriteArrayList<>();
+
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static Orders orders;
+  private static DataSource database;
+
+  @EnableAutoConfiguration
+  @EnableAsync
+  @Import({Transactions.class, Orders.class})
+  static class Service {
+    @Bean
+    PersistenceManagedTypes managedTypes() {
+      return PersistenceManagedTypes.of(Purchase.class.getName());
+    }
+  }
+
+  @Entity(name = "entry")
+  public static class Purchase {
+    @Id String name;
+    @Transient Runnable insertCallback = () -> {};
+
+    @PostPersist
+    void runInsertCallback() {
+      insertCallback.run();
+    }
+  }
+
+  record OrderPlaced(String name) {}
+
+  static class Orders {
+    @Autowired private EntityManager entities;
+
+    @Transactional
+    public Purchase savePurchase(String name) {
+      Purchase purchase = new Purchase();
+      purchase.name = name;
+      entities.persist(purchase);
+      return purchase;
+    }
+
+    @Transactional
+    public void saveAndThrow(String name) {
+      savePurchase(name);
+      throw new IllegalStateException("Intended failure");
+    }
+
+    @Transactional(readOnly = true)
+    public void readAndThrow() {
+      entities.find(Purchase.class, "absent");
+      throw new IllegalStateException("Intended failure");
+    }
+
+    @Transactional(propagation = Propagation.REQUIRES_NEW)
+    public void runSeparately(Runnable work) {
+      work.run();
+    }
+
+    @TransactionalEventListener
+    public void sendConfirmation(OrderPlaced event) {
+      recordCall("confirm " + event.name());
+    }
+
+    @Async
+    @TransactionalEventListener
+    public void recordShipment(OrderPlaced event) {
+      insertEntry(database, "shipment of " + event.name());
+    }
+
+    @TransactionalEventListener(phase = TransactionPhase.AFTER_ROLLBACK)
+    @Transactional(propagation = Propagation.REQUIRES_NEW)
+    public void recordFailure(OrderPlaced event) {
+      recordCall("cancel " + event.name());
+      savePurchase("failure of " + event.name());
+    }
+  }
+
+  private static class RecordingSynchronization implements TransactionSynchronization {
+    @Override
+    public void afterCommit() {
+      recordCall("afterCommit");
+    }
+
+    @Override
+    public void afterCompletion(int status) {
+      recordCall(status == STATUS_COMMITTED ? "committed" : "rolled back");
+    }
+  }
+
+  @BeforeAll
+  static void startService() throws Exception {
+    application =
+        Applications.startApplication(
+            Service.class,
+            "spring.autoconfigure.exclude=",
+            "spring.datasource.url="
+                + DatabaseServers.createDatabase(DatabaseProduct.POSTGRESQL, "local_transactions"),
+            "spring.jpa.hibernate.ddl-auto=update",
+            "quorate.requires-new=independent",
+            "quorate.resource-name=local-transactions");
+    transactions = application.getBean(Transactions.class);
+    orders = application.getBean(Orders.class);
+    database = application.getBean(DataSource.class);
+  }
+
+  @AfterAll
+  static void stopService() {
+    application.close();
+  }
+
+  @AfterEach
+  void deleteEntries() {
+    CALLS.clear();
+    Applications.waitForPhaseTwo(database);
+    new JdbcTemplate(database).update("DELETE FROM entry");
+    assertThat(TransactionSynchronizationManager.getResourceMap()).isEmpty();
+  }
+
+  @Test
+  void rollbackOnlyBeforeTheFlushRollsBackGlobally() {
+    transactions.assertRollback(
+        () -> {
+          insertEntry(database, "debit");
+          transactions.runLocal(
+              () -> {
+                orders.savePurchase("purchase");
+                currentTransactionStatus().setRollbackOnly();
+              });
+        });
+
+    assertThat(readSettledEntries(database)).isEmpty();
+  }
+
+  @Test
+  void caughtExceptionBeforeTheFlushRollsBackGlobally() {
+    transactions.assertRollback(
+        () -> {
+          insertEntry(database, "debit");
+          saveAndCatch();
+        });
+    transactions.assertRollback(
+        () ->
+            assertThatThrownBy(() -> transactions.runLocal(LocalTransactionTest::saveAndCatch))
+                .isInstanceOf(UnexpectedRollbackException.class));
+
+    assertThat(readSettledEntries(database)).isEmpty();
+  }
+
+  @Test
+  void rollbackOfReadOnlyOrIndependentTransactionPermitsTheCommit() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          assertThatThrownBy(orders::readAndThrow).hasMessage("Intended failure");
+          assertThatThrownBy(() -> orders.runSeparately(() -> orders.saveAndThrow("audit")))
+              .hasMessage("Intended failure");
+          orders.savePurchase("purchase");
+        });
+
+    assertThat(readSettledEntries(database)).containsExactly("purchase");
+  }
+
+  @Test
+  void independentTransactionsSurviveTheRollback() {
+    TransactionTemplate template =
+        new TransactionTemplate(application.getBean(JpaTransactionManager.class));
+    template.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+
+    transactions.runAndRollBack(
+        () -> {
+          template.executeWithoutResult(status -> orders.savePurchase("template"));
+          transactions.runLocal(
+              () -> {
+                insertEntry(database, "before");
+                orders.runSeparately(() -> orders.savePurchase("annotation"));
+                orders.savePurchase("after");
+              });
+        });
+
+    assertThat(readSettledEntries(database)).containsExactlyInAnyOrder("template", "annotation");
+  }
+
+  @Test
+  void listenersFollowTheGlobalCommit() throws Exception {
+    transactions.runGlobal(LocalTransactionTest::publishEvents);
+
+    assertThat(CALLS).containsExactly("confirm local", "confirm global");
+    Applications.waitUntilAsserted(
+        () ->
+            assertThat(readSettledEntries(database))
+                .containsExactlyInAnyOrder("shipment of local", "shipment of global"));
+  }
+
+  @Test
+  void listenersFollowTheGlobalRollback() {
+    transactions.runAndRollBack(LocalTransactionTest::publishEvents);
+
+    assertThat(CALLS).containsExactly("cancel local", "cancel global");
+    assertThat(readSettledEntries(database))
+        .containsExactlyInAnyOrder("failure of local", "failure of global");
+  }
+
+  @Test
+  void callbacksOfLocalRollbackRunAtOnceOutsideTheTransaction() {
+    transactions.assertRollback(
+        () -> {
+          transactions.runLocal(
+              () -> {
+                registerSynchronization(new RecordingSynchronization());
+                currentTransactionStatus().setRollbackOnly();
+              });
+          assertThat(CALLS).containsExactly("rolled back");
+          assertThat(TransactionContext.getCurrent()).isNotNull();
+        });
+  }
+
+  @Test
+  void synchronizationOfTheLastFlushFollowsTheOutcome() throws Exception {
+    Transactions.Work branch =
+        () ->
+            orders.savePurchase("purchase").insertCallback =
+                () -> registerSynchronization(new RecordingSynchronization());
+
+    transactions.runAndRollBack(() -> transactions.runLocal(branch));
+    transactions.runGlobalAndLocal(branch);
+
+    assertThat(CALLS).containsExactly("rolled back", "afterCommit", "committed");
+  }
+
+  @Test
+  void synchronizationFollowsTheCommitOfTheClientApi() throws Exception {
+    try (GlobalTransaction transaction =
+        application.getBean(QuorateClient.class).begin(Applications.TIMEOUT)) {
+      transactions.runLocal(() -> bufferMessage("first"));
+      transactions.runLocal(
+          () -> List.of("second", "third").forEach(LocalTransactionTest::bufferMessage));
+      assertThat(CALLS).isEmpty();
+      transaction.commit();
+    }
+
+    Applications.waitUntilAsserted(
+        () -> assertThat(CALLS).containsExactly("[first]", "[second, third]"));
+  }
+
+  @Test
+  void localSynchronizationIsNotDeferred() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          transactions.runLocal(
+              () ->
+                  registerSynchronization(
+                      new LocalSynchronization() {
+                        @Override
+                        public void afterCompletion(int status) {
+                          CALLS.add("unlock");
+                        }
+                      }));
+          assertThat(CALLS).containsExactly("unlock");
+        });
+  }
+
+  @Test
+  void failedCallbackDoesNotHideTheCommit() throws Exception {
+    transactions.runGlobalAndLocal(
+        () -> {
+          registerSynchronization(
+              new TransactionSynchronization() {
+                @Override
+                public void afterCommit() {
+                  throw new IllegalStateException("Intended failure");
+                }
+              });
+          registerSynchronization(new RecordingSynchronization());
+        });
+
+    assertThat(CALLS).containsExactly("afterCommit", "committed");
+  }
+
+  /** Collects the messages of a local transaction in a resource, as many libraries do. */
+  @SuppressWarnings("unchecked")
+  private static void bufferMessage(String message) {
+    if (!TransactionSynchronizationManager.hasResource("messages")) {
+      TransactionSynchronizationManager.bindResource("messages", new ArrayList<String>());
+      registerSynchronization(
+          new TransactionSynchronization() {
+            @Override
+            public void afterCompletion(int status) {
+              recordCall(TransactionSynchronizationManager.unbindResource("messages").toString());
+            }
+          });
+    }
+    ((List<String>) TransactionSynchronizationManager.getResource("messages")).add(message);
+  }
+
+  private static void publishEvents() throws Exception {
+    transactions.runLocal(() -> application.publishEvent(new OrderPlaced("local")));
+    application.publishEvent(new OrderPlaced("global"));
+    assertThat(CALLS).isEmpty();
+  }
+
+  private static void saveAndCatch() {
+    assertThatThrownBy(() -> orders.saveAndThrow("purchase")).hasMessage("Intended failure");
+  }
+
+  private static void recordCall(String name) {
+    CALLS.add(TransactionContext.getCurrent() == null ? name : name + " in a global transaction");
+  }
+}
