@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param beginTimeout how long a begin looks for a group with a leader
  * @param requestTimeout how long a request, apart from its lock wait, waits for its reply
  * @param lockWait how long an acquire waits in lock queues by default
- * @param maxBatchDelay the time between frames on a busy connection, in which requests accumulate
+ * @param maxBatchDelay the longest time that a request waits to share a frame with others
  * @param maxPendingRequests the unanswered requests per group past which new work is refused
  */
 public record ClientConfig(
@@ -105,7 +105,7 @@ public record ClientConfig(
     private Duration beginTimeout = Duration.ofMillis(700);
     private Duration requestTimeout = Duration.ofSeconds(5);
     private Duration lockWait = Duration.ofSeconds(2);
-    private Duration maxBatchDelay = Duration.ofMillis(3);
+    private Duration maxBatchDelay = Duration.ofMillis(8);
     private int maxPendingRequests = 100_000;
 
     private Builder() {}

@@ -18,12 +18,16 @@ public final class ScriptedReplies {
   public volatile Status outcomeStatus = Status.UNDECIDED;
   public volatile Status lockCheckStatus = Status.OK;
 
+  public volatile int commitTimeUs;
+  public volatile int queueDelayMs;
+
   private final AtomicLong lastSequence = new AtomicLong();
 
   /** Returns the reply frame for {@code requests}, or null if there is none. */
   public ReplyBatch createReplies(int groupId, long term, RequestBatch requests) {
     ReplyBatch.Builder batch =
         ReplyBatch.newBuilder().setPosition(LogPosition.newBuilder().setTerm(term).setIndex(7));
+    batch.setCommitTimeUs(commitTimeUs).setQueueDelayMs(queueDelayMs);
     if (beginStatus != null) {
       requests
           .getBeginsList()

@@ -11,6 +11,7 @@ import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.coordinator.state.SnapshotReader;
 import dev.quorate.coordinator.state.SnapshotWriter;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.io.IOException;
 import java.io.InputStream;
@@ -130,6 +131,11 @@ public final class GroupCoordinator {
     if (leader != null) {
       leader.flush();
     }
+  }
+
+  /** Returns the commit time that {@link Batching} uses, or 0 on a follower. */
+  public int getCommitTimeUs() {
+    return leader == null ? 0 : leader.getCommitTimeUs();
   }
 
   public GroupStatistics getStatistics() {

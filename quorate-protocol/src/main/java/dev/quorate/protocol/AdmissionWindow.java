@@ -20,6 +20,9 @@ public final class AdmissionWindow<T> {
   /** Older work leaves the window, or a few slow transactions would keep out all the fast ones. */
   private static final int TRACKED_INTERVAL_COUNT = 10;
 
+  /** An overload has ended once nothing was refused for this long. */
+  private static final long HISTORY_MS = TRACKED_INTERVAL_COUNT * INTERVAL_MS;
+
   private static final int MIN_LIMIT = 64;
 
   /** Without congestion, a burst of this size never waits. */
@@ -30,6 +33,11 @@ public final class AdmissionWindow<T> {
 
   /** The longest wait once the overload has lasted, when a queue only adds latency. */
   private static final long OVERLOAD_WAIT_MS = 20;
+
+  /**
+   * In an overload the limit is about right, and delays follow its changes several intervals late.
+   */
+  private static final double OVERLOAD_GAIN = 0.25;
 
   /** The owner of a window. */
   public interface Listener<T> {
@@ -70,7 +78,7 @@ public final class AdmissionWindow<T> {
   /** Refuses the requests that have waited too long, and starts as many others as fit. */
   public void serveRequests(long nowMs) {
     if (nowMs / INTERVAL_MS > intervalIndex) {
-      adjustLimit();
+      adjustLimit(nowMs < overloadEndMs ? OVERLOAD_GAIN : 1);
       advanceToInterval(nowMs / INTERVAL_MS);
     }
     while (!waiters.isEmpty() && inFlightCount < limit) {
@@ -79,7 +87,7 @@ public final class AdmissionWindow<T> {
       listener.startRequest(waiter.request(), nowMs - waiter.arrivalMs());
     }
     while (!waiters.isEmpty() && nowMs - waiters.element().arrivalMs() >= getMaxWaitMs(nowMs)) {
-      overloadEndMs = nowMs + BURST_TOLERANCE_MS;
+      overloadEndMs = nowMs + HISTORY_MS;
       listener.refuseRequest(waiters.remove().request());
     }
   }
@@ -117,12 +125,12 @@ public final class AdmissionWindow<T> {
   }
 
   /** Scales what is in flight and not the limit, which therefore never runs far ahead of it. */
-  private void adjustLimit() {
+  private void adjustLimit(double gain) {
     double level = listener.takeCongestionLevel();
     isGrowingQuickly = level < CongestionMeter.TARGET_LEVEL / 2;
-    double factor = Math.pow(2, 1 - level / CongestionMeter.TARGET_LEVEL);
+    double factor = Math.pow(2, gain * (1 - level / CongestionMeter.TARGET_LEVEL));
     if (factor < 1) {
-      limit = Math.max(MIN_LIMIT, (int) (factor * inFlightCount));
+      limit = Math.max(MIN_LIMIT, (int) (factor * Math.min(limit, peakInFlightCount)));
     } else {
       limit = Math.max(limit, Math.min(IDLE_LIMIT, (int) (factor * limit)));
       limit = Math.max(limit, (int) (factor * peakInFlightCount));

@@ -202,8 +202,8 @@ class WireFuzzTest {
   }
 
   private long generateLong(String fieldName) {
-    if (fieldName.equals("fencing_term")) {
-      // A term above the leader's is evidence of lost state, and rightly halts the group.
+    if (List.of("fencing_term", "term", "index").contains(fieldName)) {
+      // A position above the leader's is evidence of lost state, and rightly halts the group.
       return 0;
     }
     if (random.nextInt(8) == 0) {

@@ -13,11 +13,6 @@ public interface Connection {
    */
   void send(ByteBuffer requests);
 
-  /** Returns the network's round trip when the connection was opened, or 0 if it is unknown. */
-  default long getRoundTripNanos() {
-    return 0;
-  }
-
   /** Closes the connection. Its listener is not called again. */
   void close();
 

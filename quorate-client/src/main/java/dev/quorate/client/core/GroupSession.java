@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -38,7 +39,7 @@ final class GroupSession implements LeaderTracker.Listener {
   private final int maxPendingCount;
   private final QueueDelayGauge queueDelay;
   private final BranchWindow branchWindow;
-  private final FrameInterval frameInterval;
+  private final long maxBatchDelayNanos;
 
   /** The calls that wait for an available leader. */
   private final ArrayDeque<Call> unsentCalls = new ArrayDeque<>();
@@ -51,6 +52,7 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private long connectionEpoch;
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
+  private long frameIntervalNanos;
   private long holdUntilNanos;
   private long lastUseNanos;
   private long leaderQueueDelayMs;
@@ -70,7 +72,7 @@ final class GroupSession implements LeaderTracker.Listener {
     this.view = view;
     this.flushScheduler = flushScheduler;
     maxPendingCount = config.maxPendingRequests();
-    frameInterval = new FrameInterval(config.maxBatchDelay().toNanos());
+    maxBatchDelayNanos = config.maxBatchDelay().toNanos();
     lastUseNanos = environment.getTimeNanos();
     this.queueDelay = queueDelay;
     branchWindow = new BranchWindow(this, lastUseNanos);
@@ -192,6 +194,8 @@ final class GroupSession implements LeaderTracker.Listener {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
     leaderQueueDelayMs = replies.getQueueDelayMs();
+    frameIntervalNanos =
+        Math.min(maxBatchDelayNanos, Batching.computeFrameIntervalNanos(replies.getCommitTimeUs()));
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
       completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
     }
@@ -235,10 +239,7 @@ final class GroupSession implements LeaderTracker.Listener {
   }
 
   private void sendFrame(long nowNanos) {
-    holdUntilNanos =
-        nowNanos
-            + frameInterval.recordFrame(
-                frame.getRequestCount(), tracker.getRoundTripNanos(), nowNanos);
+    holdUntilNanos = nowNanos + frameIntervalNanos;
     int queueDelayMs = queueDelay.getDelayMs(nowNanos);
     branchWindow.recordQueueDelay(queueDelayMs + leaderQueueDelayMs, frame.getRequestCount());
     tracker.send(frame.takeContent(queueDelayMs));

@@ -116,11 +116,6 @@ final class LeaderTracker {
         : presumedLeaderNodeId;
   }
 
-  /** Returns the network's round trip to the leader, or 0 if it is unknown. */
-  long getRoundTripNanos() {
-    return leader == null ? 0 : leader.connection.getRoundTripNanos();
-  }
-
   String describeState() {
     return leader == null ? "no leader (" + lastFailure + ")" : "leader " + leader.address;
   }

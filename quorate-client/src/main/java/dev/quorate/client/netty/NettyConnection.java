@@ -13,7 +13,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
@@ -23,7 +22,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final Listener listener;
 
   private @Nullable Channel channel;
-  private long roundTripNanos;
+
   private boolean isWelcomed;
   private boolean hasFailed;
   private boolean isClosed;
@@ -77,11 +75,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   @Override
-  public long getRoundTripNanos() {
-    return roundTripNanos;
-  }
-
-  @Override
   public void close() {
     isClosed = true;
     if (channel != null && channel.isRegistered()) {
@@ -94,9 +87,6 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
-    if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-      roundTripNanos = TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt());
-    }
     if (credentials == null) {
       writeHello();
     } else {

@@ -10,6 +10,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -60,7 +61,7 @@ public final class NettyRuntime implements ClientRuntime {
       throw new IllegalArgumentException("threadCount must be positive, but is " + threadCount);
     }
     eventLoops =
-        new PacedEventLoopGroup(
+        new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("quorate-client", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RoutingTest extends ClientFixture {
   @Test
@@ -99,24 +101,27 @@ class RoutingTest extends ClientFixture {
     assertThat(cluster.leaderFrames).extracting(RequestBatch::getBeginsCount).containsExactly(100);
   }
 
-  @Test
-  void callsAreHeldForMaxBatchDelayOnlyOnABusyConnection() {
+  @ParameterizedTest
+  @CsvSource({"1000, 10, 1", "10000, 10, 5", "10000, 3, 3", "10000, 0, 1"})
+  void framesAreHalfACommitTimeApartUpToMaxBatchDelay(
+      int commitTimeUs, int maxBatchDelayMs, int expectedIntervalMs) {
     client =
         cluster.connectClient(
-            MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(10)), 0);
+            MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(maxBatchDelayMs)), 0);
+    cluster.scripts[0].commitTimeUs = commitTimeUs;
     beginTransaction();
+    cluster.runFor(10);
     cluster.leaderFrames.clear();
-    beginEveryMs(1, 5);
-    assertThat(cluster.leaderFrames)
-        .extracting(RequestBatch::getBeginsCount)
-        .containsExactly(1, 1, 1, 1, 1);
 
-    beginEveryMs(5, 1_000);
-    cluster.leaderFrames.clear();
-    beginEveryMs(5, 30);
-    assertThat(cluster.leaderFrames)
+    beginEveryMs(1, 31);
+
+    assertThat(cluster.leaderFrames.remove(0).getBeginsCount())
+        .as("the frame of a quiet connection")
+        .isOne();
+    assertThat(cluster.leaderFrames.subList(1, cluster.leaderFrames.size()))
         .extracting(RequestBatch::getBeginsCount)
-        .containsExactly(50, 50, 50);
+        .hasSize(30 / expectedIntervalMs - 1)
+        .containsOnly(expectedIntervalMs);
   }
 
   private void beginEveryMs(int beginCount, int durationMs) {

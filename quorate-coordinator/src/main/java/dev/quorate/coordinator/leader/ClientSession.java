@@ -94,7 +94,12 @@ final class ClientSession {
   }
 
   private void send(LogPosition position) {
-    ReplyBatch batch = replies.setPosition(position).setQueueDelayMs(queueDelayMs).build();
+    ReplyBatch batch =
+        replies
+            .setPosition(position)
+            .setQueueDelayMs(queueDelayMs)
+            .setCommitTimeUs(sessions.getCommitTimeUs())
+            .build();
     replies = ReplyBatch.newBuilder();
     replyCount = 0;
     orderBytes = 0;

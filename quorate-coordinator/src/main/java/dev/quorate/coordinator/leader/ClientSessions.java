@@ -47,6 +47,10 @@ final class ClientSessions {
     return LogPosition.newBuilder().setTerm(context.term).setIndex(appliedIndex).build();
   }
 
+  int getCommitTimeUs() {
+    return context.proposals.getCommitTimeUs();
+  }
+
   void scheduleSend(ClientSession session) {
     ready.add(session);
   }

@@ -123,6 +123,10 @@ public final class Leader {
     sessions.flush();
   }
 
+  public int getCommitTimeUs() {
+    return context.proposals.getCommitTimeUs();
+  }
+
   public GroupInspector createInspector() {
     context.updateTime();
     return new LeaderInspector(context, resource);

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.Batching;
 import java.util.ArrayDeque;
 
 /**
@@ -20,12 +21,16 @@ final class Proposals {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
+  /** The mean of this many readings of a millisecond clock resolves a fraction of it. */
+  private static final int COMMIT_TIME_SAMPLE_COUNT = 32;
+
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final WordWriter acquires = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private int estimatedBytes;
   private long unappliedBytes;
+  private double commitTimeUs;
 
   private record Entry(long index, CommandBatch commands, int sizeBytes, long appendMs) {}
 
@@ -79,7 +84,13 @@ final class Proposals {
       throw new IllegalStateException("This leader did not append entry " + index + " next");
     }
     unappliedBytes -= entry.sizeBytes();
+    long sampleUs = Math.min(1_000 * (nowMs - entry.appendMs()), Batching.MAX_COMMIT_TIME_US);
+    commitTimeUs += (sampleUs - commitTimeUs) / COMMIT_TIME_SAMPLE_COUNT;
     return entry.commands();
+  }
+
+  int getCommitTimeUs() {
+    return (int) commitTimeUs;
   }
 
   /** Returns how long the oldest entry that is not applied has waited, or 0 if there is none. */

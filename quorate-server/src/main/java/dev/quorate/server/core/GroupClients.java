@@ -108,6 +108,11 @@ final class GroupClients {
         && !replica.checkWitnessedPosition(position.getTerm(), position.getIndex())) {
       return false;
     }
+    LogPosition update = batch.getWitnessedPosition();
+    if (batch.hasWitnessedPosition()
+        && !replica.checkWitnessedPosition(update.getTerm(), update.getIndex())) {
+      return false;
+    }
     for (OrderReport report : batch.getOrderReportsList()) {
       if (report.getFencingTerm() != 0
           && !replica.checkWitnessedPosition(report.getFencingTerm(), 0)) {

@@ -3,6 +3,7 @@ package dev.quorate.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.protocol.Batching;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -12,8 +13,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * A thread that runs turns: it handles all ready sockets and tasks, lets its owner finish the turn,
@@ -27,9 +30,11 @@ final class EventLoop implements Executor {
 
   private static final int SCRATCH_BYTES = 256 << 10;
 
+  private static final long NO_TIMEOUT = 0;
+
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
-  private final TurnPacer pacer;
+
   private final Consumer<Throwable> failureHandler;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final Set<FramedChannel> channels = new LinkedHashSet<>();
@@ -37,13 +42,13 @@ final class EventLoop implements Executor {
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   private BooleanSupplier turnFinisher = () -> false;
+  private IntSupplier commitTimeSource = () -> 0;
   private volatile boolean isStopping;
 
   EventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    thread = new FastThreadLocalThread(this::runTurns, threadName);
+    thread = new FastThreadLocalThread(this::runThread, threadName);
     nettyLoop = new ManualIoEventLoop(thread, SocketProvider.createIoHandlerFactory());
-    pacer = new TurnPacer(nettyLoop, () -> isStopping);
   }
 
   static long getMonotonicTimeMs() {
@@ -112,8 +117,9 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  void recordRoundTrip(long roundTripNanos) {
-    pacer.recordRoundTrip(roundTripNanos);
+  /** Sets the source of the commit time, in microseconds, that paces turns and replies. */
+  void setCommitTimeSource(IntSupplier source) {
+    commitTimeSource = source;
   }
 
   void addChannel(FramedChannel channel) {
@@ -133,23 +139,40 @@ final class EventLoop implements Executor {
   }
 
   private void runTurns() {
+    long waitNanos = Long.MAX_VALUE;
+    while (!isStopping) {
+      handleInput(waitNanos);
+      long startNanos = System.nanoTime();
+      if (isStopping) {
+        return;
+      }
+      boolean hasWork = turnFinisher.getAsBoolean();
+      int commitTimeUs = commitTimeSource.getAsInt();
+      waitNanos =
+          flushQueue.flushChannels(Batching.computeFrameIntervalNanos(commitTimeUs), startNanos);
+      if (hasWork) {
+        waitNanos = 0;
+      } else {
+        // A parked loop watches no socket, so senders do not pay for waking it.
+        LockSupport.parkNanos(
+            startNanos + Batching.computeTurnIntervalNanos(commitTimeUs) - System.nanoTime());
+        waitNanos -= waitNanos == Long.MAX_VALUE ? 0 : System.nanoTime() - startNanos;
+      }
+    }
+  }
+
+  /** Handles the ready sockets and tasks, and first waits up to {@code waitNanos} for some. */
+  private void handleInput(long waitNanos) {
+    if (waitNanos <= 0) {
+      nettyLoop.runNow();
+    } else {
+      nettyLoop.run(waitNanos == Long.MAX_VALUE ? NO_TIMEOUT : waitNanos);
+    }
+  }
+
+  private void runThread() {
     try {
-      runGuarded(
-          () -> {
-            boolean hasWork = false;
-            while (!isStopping) {
-              pacer.handleInput(hasWork);
-              if (!isStopping) {
-                hasWork = turnFinisher.getAsBoolean();
-                if (pacer.isAccumulatingInput()) {
-                  pacer.setOutputPending(
-                      flushQueue.flushDueChannels(pacer.getRoundTripNanos(), System.nanoTime()));
-                } else {
-                  hasWork |= flushQueue.flushChannels();
-                }
-              }
-            }
-          });
+      runGuarded(this::runTurns);
       var _ = nettyLoop.shutdownGracefully(0, 0, MILLISECONDS);
       while (!nettyLoop.isTerminated()) {
         nettyLoop.runNow();

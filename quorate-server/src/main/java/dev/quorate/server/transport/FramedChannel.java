@@ -54,8 +54,7 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   private long checkedReadCount;
   private long lastReadMs = EventLoop.getMonotonicTimeMs();
   private long lastProgressMs = lastReadMs;
-  private long nextFlushNanos = System.nanoTime();
-  private boolean isOutputUrgent;
+  private long lastFlushNanos = System.nanoTime();
   private boolean isPaused;
   private boolean isClosing;
   private boolean isListenerClosed;
@@ -178,23 +177,21 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
     return budget != null;
   }
 
-  /** Makes the frames sent so far leave at the end of this turn. */
-  void markOutputUrgent() {
-    isOutputUrgent = true;
-  }
-
-  /** Writes the output and returns true, unless the interval after the last such write lasts. */
-  boolean flushOutputIfDue(long intervalNanos, long nowNanos) {
-    if (nowNanos - nextFlushNanos < 0 && !isOutputUrgent && channel.isWritable()) {
-      return false;
+  /**
+   * Returns what remains of {@code intervalNanos} since the last such write, and writes if nothing
+   * does.
+   */
+  long flushOutputIfDue(long intervalNanos, long nowNanos) {
+    long remainingNanos = lastFlushNanos + intervalNanos - nowNanos;
+    if (remainingNanos <= 0) {
+      lastFlushNanos = nowNanos;
+      flushOutput();
     }
-    nextFlushNanos = nowNanos + intervalNanos;
-    flushOutput();
-    return true;
+    return remainingNanos;
   }
 
   void flushOutput() {
-    isOutputUrgent = false;
+
     if (output != null) {
       var _ = channel.writeAndFlush(output, channel.voidPromise());
       output = null;

@@ -50,6 +50,7 @@ final class GroupLoop implements LoopRuntime {
         new LoopCore(context.config(), dataDirectory, context.layout(), loopIndex, this, random);
     core = opened;
     eventLoop.setTurnFinisher(opened::finishTurn);
+    eventLoop.setCommitTimeSource(opened::getCommitTimeUs);
     eventLoop.scheduleRepeatedly(opened::tick, LoopCore.TICK_INTERVAL_MS);
   }
 

@@ -98,9 +98,6 @@ final class PeerLink implements FrameListener {
     if (state == State.CONNECTED && channel != null) {
       if (channel.getChannel().isWritable()) {
         channel.sendFrame(sizeBytes, output -> PeerMessageCodec.encode(message, output));
-        if (message instanceof PeerMessage.Raft) {
-          channel.markOutputUrgent();
-        }
         startWaitingForResponse();
       }
       return;
@@ -150,8 +147,6 @@ final class PeerLink implements FrameListener {
       channel.setListener(FrameListener.IGNORE_ALL);
       channel.close("the link is idle");
       resetConnection();
-    } else if (state == State.CONNECTED) {
-      measureRoundTrip(channel.getChannel());
     }
   }
 
@@ -204,18 +199,12 @@ final class PeerLink implements FrameListener {
         .addListener(
             attempt -> {
               if (attempt.isSuccess()) {
-                measureRoundTrip(socket);
+
                 connecting.sendFrame(createHello());
               } else {
                 connecting.close(String.valueOf(attempt.cause().getMessage()));
               }
             });
-  }
-
-  private void measureRoundTrip(Channel socket) {
-    if (socket.isActive()) {
-      loop.recordRoundTrip(SocketProvider.readRoundTripNanos(socket));
-    }
   }
 
   private Hello createHello() {

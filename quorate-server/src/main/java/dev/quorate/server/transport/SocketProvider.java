@@ -14,7 +14,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and configures a node's sockets, with epoll where it is available. */
@@ -56,13 +55,6 @@ final class SocketProvider {
 
   static Channel createOutgoingChannel() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
-  }
-
-  /** Returns the kernel's smoothed round trip of a connected channel, or 0 without epoll. */
-  static long readRoundTripNanos(Channel channel) {
-    return channel instanceof EpollSocketChannel socket
-        ? TimeUnit.MICROSECONDS.toNanos(socket.tcpInfo().rtt())
-        : 0;
   }
 
   /** Sets the options of an unregistered channel, and adds the handlers below the framing. */

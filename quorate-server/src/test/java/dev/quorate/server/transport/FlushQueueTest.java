@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushQueueTest {
+  private static final int INTERVAL_MS = 4;
+
   private final EventLoop loop = new EventLoop("unused", _ -> {});
   private final EmbeddedChannel socket = new EmbeddedChannel();
   private final FramedChannel channel = new FramedChannel(socket, loop, FrameListener.IGNORE_ALL);
@@ -21,32 +21,22 @@ class FlushQueueTest {
     loop.stop();
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 1, 4", "true, 80, 6", "false, 1, 3", "false, 80, 5"})
-  void secondWriteWaitsForTheInterval(boolean isClient, int roundTripMs, int expectedWriteTimeMs) {
-    if (isClient) {
-      channel.setBudget(new BufferBudget(1 << 20));
-    }
+  @Test
+  void secondWriteToAClientWaitsForTheInterval() {
+    channel.setBudget(new BufferBudget(1 << 20));
     sendFrame();
-    assertThat(flushAt(0, roundTripMs)).isTrue();
-
+    assertThat(flushAt(10)).isTrue();
     sendFrame();
-    assertThat(flushAt(expectedWriteTimeMs - 1, roundTripMs)).isFalse();
-    assertThat(flushAt(expectedWriteTimeMs, roundTripMs)).isTrue();
+    assertThat(flushAt(10 + INTERVAL_MS - 1)).isFalse();
+    assertThat(flushAt(10 + INTERVAL_MS)).isTrue();
   }
 
   @Test
-  void urgentOutputIsWrittenWithinTheInterval() {
+  void peerIsWrittenInEveryTurn() {
     sendFrame();
-    assertThat(flushAt(0, 1)).isTrue();
-
+    assertThat(flushAt(10)).isTrue();
     sendFrame();
-    channel.markOutputUrgent();
-    assertThat(flushAt(1, 1)).isTrue();
-
-    sendFrame();
-    assertThat(flushAt(2, 1)).isFalse();
-    assertThat(flushAt(4, 1)).isTrue();
+    assertThat(flushAt(10)).isTrue();
   }
 
   private void sendFrame() {
@@ -55,10 +45,11 @@ class FlushQueueTest {
   }
 
   /** Returns whether the socket was written. */
-  private boolean flushAt(int timeMs, int roundTripMs) {
+  private boolean flushAt(int timeMs) {
     boolean hasPendingOutput =
-        queue.flushDueChannels(
-            MILLISECONDS.toNanos(roundTripMs), startNanos + MILLISECONDS.toNanos(timeMs));
+        queue.flushChannels(
+                MILLISECONDS.toNanos(INTERVAL_MS), startNanos + MILLISECONDS.toNanos(timeMs))
+            != Long.MAX_VALUE;
     boolean isWritten = socket.releaseOutbound();
     assertThat(hasPendingOutput).isNotEqualTo(isWritten);
     return isWritten;

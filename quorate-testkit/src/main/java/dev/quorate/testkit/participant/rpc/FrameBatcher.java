@@ -1,6 +1,5 @@
 package dev.quorate.testkit.participant.rpc;
 
-import dev.quorate.protocol.BatchInterval;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.history.RecordOutput;
 import io.netty.buffer.ByteBuf;

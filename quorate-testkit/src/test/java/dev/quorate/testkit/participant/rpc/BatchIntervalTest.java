@@ -1,4 +1,4 @@
-package dev.quorate.protocol;
+package dev.quorate.testkit.participant.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
