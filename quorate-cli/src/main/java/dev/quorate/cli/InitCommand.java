@@ -6,6 +6,7 @@ import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
+import dev.quorate.server.config.NodeEndpoint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -38,6 +39,13 @@ final class InitCommand extends Subcommand {
       split = ",",
       description = "The addresses of the founding nodes.")
   private List<String> nodes = new ArrayList<>();
+
+  @Option(
+      names = "--zones",
+      paramLabel = "ZONE",
+      split = ",",
+      description = "The zone of each of --nodes. No group gets a majority in one zone.")
+  private List<String> zones = new ArrayList<>();
 
   @Option(
       names = "--directory",
@@ -93,8 +101,9 @@ final class InitCommand extends Subcommand {
     int defaultReplicaCount = addresses.size() == 1 ? 1 : ClusterConfig.DEFAULT_REPLICAS_PER_GROUP;
     ClusterFiles files = new ClusterFiles(directory);
     files.writeFiles(
-        ClusterConfig.create(
-            addresses, groupCount, replicaCount == null ? defaultReplicaCount : replicaCount),
+        assignZones(
+            ClusterConfig.create(
+                addresses, groupCount, replicaCount == null ? defaultReplicaCount : replicaCount)),
         !omitsTls);
     getOutput()
         .printf(
@@ -114,6 +123,20 @@ final class InitCommand extends Subcommand {
                   + files.getCertificateDirectory()
                   + ". Keep ca.key off the nodes.");
     }
+  }
+
+  private ClusterConfig assignZones(ClusterConfig cluster) {
+    if (zones.isEmpty()) {
+      return cluster;
+    }
+    if (zones.size() != nodes.size()) {
+      throw new IllegalArgumentException(
+          "--zones has %d entries, but --nodes has %d".formatted(zones.size(), nodes.size()));
+    }
+    return cluster.withNodes(
+        cluster.nodes().stream()
+            .map(node -> new NodeEndpoint(node.id(), node.address(), zones.get(node.id() - 1)))
+            .toList());
   }
 
   private static boolean isLoopback(Address address) {

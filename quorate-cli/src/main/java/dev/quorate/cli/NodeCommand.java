@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -48,6 +49,9 @@ final class NodeCommand {
     @Parameters(index = "1", paramLabel = "HOST:PORT", description = "The new node's address.")
     private String address = "";
 
+    @Option(names = "--zone", paramLabel = "ZONE", description = "The new node's zone.")
+    private @Nullable String zone;
+
     @Option(
         names = "--directory",
         paramLabel = "DIRECTORY",
@@ -56,7 +60,7 @@ final class NodeCommand {
 
     @Override
     public Integer call() throws IOException {
-      NodeEndpoint node = new NodeEndpoint(nodeId, Address.parse(address));
+      NodeEndpoint node = new NodeEndpoint(nodeId, Address.parse(address), zone);
       ClusterFiles files = new ClusterFiles(directory);
       Path file = files.getNodeFile(nodeId);
       if (Files.exists(file)) {

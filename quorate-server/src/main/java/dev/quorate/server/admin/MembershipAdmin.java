@@ -1,6 +1,7 @@
 package dev.quorate.server.admin;
 
 import dev.quorate.raft.MembershipChangeResult;
+import dev.quorate.server.config.Zones;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -47,8 +48,8 @@ public final class MembershipAdmin {
   /** Restores every group's replica count, and evens out the reachable nodes. */
   public void rebalanceReplicas() throws IOException {
     moveReplicas(
-        (plan, replicaCount) -> {
-          plan.restoreReplicaCount(replicaCount);
+        plan -> {
+          plan.restoreReplicaCount();
           plan.balanceReplicas();
         });
   }
@@ -71,9 +72,9 @@ public final class MembershipAdmin {
   private void drainAndForgetNode(int nodeId, int successorId) throws IOException {
     var forgetNode = new AdminRequest.ForgetNode(nodeId);
     moveReplicas(
-        (plan, replicaCount) -> {
+        plan -> {
           plan.drainNode(nodeId, successorId);
-          plan.restoreReplicaCount(replicaCount);
+          plan.restoreReplicaCount();
         });
     for (int groupId = 0; groupId < leaders.getGroupCount(); groupId++) {
       // The status shows a removal that an earlier run appended, although it may not have
@@ -109,8 +110,10 @@ public final class MembershipAdmin {
     ReplicaPlan plan =
         new ReplicaPlan(
             status.groups().stream().map(GroupStatus::listMemberNodeIds).toList(),
-            availableNodeIds);
-    planner.adjustPlan(plan, cluster.replicasPerGroup());
+            availableNodeIds,
+            cluster.replicasPerGroup(),
+            Zones.fromNodes(cluster.nodes()));
+    planner.adjustPlan(plan);
 
     for (GroupStatus group : status.groups()) {
       Set<Integer> plannedNodeIds = plan.getMembers(group.groupId());
@@ -149,6 +152,6 @@ public final class MembershipAdmin {
 
   @FunctionalInterface
   private interface Planner {
-    void adjustPlan(ReplicaPlan plan, int replicaCount) throws AdminException;
+    void adjustPlan(ReplicaPlan plan) throws AdminException;
   }
 }

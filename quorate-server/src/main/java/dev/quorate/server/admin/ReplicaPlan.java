@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.server.config.Zones;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,10 +16,18 @@ import java.util.TreeSet;
 final class ReplicaPlan {
   private final List<SortedSet<Integer>> membersByGroup = new ArrayList<>();
   private final SortedSet<Integer> availableNodeIds;
+  private final int replicaCount;
+  private final Zones zones;
   private final Comparator<Integer> byReplicaCount = Comparator.comparingLong(this::countReplicas);
 
   /** {@code availableNodeIds} are the nodes that can take a replica now. */
-  ReplicaPlan(List<? extends Collection<Integer>> members, Collection<Integer> availableNodeIds) {
+  ReplicaPlan(
+      List<? extends Collection<Integer>> members,
+      Collection<Integer> availableNodeIds,
+      int replicaCount,
+      Zones zones) {
+    this.replicaCount = replicaCount;
+    this.zones = zones;
     members.forEach(nodeIds -> membersByGroup.add(new TreeSet<>(nodeIds)));
     this.availableNodeIds = new TreeSet<>(availableNodeIds);
   }
@@ -37,21 +46,26 @@ final class ReplicaPlan {
     }
   }
 
-  /** Gives each group exactly {@code replicaCount} members. */
-  void restoreReplicaCount(int replicaCount) throws AdminException {
+  /** Gives each group exactly {@code replicaCount} members that {@link Zones} allows. */
+  void restoreReplicaCount() throws AdminException {
     Comparator<Integer> removalPreference =
         Comparator.<Integer, Boolean>comparing(id -> !availableNodeIds.contains(id))
             .thenComparing(byReplicaCount);
     for (SortedSet<Integer> members : membersByGroup) {
+      for (int nodeId : members.stream().sorted(removalPreference.reversed()).toList()) {
+        if (!zones.allowsMember(nodeId, members, replicaCount)) {
+          members.remove(nodeId);
+        }
+      }
       while (members.size() > replicaCount) {
         members.remove(members.stream().max(removalPreference).orElseThrow());
       }
       while (members.size() < replicaCount) {
         Optional<Integer> candidate =
-            availableNodeIds.stream().filter(id -> !members.contains(id)).min(byReplicaCount);
+            availableNodeIds.stream().filter(id -> canJoin(id, members)).min(byReplicaCount);
         if (candidate.isEmpty()) {
           throw new AdminException(
-              "Each group needs %d replicas, but only the nodes %s can host them; add a node first"
+              "Each group needs %d replicas without a majority in one zone, but only the nodes %s can host them; add a node first"
                   .formatted(replicaCount, availableNodeIds));
         }
         members.add(candidate.get());
@@ -59,23 +73,42 @@ final class ReplicaPlan {
     }
   }
 
-  /** Moves replicas until the counts of two available nodes differ by one at most. */
+  /**
+   * Moves replicas until the counts of available nodes differ by one, or zones forbid more moves.
+   */
   void balanceReplicas() {
-    while (!availableNodeIds.isEmpty()) {
-      int source = availableNodeIds.stream().max(byReplicaCount).orElseThrow();
-      int target = availableNodeIds.stream().min(byReplicaCount).orElseThrow();
-      if (countReplicas(source) - countReplicas(target) <= 1) {
-        return;
-      }
-      // The source hosts more groups than the target, so it hosts one that the target does not.
-      SortedSet<Integer> members =
-          membersByGroup.stream()
-              .filter(nodeIds -> nodeIds.contains(source) && !nodeIds.contains(target))
-              .findFirst()
-              .orElseThrow();
-      members.remove(source);
-      members.add(target);
+    while (tryMoveReplica()) {
+      // Each move lowers the variance of the counts, so the loop ends.
     }
+  }
+
+  private boolean tryMoveReplica() {
+    List<Integer> nodeIds = availableNodeIds.stream().sorted(byReplicaCount).toList();
+    for (int source : nodeIds.reversed()) {
+      for (int target : nodeIds) {
+        if (countReplicas(source) - countReplicas(target) > 1 && tryMoveReplica(source, target)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean tryMoveReplica(int source, int target) {
+    for (SortedSet<Integer> members : membersByGroup) {
+      if (members.remove(source)) {
+        boolean isAllowed = canJoin(target, members);
+        members.add(isAllowed ? target : source);
+        if (isAllowed) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean canJoin(int nodeId, SortedSet<Integer> members) {
+    return !members.contains(nodeId) && zones.allowsMember(nodeId, members, replicaCount);
   }
 
   private long countReplicas(int nodeId) {

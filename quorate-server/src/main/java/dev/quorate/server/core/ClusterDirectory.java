@@ -42,12 +42,15 @@ final class ClusterDirectory {
     Arrays.setAll(routes, groupId -> RouteRecord.newBuilder().setGroupId(groupId).build());
     storedNodes.forEach(this::putNode);
     for (NodeEndpoint node : config.cluster().nodes()) {
-      putNode(
+      NodeRecord.Builder configured =
           nodes.getOrDefault(node.id(), NodeRecord.getDefaultInstance()).toBuilder()
               .setNodeId(node.id())
               .setHost(node.address().host())
-              .setPort(node.address().port())
-              .build());
+              .setPort(node.address().port());
+      if (node.zone() != null) {
+        configured.setZone(node.zone());
+      }
+      putNode(configured.build());
     }
   }
 
@@ -114,7 +117,9 @@ final class ClusterDirectory {
   NodeRecord confirmOwnClaim(NodeRecord claim) {
     NodeRecord known = nodes.getOrDefault(claim.getNodeId(), claim);
     boolean hasMoved =
-        !claim.getHost().equals(known.getHost()) || claim.getPort() != known.getPort();
+        !claim.getHost().equals(known.getHost())
+            || claim.getPort() != known.getPort()
+            || !claim.getZone().equals(known.getZone());
     return hasMoved && claim.getVersion() <= known.getVersion()
         ? claim.toBuilder().setVersion(known.getVersion() + 1).build()
         : claim;
@@ -153,7 +158,11 @@ final class ClusterDirectory {
     }
     NodeEndpoint endpoint;
     try {
-      endpoint = new NodeEndpoint(node.getNodeId(), new Address(node.getHost(), node.getPort()));
+      endpoint =
+          new NodeEndpoint(
+              node.getNodeId(),
+              new Address(node.getHost(), node.getPort()),
+              node.hasZone() ? node.getZone() : null);
     } catch (IllegalArgumentException invalidRecord) {
       return;
     }

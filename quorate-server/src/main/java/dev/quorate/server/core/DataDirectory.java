@@ -10,6 +10,7 @@ import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.config.Zones;
 import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.wire.NodeRecord;
 import java.io.Closeable;
@@ -56,15 +57,23 @@ public final class DataDirectory implements Closeable {
           "cluster.replicas_per_group is %d, but cluster.nodes lists only %d nodes"
               .formatted(cluster.replicasPerGroup(), cluster.nodes().size()));
     }
+    NodeMetadata metadata =
+        createMetadata(cluster)
+            .addAllFoundingNodeIds(cluster.nodes().stream().map(NodeEndpoint::id).sorted().toList())
+            .putAllFoundingZones(Zones.fromNodes(cluster.nodes()).zonesByNodeId())
+            .build();
+    if (computeFounders(metadata, 0).size() < cluster.replicasPerGroup()) {
+      throw new IOException(
+          "One of the zones %s would hold a majority of %d replicas; use more zones, or none"
+              .formatted(metadata.getFoundingZonesMap(), cluster.replicasPerGroup()));
+    }
     NodeStorage.format(
         disk,
         config.dataDirectory(),
         new NodeIdentity(cluster.id(), config.nodeId(), true),
         random);
     try (NodeStorage storage = openStorage(config, disk, Runnable::run, failure -> {})) {
-      List<Integer> nodeIds = cluster.nodes().stream().map(NodeEndpoint::id).sorted().toList();
-      storage.writeMetadata(
-          createMetadata(cluster).addAllFoundingNodeIds(nodeIds).build().toByteString());
+      storage.writeMetadata(metadata.toByteString());
     }
   }
 
@@ -198,12 +207,18 @@ public final class DataDirectory implements Closeable {
     return replicas;
   }
 
-  /** Groups take nodes in rotation, so the replica counts of two nodes differ by one at most. */
+  /** Groups take nodes in rotation, and skip those whose zone has enough of their replicas. */
   private static List<Integer> computeFounders(NodeMetadata metadata, int groupId) {
     List<Integer> nodeIds = metadata.getFoundingNodeIdsList();
     int replicaCount = metadata.getReplicasPerGroup();
-    return IntStream.range(0, Math.min(replicaCount, nodeIds.size()))
-        .mapToObj(replica -> nodeIds.get((groupId * replicaCount + replica) % nodeIds.size()))
-        .toList();
+    Zones zones = new Zones(metadata.getFoundingZonesMap());
+    List<Integer> founders = new ArrayList<>();
+    for (int offset = 0; offset < nodeIds.size() && founders.size() < replicaCount; offset++) {
+      int nodeId = nodeIds.get((groupId * replicaCount + offset) % nodeIds.size());
+      if (zones.allowsMember(nodeId, founders, replicaCount)) {
+        founders.add(nodeId);
+      }
+    }
+    return founders;
   }
 }

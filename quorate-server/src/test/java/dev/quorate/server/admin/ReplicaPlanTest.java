@@ -2,11 +2,14 @@ package dev.quorate.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.server.config.Zones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -14,6 +17,7 @@ import net.jqwik.api.constraints.IntRange;
 
 class ReplicaPlanTest {
   private static final int REPLICA_COUNT = 3;
+  private static final Zones NO_ZONES = new Zones(Map.of());
 
   @Property(seed = "1", tries = 300)
   void anyPlacementBecomesCompleteBalancedAndStable(
@@ -29,7 +33,7 @@ class ReplicaPlanTest {
       current.add(shuffled.subList(0, random.nextInt(1, REPLICA_COUNT + 2)));
     }
 
-    List<List<Integer>> planned = drainFirstNode(current, nodeIds);
+    List<List<Integer>> planned = drainFirstNode(current, nodeIds, NO_ZONES);
 
     assertThat(planned).allSatisfy(ids -> assertThat(ids).hasSize(REPLICA_COUNT).doesNotContain(1));
     IntSummaryStatistics replicaCounts =
@@ -38,14 +42,34 @@ class ReplicaPlanTest {
             .mapToInt(id -> (int) planned.stream().filter(ids -> ids.contains(id)).count())
             .summaryStatistics();
     assertThat(replicaCounts.getMax() - replicaCounts.getMin()).isLessThanOrEqualTo(1);
-    assertThat(drainFirstNode(planned, nodeIds)).isEqualTo(planned);
+    assertThat(drainFirstNode(planned, nodeIds, NO_ZONES)).isEqualTo(planned);
+  }
+
+  @Property(seed = "2", tries = 100)
+  void noGroupKeepsAMajorityInOneZone(
+      @ForAll @IntRange(min = 4, max = 16) int nodeCount, @ForAll Random random)
+      throws AdminException {
+    List<Integer> nodeIds = IntStream.rangeClosed(1, nodeCount).boxed().toList();
+    Zones zones =
+        new Zones(nodeIds.stream().collect(Collectors.toMap(id -> id, id -> "zone-" + id % 3)));
+    List<List<Integer>> current =
+        IntStream.range(0, 12)
+            .mapToObj(
+                _ -> random.ints(1, nodeCount + 1).distinct().limit(REPLICA_COUNT).boxed().toList())
+            .toList();
+
+    List<List<Integer>> planned = drainFirstNode(current, nodeIds, zones);
+
+    assertThat(planned)
+        .allSatisfy(ids -> assertThat(ids).map(id -> id % 3).containsExactlyInAnyOrder(0, 1, 2));
+    assertThat(drainFirstNode(planned, nodeIds, zones)).isEqualTo(planned);
   }
 
   private static List<List<Integer>> drainFirstNode(
-      List<List<Integer>> members, List<Integer> nodeIds) throws AdminException {
-    ReplicaPlan plan = new ReplicaPlan(members, nodeIds);
+      List<List<Integer>> members, List<Integer> nodeIds, Zones zones) throws AdminException {
+    ReplicaPlan plan = new ReplicaPlan(members, nodeIds, REPLICA_COUNT, zones);
     plan.drainNode(1, 0);
-    plan.restoreReplicaCount(REPLICA_COUNT);
+    plan.restoreReplicaCount();
     plan.balanceReplicas();
     return IntStream.range(0, members.size())
         .mapToObj(groupId -> List.copyOf(plan.getMembers(groupId)))
