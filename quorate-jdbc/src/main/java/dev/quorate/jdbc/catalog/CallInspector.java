@@ -3,7 +3,9 @@ package dev.quorate.jdbc.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.ImplicitCall;
+import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.ValidityCondition;
 import dev.quorate.jdbc.session.CatalogReader;
@@ -12,6 +14,7 @@ import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.sql.SqlEffects;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -258,6 +261,7 @@ public final class CallInspector {
     private final CatalogReader reader;
     private final String namespace;
     private final Set<RelationName> visitedNames = new HashSet<>();
+    private final Set<SqlBody> visitedBodies = new HashSet<>();
     private final Set<Spelling> foundTables = new HashSet<>();
     private final Set<String> functionVersions = new HashSet<>();
     private boolean hasLookedUpFunction;
@@ -270,6 +274,7 @@ public final class CallInspector {
 
     void checkNames(Collection<Call> calls, List<Spelling> relations) throws SQLException {
       visitedNames.clear(); // An earlier lookup may have preceded the lock.
+      visitedBodies.clear();
       String construct =
           findRefusedConstruct(calls, relations.stream().map(Spelling::name).toList(), null);
       if (construct != null) {
@@ -303,8 +308,9 @@ public final class CallInspector {
       Set<String> foundNames = new HashSet<>();
       for (StoredCode.Function function :
           reader.readCatalog(connection -> storedCode.findFunctions(connection, names))) {
-        if (function.mayWrite()) {
-          return describeCall(function.name(), view == null ? "" : " in the view " + view);
+        String construct = inspectFunction(function, view);
+        if (construct != null) {
+          return construct;
         }
         String version = function.version();
         if (version != null) {
@@ -319,6 +325,33 @@ public final class CallInspector {
         }
       }
       return null;
+    }
+
+    private @Nullable String inspectFunction(
+        StoredCode.Function function, @Nullable RelationName view) throws SQLException {
+      SqlBody body = function.body();
+      if (function.mayWrite()) {
+        String privilege = body.text() == null ? storedCode.getBodyPrivilege() : null;
+        return describeCall(function.name(), view == null ? "" : " in the view " + view)
+            + (privilege == null
+                ? ""
+                : "; the account cannot see its body without GRANT " + privilege);
+      }
+      // Where functions cannot be locked, the dialect reports their callees as implicit calls.
+      SqlEffects effects =
+          storedCode.locksAllNames() && visitedBodies.add(body)
+              ? SqlEffects.findStaticEffects(body, dialect.getSyntax())
+              : null;
+      if (effects == null) {
+        return null;
+      }
+      Identifier schema = new Identifier(body.schemas().get(0), true);
+      return findRefusedConstruct(
+          effects.calls(),
+          effects.readRelations().stream()
+              .map(name -> name.schema() == null ? new RelationName(schema, name.name()) : name)
+              .toList(),
+          null);
     }
 
     private @Nullable String inspectRelation(RelationName name, @Nullable RelationName view)

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Looks up a database's stored functions and views as they are now. Thread-safe. */
 public interface StoredCode {
   /**
-   * A stored function. Its name is {@linkplain Dialect#foldIdentifier folded}.
+   * A stored function or procedure. Its name is {@linkplain Dialect#foldIdentifier folded}.
    *
    * @param version changes with its definition; null if the database {@link #locksAllNames}
    */
@@ -37,7 +37,14 @@ public interface StoredCode {
    */
   boolean isBuiltInFunction(String name, boolean hasArguments);
 
-  /** Returns the functions, in any schema, that have one of the folded {@code names}. */
+  /** Returns the privilege that reveals the bodies of functions, if an account needs one. */
+  default @Nullable String getBodyPrivilege() {
+    return null;
+  }
+
+  /**
+   * Returns the functions and procedures, in any schema, that have one of the folded {@code names}.
+   */
   List<Function> findFunctions(Connection connection, List<String> names) throws SQLException;
 
   /** Returns at least the relation that a session in {@code namespace} means by the name. */

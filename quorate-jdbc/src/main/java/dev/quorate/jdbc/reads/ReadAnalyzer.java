@@ -41,12 +41,20 @@ public final class ReadAnalyzer {
       return entry.plan;
     }
     StatementAnalysis analysis =
-        new StatementAnalysis(new NameResolver(dialect, schema, sessions, namespace), sql);
+        new StatementAnalysis(new NameResolver(dialect, schema, sessions, namespace), sql, false);
     ReadPlan plan = new ReadPlan(analysis.findReads(), remedy -> logRemedy(sql, remedy));
     if (analysis.isCacheable()) {
       entries.put(sql, new Entry(schema, namespace, plan));
     }
     return plan;
+  }
+
+  /** Like {@link #planReads}, for a write that runs without taking the locks of its rows. */
+  public ReadPlan planUncapturedWrite(SessionSupplier sessions, String namespace, String sql)
+      throws SQLException {
+    NameResolver resolver = new NameResolver(dialect, catalog.getSchema(), sessions, namespace);
+    return new ReadPlan(
+        new StatementAnalysis(resolver, sql, true).findReads(), remedy -> logRemedy(sql, remedy));
   }
 
   private void logRemedy(String sql, String remedy) {

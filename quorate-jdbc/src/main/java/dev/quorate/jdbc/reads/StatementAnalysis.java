@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementAnalysis {
   private final NameResolver resolver;
   private final String sql;
+  private final boolean isUncaptured;
   private final Dependencies others = new Dependencies();
   private final Dependencies constraints = new Dependencies();
   private final Dependencies uncapturedWrites = new Dependencies();
@@ -51,7 +52,8 @@ final class StatementAnalysis {
   private boolean readsOnlyLockedRows;
   private boolean isCacheable = true;
 
-  StatementAnalysis(NameResolver resolver, String sql) {
+  StatementAnalysis(NameResolver resolver, String sql, boolean isUncaptured) {
+    this.isUncaptured = isUncaptured;
     this.resolver = resolver;
     this.sql = sql;
     indirectAccess = new IndirectAccess(resolver, others, uncapturedWrites);
@@ -66,7 +68,10 @@ final class StatementAnalysis {
     SqlSyntax syntax = resolver.dialect().getSyntax();
     boolean mayWrite = true;
     try {
-      ParsedStatement statement = StatementParser.parseStatement(sql, syntax);
+      ParsedStatement statement =
+          isUncaptured
+              ? new Unsupported(sql, List.of())
+              : StatementParser.parseStatement(sql, syntax);
       mayWrite = !(statement instanceof Direct || statement instanceof LockingRead);
       if (!(statement instanceof Direct direct && direct.kind() == Direct.Kind.ADMINISTRATION)) {
         analyzeStatement(statement, syntax);
@@ -242,11 +247,11 @@ final class StatementAnalysis {
   }
 
   /** Adds a write of any kind to any row of {@code table}. */
-  private void analyzeOtherWrite(Table table, boolean isUncaptured) throws SQLException {
+  private void analyzeOtherWrite(Table table, boolean takesNoLocks) throws SQLException {
     assignedCounterTables.add(table.getName());
     constraintAccess.addWrite(table);
-    indirectAccess.addWriteBodies(table, isUncaptured);
-    if (isUncaptured) {
+    indirectAccess.addWriteBodies(table, takesNoLocks);
+    if (takesNoLocks) {
       indirectAccess.addWrite(table);
     }
   }

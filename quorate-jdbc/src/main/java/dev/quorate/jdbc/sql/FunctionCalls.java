@@ -63,7 +63,9 @@ public record FunctionCalls(
               && (tokens.isKeyword(index - 1, "INTO") || tokens.isSymbol(index + 2, ":"));
       int nameStart = tokens.isSymbol(index - 1, ".") ? index - 2 : index;
       if (tokens.isIdentifier(index)
-          && tokens.isSymbol(index + 1, "(")
+          && (tokens.isSymbol(index + 1, "(")
+              || (tokens.isKeyword(nameStart - 1, "CALL")
+                  && (index + 1 == tokens.size() || tokens.isSymbol(index + 1, ";}"))))
           && !tokens.isKeyword(nameStart - 1, "INTO")
           && !isSyntaxWord(tokens, index)) {
         names.add(tokens.getToken(index).text().toLowerCase(Locale.ROOT));
@@ -100,15 +102,17 @@ public record FunctionCalls(
 
   /** Returns whether the word before a parenthesis belongs to the grammar. */
   private static boolean isSyntaxWord(Tokens tokens, int index) {
-    int nextIndex = tokens.skipToken(index + 1);
     return tokens.isKeyword(index, RESERVED_WORDS)
-        || (tokens.isKeyword(index, "CONFLICT") && tokens.isKeyword(nextIndex, "DO"));
+        || (tokens.isKeyword(index, "CONFLICT")
+            && tokens.isSymbol(index + 1, "(")
+            && tokens.isKeyword(tokens.skipToken(index + 1), "DO"));
   }
 
   private static Call createCall(Tokens tokens, int index) throws SQLException {
     Identifier name = tokens.getIdentifier(index);
     boolean isPlain =
         !name.isQuoted()
+            && !tokens.isKeyword(index - 1, "CALL")
             && !tokens.isSymbol(index - 1, ".")
             && tokens.getToken(index).endOffset() == tokens.getToken(index + 1).startOffset();
     boolean isQualified = tokens.isSymbol(index - 1, ".") && tokens.isIdentifier(index - 2);

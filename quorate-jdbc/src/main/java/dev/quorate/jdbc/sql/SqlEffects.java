@@ -16,15 +16,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param procedureNames the routines after CALL
  * @param isDynamic whether it may run SQL that is not in its text
+ * @param hasOtherEffects whether it may run DDL, end the transaction or take a named lock
  */
 public record SqlEffects(
     List<RelationName> readRelations,
     List<RelationName> writtenRelations,
     List<Call> calls,
     List<Identifier> procedureNames,
-    boolean isDynamic) {
+    boolean isDynamic,
+    boolean hasOtherEffects) {
   private static final String[] KNOWN_VERBS =
       "SELECT WITH VALUES TABLE INSERT REPLACE UPDATE DELETE MERGE TRUNCATE CALL SET SHOW"
+          .split(" ", -1);
+  private static final String[] EFFECT_WORDS =
+      "CREATE ALTER DROP RENAME GRANT REVOKE LOAD COMMIT ROLLBACK SAVEPOINT XA FLUSH ANALYZE OPTIMIZE GET_LOCK"
           .split(" ", -1);
   private static final String[] DYNAMIC_FUNCTIONS =
       "query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat crosstab".split(" ", -1);
@@ -67,12 +72,26 @@ public record SqlEffects(
         scanner.getWrittenNames(),
         FunctionCalls.findCalls(sql, syntax).calls(),
         procedureNames,
-        tokens.containsMatch(
-            index ->
-                (tokens.isKeyword(index, "EXECUTE")
-                        && !tokens.isSymbol(index + 1, ",=)")
-                        && !tokens.isKeyword(index + 1, "FROM"))
-                    || (tokens.isKeyword(index, DYNAMIC_FUNCTIONS)
-                        && tokens.isSymbol(index + 1, "("))));
+        tokens.containsMatch(index -> runsDynamicSql(tokens, index)),
+        tokens.containsMatch(index -> hasOtherEffect(tokens, index)));
+  }
+
+  /** Returns whether it may do more than read, apart from what it calls. */
+  public boolean mayWrite() {
+    return !writtenRelations.isEmpty() || isDynamic || hasOtherEffects;
+  }
+
+  private static boolean runsDynamicSql(Tokens tokens, int index) {
+    return tokens.isKeyword(index, "EXECUTE")
+        ? !tokens.isSymbol(index + 1, ",=)") && !tokens.isKeyword(index + 1, "FROM")
+        : tokens.isKeyword(index, DYNAMIC_FUNCTIONS) && tokens.isSymbol(index + 1, "(");
+  }
+
+  private static boolean hasOtherEffect(Tokens tokens, int index) {
+    return tokens.isKeyword(index, EFFECT_WORDS)
+        || (tokens.isKeyword(index, "START", "LOCK", "REPAIR", "CHECK")
+            && tokens.isKeyword(index + 1, "TRANSACTION", "TABLE", "TABLES"))
+        || (tokens.isIdentifier(index)
+            && StatementParser.isProtectedSetting(tokens.getToken(index).text()));
   }
 }

@@ -41,6 +41,13 @@ public final class StatementParser {
     if (tokens.isSymbol(verbIndex, "(")) {
       return selectionParser.parseQuery();
     }
+    // The JDBC escapes are {call name(...)} and {? = call name(...)}.
+    if (tokens.isKeyword(0, "CALL")
+        || (tokens.isSymbol(0, "{")
+            && tokens.skipToken(0) == tokens.size()
+            && (tokens.isKeyword(1, "CALL") || tokens.isKeyword(3, "CALL")))) {
+      return new Direct(Direct.Kind.READ, "CALL");
+    }
     String verb =
         tokens.isIdentifier(verbIndex)
             ? tokens.getToken(verbIndex).text().toUpperCase(Locale.ROOT)
@@ -95,6 +102,14 @@ public final class StatementParser {
       throw tokens.createSyntaxRefusal(nameEnd);
     }
     return TableParser.parseTable(tokens);
+  }
+
+  /** Returns whether the wrapper depends on the session's setting {@code name}. */
+  static boolean isProtectedSetting(String name) {
+    String folded = name.toLowerCase(Locale.ROOT);
+    return FIXED_SETTINGS.contains(folded)
+        || folded.equals("autocommit")
+        || folded.equals("foreign_key_checks");
   }
 
   static Unsupported createUnsupported(String construct) {

@@ -244,7 +244,6 @@ class StatementShapeTest extends EngineTest {
     Map<String, String> constructBySql =
         Map.of(
             "MERGE INTO stock USING stock s ON s.id = stock.id WHEN MATCHED THEN DELETE", "MERGE",
-            "CALL restock()", "CALL",
             "TRUNCATE stock", "TRUNCATE",
             "DROP TABLE stock", "DROP",
             "WITH gone AS (DELETE FROM stock RETURNING id) SELECT id FROM gone",

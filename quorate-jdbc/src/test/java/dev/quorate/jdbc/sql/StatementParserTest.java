@@ -53,7 +53,6 @@ final class StatementParserTest {
         "DELETE FROM t WHERE CURRENT OF c",
         "SET STATEMENT max_statement_time = 1 FOR DELETE FROM t",
         "SET @@session.autocommit = 1",
-        "{call restock()}",
         "DO $$ BEGIN DELETE FROM t; END $$",
         "COPY t FROM STDIN",
       })

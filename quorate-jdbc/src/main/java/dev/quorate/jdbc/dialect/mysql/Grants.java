@@ -9,12 +9,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The privileges of a session's account and active roles. */
 final class Grants {
+  /** Those of the servers, and those that Aiven and HeatWave add. */
+  static final Set<String> SYSTEM_SCHEMAS =
+      Set.of(
+          "information_schema",
+          "performance_schema",
+          "mysql",
+          "sys",
+          "metrics_user_telegraf",
+          "mysql_audit",
+          "mysql_option");
+
   private static final String NAME = "(\\*|`(?:[^`]|``)+`|\"(?:[^\"]|\"\")+\"|[\\w$]+)";
   private static final Pattern LINE =
       Pattern.compile("(GRANT|REVOKE) (.+?) ON " + NAME + "\\." + NAME + " (?:TO|FROM) ");
@@ -49,11 +61,16 @@ final class Grants {
     return new Grants(Queries.queryStrings(connection, "SHOW GRANTS"));
   }
 
-  /** Returns whether the account has {@code privilege} on every table of the server. */
+  /**
+   * Returns whether the account has {@code privilege} on every table of the server. A managed
+   * service revokes it on the system schemas, which hold no table of an application.
+   */
   boolean hasGlobalPrivilege(String privilege) {
     List<Grant> relevant = grants.stream().filter(row -> row.includesPrivilege(privilege)).toList();
     return relevant.stream().anyMatch(grant -> grant.schema == null)
-        && relevant.stream().noneMatch(Grant::isRevoked);
+        && relevant.stream()
+            .noneMatch(
+                grant -> grant.isRevoked && !SYSTEM_SCHEMAS.contains(String.valueOf(grant.schema)));
   }
 
   /** A doubt counts as a missing privilege. */

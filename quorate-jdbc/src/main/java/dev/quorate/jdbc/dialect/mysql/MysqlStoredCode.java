@@ -6,6 +6,7 @@ import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.dialect.SqlExecutor;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.sql.SqlEffects;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -31,8 +32,6 @@ final class MysqlStoredCode implements StoredCode {
           """
               .split("\\s"));
 
-  private static final Set<String> SYSTEM_SCHEMAS = Set.of("information_schema", "mysql", "sys");
-
   private final ServerSettings settings;
 
   /** MariaDB keeps metadata locks only once the transaction has opened a transactional table. */
@@ -50,26 +49,39 @@ final class MysqlStoredCode implements StoredCode {
     return NATIVE_FUNCTIONS.contains(name);
   }
 
-  /** The server does not enforce a function's declared data access, so this trusts it. */
+  /** The server does not enforce a routine's declared data access, so its body decides. */
   @Override
   public List<Function> findFunctions(Connection connection, List<String> names)
       throws SQLException {
-    return Queries.queryRows(
-        connection,
-        """
-        SELECT routine_name,
-          routine_schema <> 'sys' AND sql_data_access NOT IN ('NO SQL', 'READS SQL DATA'),
-          IF(routine_schema = 'sys', '', routine_definition), routine_schema
-        FROM information_schema.routines WHERE routine_type = 'FUNCTION' AND routine_name IN (?%s)
-        """
-            .formatted(", ?".repeat(names.size() - 1)),
-        row ->
-            new Function(
-                row.getString(1).toLowerCase(Locale.ROOT),
-                row.getBoolean(2),
-                null,
-                new SqlBody(row.getString(3), List.of(row.getString(4)))),
-        names.toArray(String[]::new));
+    List<Function> functions = new ArrayList<>();
+    for (MysqlDefinition routine :
+        Queries.queryRows(
+            connection,
+            """
+            SELECT routine_type, routine_schema, routine_name,
+              IF(routine_schema = 'sys' AND routine_type = 'FUNCTION', '', routine_definition)
+            FROM information_schema.routines WHERE routine_name IN (?%s)
+            """
+                .formatted(", ?".repeat(names.size() - 1)),
+            row ->
+                new MysqlDefinition(
+                    row.getString(1), row.getString(2), row.getString(3), row.getString(4)),
+            names.toArray(String[]::new))) {
+      SqlBody body = routine.readBody(connection, settings);
+      SqlEffects effects = SqlEffects.findStaticEffects(body, settings.getSyntax());
+      functions.add(
+          new Function(
+              routine.name().toLowerCase(Locale.ROOT),
+              effects == null || effects.mayWrite(),
+              null,
+              body));
+    }
+    return functions;
+  }
+
+  @Override
+  public String getBodyPrivilege() {
+    return settings.isMariadb() ? "SELECT ON mysql.proc" : "SHOW_ROUTINE ON *.*";
   }
 
   @Override
@@ -83,7 +95,7 @@ final class MysqlStoredCode implements StoredCode {
             "SELECT table_type FROM information_schema.tables" + MysqlCatalog.TABLE_FILTER,
             schemaName,
             name.text());
-    if (!types.contains("VIEW") || SYSTEM_SCHEMAS.contains(schemaName)) {
+    if (!types.contains("VIEW") || Grants.SYSTEM_SCHEMAS.contains(schemaName)) {
       return types.stream().map(type -> new Relation(null)).toList();
     }
     return Queries.queryRows(

@@ -43,7 +43,7 @@ final class CallGraph {
   /** The body is NULL if it cannot be inspected. */
   private static final String FUNCTIONS_SQL =
       """
-      SELECT oid, proname, %1$s AS is_declared_writer,
+      SELECT oid, concat(oid, ':', xmin) AS version, proname, %1$s AS is_declared_writer,
         oid < 16384 OR oid IN (SELECT refobjid %2$s) AS is_used,
         pronargs - pronargdefaults <= 1
           AND (SELECT typtype IN ('c', 'p') FROM pg_type WHERE oid = proargtypes[0]) AS takes_row,
@@ -63,7 +63,7 @@ final class CallGraph {
   private static final Pattern WRITE_KEYWORD =
       Pattern.compile(
           "(?i)\\b(insert|update|delete|merge|truncate|copy|execute|call|do|notify|create|alter|drop"
-              + "|refresh|grant|revoke|comment\\s+on)\\b");
+              + "|refresh|grant|revoke|comment\\s+on|commit|rollback|nextval|setval|pg_\\w*advisory\\w*)\\b");
 
   /** Even in a STABLE function, dynamic SQL can call any function. */
   private static final Pattern DYNAMIC_SQL_KEYWORD = Pattern.compile("(?i)\\bexecute\\b");
@@ -86,6 +86,7 @@ final class CallGraph {
    */
   record Routine(
       String oid,
+      String version,
       String name,
       boolean mayWrite,
       boolean needsUserLookup,
@@ -104,6 +105,10 @@ final class CallGraph {
         callersByName.computeIfAbsent(name, unused -> new HashSet<>()).add(routine);
       }
     }
+  }
+
+  List<Routine> getRoutines() {
+    return routines;
   }
 
   List<Routine> listWriters() {
@@ -140,9 +145,10 @@ final class CallGraph {
                 : DYNAMIC_SQL_KEYWORD.matcher(body).find());
     return new Routine(
         row.getString("oid"),
+        row.getString("version"),
         row.getString("proname"),
         mayWrite,
-        !isDeclaredWriter || takesRow || row.getBoolean("is_used"),
+        !(isDeclaredWriter && mayWrite) || takesRow || row.getBoolean("is_used"),
         takesRow,
         mayWrite ? "" : body + " " + row.getString("dependencies"));
   }

@@ -18,16 +18,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All implicit calls of a database, which usually has none. See journal/implicit-calls.md.
  *
+ * @param readerVersions the versions of the functions that reach no writer
  * @param conditionSql is false once DDL may have added a call
  * @param recognizesParseTrees the result of {@link ParseTrees#recognizesFormat}
  */
 record PostgresqlImplicitCalls(
-    List<ImplicitCall> calls, String conditionSql, boolean recognizesParseTrees) {
+    List<ImplicitCall> calls,
+    Set<String> readerVersions,
+    String conditionSql,
+    boolean recognizesParseTrees) {
   /** A further use of the same function, as by a temporary table, does not change it. */
   private static final String FINGERPRINT_SQL =
       """
@@ -116,18 +121,18 @@ record PostgresqlImplicitCalls(
     boolean recognizesParseTrees = ParseTrees.recognizesFormat(connection);
     List<ImplicitCall> calls = new ArrayList<>();
     Map<String, Long> hashes = new TreeMap<>();
-    findNodes(connection, new CallGraph(connection, recognizesParseTrees))
-        .forEach(
-            (routine, node) -> {
-              for (User user : node.users) {
-                hashes.putIfAbsent(user.address, user.hash);
-                if (user.cause != null) {
-                  calls.add(
-                      new ImplicitCall(
-                          routine.name(), node.writerNames, user.description, user.cause));
-                }
-              }
-            });
+    CallGraph graph = new CallGraph(connection, recognizesParseTrees);
+    Map<Routine, Node> nodes = findNodes(connection, graph);
+    nodes.forEach(
+        (routine, node) -> {
+          for (User user : node.users) {
+            hashes.putIfAbsent(user.address, user.hash);
+            if (user.cause != null) {
+              calls.add(
+                  new ImplicitCall(routine.name(), node.writerNames, user.description, user.cause));
+            }
+          }
+        });
     if (!hashes.isEmpty()) {
       condition +=
           " AND (SELECT sum(%s) FROM (VALUES %s) AS node (class_id, id)) = %s"
@@ -136,7 +141,13 @@ record PostgresqlImplicitCalls(
                   String.join(", ", hashes.keySet()),
                   hashes.values().stream().mapToLong(Long::longValue).sum());
     }
-    return new PostgresqlImplicitCalls(List.copyOf(calls), condition, recognizesParseTrees);
+    Set<String> readerVersions =
+        graph.getRoutines().stream()
+            .filter(routine -> !nodes.containsKey(routine))
+            .map(Routine::version)
+            .collect(Collectors.toSet());
+    return new PostgresqlImplicitCalls(
+        List.copyOf(calls), readerVersions, condition, recognizesParseTrees);
   }
 
   /** Returns the writers and their callers at any depth. */

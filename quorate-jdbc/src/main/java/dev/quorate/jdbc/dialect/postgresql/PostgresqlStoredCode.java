@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads stored functions and views from {@code pg_catalog}. */
 final class PostgresqlStoredCode implements StoredCode {
   static final String WRITING_C_FUNCTIONS_SQL =
-      "('lo_unlink', 'lo_put', 'lowrite', 'lo_truncate', 'lo_truncate64', 'dblink_exec')";
+      "('lo_unlink', 'lo_put', 'lowrite', 'lo_truncate', 'lo_truncate64', 'dblink_exec', 'pg_notify')";
 
   /**
    * A condition on {@code pg_proc routine}. Only a volatile function can write. Those in C are
@@ -81,7 +81,7 @@ final class PostgresqlStoredCode implements StoredCode {
 
   private final Dialect dialect;
   private final AtomicReference<PostgresqlImplicitCalls> implicitCalls =
-      new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), "false", false));
+      new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), Set.of(), "false", false));
 
   PostgresqlStoredCode(Dialect dialect) {
     this.dialect = dialect;
@@ -95,23 +95,35 @@ final class PostgresqlStoredCode implements StoredCode {
   @Override
   public List<Function> findFunctions(Connection connection, List<String> names)
       throws SQLException {
-    return runLookup(
-        connection,
-        """
+    List<Function> functions =
+        runLookup(
+            connection,
+            """
         SELECT proname, %s, concat(oid, ':', xmin), %s FROM pg_catalog.pg_proc routine
         WHERE proname IN (CAST(? AS name)%s) AND (pronamespace <> 'pg_catalog'::regnamespace OR %1$s)
         """
-            .formatted(
-                MAY_WRITE_SQL,
-                PostgresqlBodies.ROUTINE_BODY_SQL,
-                ", CAST(? AS name)".repeat(names.size() - 1)),
-        row ->
-            new Function(
-                row.getString(1),
-                row.getBoolean(2),
-                row.getString(3),
-                PostgresqlBodies.mapBody(row)),
-        names.toArray(String[]::new));
+                .formatted(
+                    MAY_WRITE_SQL,
+                    PostgresqlBodies.ROUTINE_BODY_SQL,
+                    ", CAST(? AS name)".repeat(names.size() - 1)),
+            row ->
+                new Function(
+                    row.getString(1),
+                    row.getBoolean(2),
+                    row.getString(3),
+                    PostgresqlBodies.mapBody(row)),
+            names.toArray(String[]::new));
+    // The lookup has verified the call graph, which has read the bodies of these versions.
+    Set<String> readers = getCachedCalls().readerVersions();
+    return functions.stream()
+        .map(
+            found ->
+                new Function(
+                    found.name(),
+                    found.mayWrite() && !readers.contains(found.version()),
+                    found.version(),
+                    found.body()))
+        .toList();
   }
 
   /** An unqualified name matches in any schema, because the reader may have another search path. */

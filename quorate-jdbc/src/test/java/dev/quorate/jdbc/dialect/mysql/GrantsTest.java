@@ -37,6 +37,7 @@ final class GrantsTest {
           """
           true  | GRANT SELECT, REFERENCES ON *.* TO a
           false | GRANT USAGE ON *.* TO a;GRANT ALL PRIVILEGES ON `*`.* TO a
+          true  | GRANT REFERENCES ON *.* TO a;REVOKE INSERT, REFERENCES ON "mysql".* FROM a;REVOKE REFERENCES ON `sys`.* FROM a
           false | GRANT REFERENCES ON *.* TO a;REVOKE REFERENCES ON `other`.* FROM a
           """)
   void findsGlobalPrivilege(boolean isExpected, String lines) {
