@@ -29,7 +29,14 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class LockKeyFormat {
-  private record Component(int slot, ValueCodec codec, boolean isNullLocked) {}
+  private record Component(int columnIndex, int slot, ValueCodec codec, boolean isNullLocked) {
+    /** A comparison key omits trailing spaces, which some collations distinguish. */
+    boolean isUnchanged(Tuple before, Tuple after) {
+      return before.hasSameValue(after, slot)
+          && (before.hasSameValue(after, columnIndex)
+              || Parameters.UNKNOWN_VALUE.equals(after.getValue(columnIndex)));
+    }
+  }
 
   private record KeyShape(String namespace, List<Component> components) {
     /** Returns null if a value is unknown, or NULL and so in conflict with nothing. */
@@ -133,7 +140,7 @@ public final class LockKeyFormat {
         before != null
             && after != null
             && Objects.equals(oldKey, newKey)
-            && shape.components.stream().allMatch(part -> before.hasSameValue(after, part.slot));
+            && shape.components.stream().allMatch(part -> part.isUnchanged(before, after));
     if (!isUnchanged && oldKey != null) {
       sink.accept(oldKey);
     }
@@ -160,8 +167,11 @@ public final class LockKeyFormat {
     boolean isNullLocked = ownerColumn.hasTrait(Trait.NULLS_NOT_DISTINCT);
     ValueCodec lockCodec = ownerColumn.codec().getLockCodec();
     return lockCodec == null
-        ? new Component(columnIndex, ownerColumn.codec(), isNullLocked)
+        ? new Component(columnIndex, columnIndex, ownerColumn.codec(), isNullLocked)
         : new Component(
-            imageFormat.addSelectedSlot(columnIndex, lockCodec), lockCodec, isNullLocked);
+            columnIndex,
+            imageFormat.addSelectedSlot(columnIndex, lockCodec),
+            lockCodec,
+            isNullLocked);
   }
 }
