@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The replies of a mock leader. A null status leaves that kind of request unanswered. */
 public final class ScriptedReplies {
+  public volatile Status attachStatus;
   public volatile Status beginStatus = Status.OK;
   public volatile Status acquireStatus = Status.OK;
   public volatile Status voteStatus = Status.OK;
@@ -40,6 +41,7 @@ public final class ScriptedReplies {
                           .setTransactionId(
                               TransactionIds.create(groupId, lastSequence.incrementAndGet()))));
     }
+    requests.getAttachesList().forEach(call -> add(batch, call.getRequestId(), attachStatus));
     requests.getAcquiresList().forEach(call -> add(batch, call.getRequestId(), acquireStatus));
     requests.getVotesList().forEach(call -> add(batch, call.getRequestId(), voteStatus));
     requests.getLockChecksList().forEach(call -> add(batch, call.getRequestId(), lockCheckStatus));

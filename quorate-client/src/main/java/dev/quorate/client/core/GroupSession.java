@@ -11,10 +11,13 @@ import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -48,7 +51,11 @@ final class GroupSession implements LeaderTracker.Listener {
   private final SentCalls sentCalls = new SentCalls();
 
   private final RequestFrame frame = new RequestFrame();
-  private final LongSet attachedResourceIds = new LongOpenHashSet();
+
+  /** The request id of each resource's attach on this connection, and the refusals by that id. */
+  private final Long2LongMap attachIdsByResourceId = new Long2LongOpenHashMap();
+
+  private final Map<Long, Reply> attachRefusals = new HashMap<>();
 
   private long connectionEpoch;
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
@@ -181,7 +188,8 @@ final class GroupSession implements LeaderTracker.Listener {
   @Override
   public void handleDisconnected() {
     connectionEpoch++;
-    attachedResourceIds.clear();
+    attachIdsByResourceId.clear();
+    attachRefusals.clear();
     frame.clear();
     unsentCalls.addAll(removeCalls(call -> true));
     scheduleFlush();
@@ -217,18 +225,29 @@ final class GroupSession implements LeaderTracker.Listener {
   private void completeCall(long requestId, Reply reply) {
     Call call = sentCalls.removeCall(requestId);
     if (call != null) {
-      call.handleReply(reply);
+      call.handleReply(findCause(call, reply));
+    } else if (reply.getStatus() != Status.OK && attachIdsByResourceId.containsValue(requestId)) {
+      attachRefusals.put(requestId, reply);
     }
+  }
+
+  /** After a refused attach, the leader refuses the resource's calls only as not attached. */
+  private Reply findCause(Call call, Reply reply) {
+    ResourceRoute resource = attachRefusals.isEmpty() ? null : call.getResource();
+    return resource == null
+        ? reply
+        : attachRefusals.getOrDefault(attachIdsByResourceId.get(resource.id()), reply);
   }
 
   private void addToFrame(Call call, long nowNanos) {
     ResourceRoute resource = call.getResource();
-    if (resource != null && attachedResourceIds.add(resource.id())) {
-      // Its reply is ignored: if it is refused, so is every call that names the resource.
+    if (resource != null && !attachIdsByResourceId.containsKey(resource.id())) {
+      long attachId = sentCalls.allocateRequestId();
+      attachIdsByResourceId.put(resource.id(), attachId);
       frame.addRequest(
           RequestBatch.ATTACHES_FIELD_NUMBER,
           AttachRequest.newBuilder()
-              .setRequestId(sentCalls.allocateRequestId())
+              .setRequestId(attachId)
               .setResourceName(resource.name().value())
               .build());
     }

@@ -32,6 +32,16 @@ class BranchTest extends ClientFixture {
   }
 
   @Test
+  void acquireReportsWhyItsResourceWasNotAttached() {
+    cluster.scripts[0].attachStatus = Status.LIMIT_EXCEEDED;
+    cluster.scripts[0].acquireStatus = Status.PERMISSION_DENIED;
+    Branch branch = openResource().openBranch(context);
+
+    assertThat(getFailure(branch.acquireAsync(KEYS, List.of())).getCode())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void refusedAcquireFailsWhileHomeGroupIsUnreachable() {
     cluster.scripts[0].acquireStatus = Status.BACKLOG_FULL;
     cluster.pauseNode(2);
