@@ -109,7 +109,7 @@ record DatabaseSetup(
         && dialect.loadTable(connection, new TableName(schema, ResourceTable.NAME)).isPresent();
   }
 
-  private static Declarations createDeclarations(DataSourceOptions options) {
+  static Declarations createDeclarations(DataSourceOptions options) {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
     excludedTables.addAll(List.of(UndoTable.NAME, ResourceTable.NAME));
     return new Declarations(

@@ -20,6 +20,22 @@ public final class QuorateSchema {
    */
   public record UndoEntry(long transactionId, long branchId, boolean isBarrier, long sizeBytes) {}
 
+  /**
+   * Why global transactions refuse to use something.
+   *
+   * @param subject a table, a view, a routine followed by {@code ()}, or {@code server}
+   */
+  public record Problem(String subject, String reason) {}
+
+  /**
+   * Lists what global transactions would refuse in the default schema of {@code connection}, and
+   * the privileges that its account lacks. It changes nothing.
+   */
+  public static List<Problem> findProblems(Connection connection, DataSourceOptions options)
+      throws SQLException {
+    return new DatabaseCheck(connection, options).findProblems();
+  }
+
   /** Returns the names that {@link #getStatements} accepts. */
   public static List<String> getDialectNames() {
     return Dialects.getProviders().stream()

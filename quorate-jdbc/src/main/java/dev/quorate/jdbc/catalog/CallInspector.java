@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +165,19 @@ public final class CallInspector {
       new Inspection(reader, name.namespace()).checkNames(List.of(), List.of(name));
     }
     names.clear();
+  }
+
+  /** Returns why a global transaction refuses a statement with these names, or null. */
+  public @Nullable String findRefusal(
+      CatalogReader reader, String namespace, List<Call> calls, List<RelationName> relations)
+      throws SQLException {
+    String construct =
+        new Inspection(reader, namespace).findRefusedConstruct(calls, relations, null);
+    String sql = calls.stream().map(call -> call.name() + "()").collect(Collectors.joining());
+    return construct != null
+        ? construct
+        : describeUnsafeCall(
+            selectCalls(getStoredCode().getImplicitCalls(), sql, relations), declarations);
   }
 
   static String describeCall(String name, String location) {

@@ -46,12 +46,19 @@ public final class Schema {
     callInspector = new CallInspector(dialect, declarations);
   }
 
-  /** Returns the table that {@code reference} means in the session's {@code namespace}. */
+  /**
+   * Returns the table that {@code reference} means in the session's {@code namespace}, in order to
+   * write or lock it.
+   */
   public Optional<Table> resolveTable(
       SessionSupplier sessions, String namespace, TableReference reference) throws SQLException {
     Optional<TableName> name =
         resolveName(sessions, namespace, reference.schema(), reference.name());
-    return name.isEmpty() ? Optional.empty() : findTable(sessions, name.get());
+    Optional<Table> table = name.isEmpty() ? Optional.empty() : findTable(sessions, name.get());
+    if (table.isPresent() && table.get().getPolicy().belongsToOtherResource()) {
+      throw table.get().createResourceRefusal();
+    }
+    return table;
   }
 
   /** Like {@link #resolveTable}, without loading the definition. */
@@ -128,7 +135,8 @@ public final class Schema {
     }
   }
 
-  private Optional<Table> loadTable(Connection connection, TableName name) throws SQLException {
+  /** Reads the definition of {@code name}, and returns the one that is cached afterwards. */
+  public Optional<Table> loadTable(Connection connection, TableName name) throws SQLException {
     TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
     if (metadata == null) {
       return Optional.empty();
@@ -142,9 +150,23 @@ public final class Schema {
       }
     }
     TablePolicy policy =
-        TablePolicy.create(metadata, loadVersionOwner(connection, metadata), declarations);
+        TablePolicy.create(
+            metadata,
+            loadVersionOwner(connection, metadata),
+            TriggerEffects.inspectTriggers(connection, dialect, metadata),
+            isOtherResource(connection, name.schema()),
+            declarations);
     Table table = new Table(metadata, parents, dialect, policy);
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
+  }
+
+  /** The home schema of every resource has the table that names the resource. */
+  private boolean isOtherResource(Connection connection, String schema) throws SQLException {
+    return !schema.equalsIgnoreCase(dialect.getHomeSchema())
+        && dialect
+            .resolveTable(
+                connection, new Identifier(schema, true), new Identifier("quorate_resource", true))
+            .isPresent();
   }
 
   /** Returns the table that is declared to hold the versions of {@code table}, if it exists. */

@@ -110,6 +110,13 @@ public final class Table {
         : "its undo needs GRANT " + String.join(", ", missing) + " ON " + this;
   }
 
+  /** Refuses a table that belongs to another resource. */
+  public SQLException createResourceRefusal() {
+    return SqlErrors.createRefusal(
+        "the use of %s in a transaction that may write, because %s"
+            .formatted(this, policy.refusalReason()));
+  }
+
   public ImageFormat getImageFormat() {
     return imageFormat;
   }

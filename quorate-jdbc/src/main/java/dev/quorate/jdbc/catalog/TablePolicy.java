@@ -8,6 +8,7 @@ import dev.quorate.jdbc.sql.SqlErrors;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
  * @param version null unless one is declared
+ * @param belongsToOtherResource whether its writers take the locks of another resource
  */
 public record TablePolicy(
     List<String> keyColumns,
@@ -34,20 +36,29 @@ public record TablePolicy(
     @Nullable String defaultRefusal,
     Set<String> immutableColumns,
     Map<Integer, BigDecimal> lowerBounds,
-    @Nullable VersionColumn version) {
+    @Nullable VersionColumn version,
+    TriggerEffects triggers,
+    boolean belongsToOtherResource) {
 
   static TablePolicy create(
-      TableMetadata table, @Nullable TableMetadata versionOwner, Declarations declarations)
+      TableMetadata table,
+      @Nullable TableMetadata versionOwner,
+      TriggerEffects triggers,
+      boolean belongsToOtherResource,
+      Declarations declarations)
       throws SQLException {
     List<String> keyColumns = findKeyColumns(table);
     boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
     String refusalReason = table.refusalReason();
     if (isExcluded) {
       refusalReason = "it is excluded from global transactions";
+    } else if (belongsToOtherResource) {
+      refusalReason = "its schema belongs to another resource; use that resource's data source";
     } else if (refusalReason == null && keyColumns.isEmpty()) {
       refusalReason = "it has no primary key";
     } else if (refusalReason == null
         && !table.triggerNames().isEmpty()
+        && !canFireDuringUndo(table, triggers, declarations)
         && !Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name())) {
       refusalReason = "its triggers " + table.triggerNames() + " are not declared safe";
     } else if (refusalReason == null) {
@@ -95,7 +106,34 @@ public record TablePolicy(
         defaultRefusal,
         immutableColumns,
         findBounds(table, declarations),
-        version);
+        version,
+        triggers,
+        belongsToOtherResource && !isExcluded);
+  }
+
+  /** Returns the indexes of the columns that a trigger may assign, also during an undo. */
+  public Set<Integer> triggerColumns() {
+    return triggers.assignedColumns();
+  }
+
+  /** An undo must restore the values that identify and link rows, and those that it adds to. */
+  private static boolean canFireDuringUndo(
+      TableMetadata table, TriggerEffects triggers, Declarations declarations) throws SQLException {
+    List<String> names = new ArrayList<>(findKeyColumns(table));
+    for (ForeignKey key : table.foreignKeys()) {
+      names.addAll(key.childTable().equals(table.name()) ? key.childColumns() : List.of());
+      names.addAll(key.parentTable().equals(table.name()) ? key.parentColumns() : List.of());
+    }
+    Declarations.Version version = declarations.findVersion(table.name());
+    if (version != null) {
+      names.add(version.column());
+    }
+    return triggers.onlyAssignColumns()
+        && !findKeyColumns(table).isEmpty()
+        && names.stream()
+            .noneMatch(name -> triggers.assignedColumns().contains(findDeclaredColumn(table, name)))
+        && Collections.disjoint(
+            triggers.assignedColumns(), findBounds(table, declarations).keySet());
   }
 
   static List<String> findKeyColumns(TableMetadata table) {

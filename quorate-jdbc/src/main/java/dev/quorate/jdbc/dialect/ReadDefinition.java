@@ -2,6 +2,7 @@ package dev.quorate.jdbc.dialect;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The part of a relation's definition that determines what a statement on it reads.
@@ -10,10 +11,15 @@ import java.util.Map;
  * @param comparisons by column name; absent if the column's equality cannot be reproduced
  * @param sources name the other relations whose rows a read returns or depends on, as for a view, a
  *     partition or a row-security policy
- * @param writeBodies what a write may run, such as a trigger or a function in a column default
+ * @param otherWriteBodies what a write may run beside triggers, such as a function in a default
  */
 public record ReadDefinition(
     List<List<String>> indexes,
     Map<String, Comparison> comparisons,
     List<SqlBody> sources,
-    List<SqlBody> writeBodies) {}
+    List<SqlBody> triggers,
+    List<SqlBody> otherWriteBodies) {
+  public List<SqlBody> listWriteBodies() {
+    return Stream.concat(triggers.stream(), otherWriteBodies.stream()).toList();
+  }
+}

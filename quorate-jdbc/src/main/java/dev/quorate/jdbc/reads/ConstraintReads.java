@@ -2,17 +2,16 @@ package dev.quorate.jdbc.reads;
 
 import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.catalog.TriggerEffects;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Comparison;
 import dev.quorate.jdbc.dialect.ForeignKey;
-import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.ParsedStatement.InsertRow;
-import dev.quorate.jdbc.sql.TriggerBody;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,16 +36,11 @@ final class ConstraintReads {
     this.resolver = resolver;
     this.table = table;
     this.reads = reads;
-    List<@Nullable TriggerBody> triggers = new ArrayList<>();
-    for (SqlBody body : table.getMetadata().readDefinition().writeBodies()) {
-      triggers.add(TriggerBody.parseBody(body, resolver.dialect().getSyntax()));
-    }
+    TriggerEffects triggers = table.getPolicy().triggers();
     for (int index = 0; index < table.getColumnCount(); index++) {
-      Column column = table.getColumn(index);
-      if (column.hasTrait(Trait.GENERATED)
-          || (table.hasTriggers()
-              && triggers.stream()
-                  .anyMatch(body -> body == null || body.assignsColumn(column.name())))) {
+      if (table.getColumn(index).hasTrait(Trait.GENERATED)
+          || triggers.mayAssignOtherColumns()
+          || triggers.assignedColumns().contains(index)) {
         computedColumns.add(index);
       }
     }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.reads;
 
+import java.sql.SQLException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -17,6 +18,15 @@ final class Dependencies {
   /** Returns null, or the name of what may use any table. */
   @Nullable String getUnknownCause() {
     return unknownCause;
+  }
+
+  /** Refuses a table whose undecided writers no key of this resource can match. */
+  void checkResource() throws SQLException {
+    for (TableRead read : reads) {
+      if (read.table().getPolicy().belongsToOtherResource()) {
+        throw read.table().createResourceRefusal();
+      }
+    }
   }
 
   boolean isEmpty() {

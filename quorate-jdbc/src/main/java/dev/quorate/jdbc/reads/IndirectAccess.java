@@ -55,7 +55,7 @@ final class IndirectAccess {
 
   /** Adds what the triggers, defaults and constraints of {@code table} run. */
   void addWriteBodies(Table table, boolean collectsWrites) throws SQLException {
-    for (SqlBody body : table.getMetadata().readDefinition().writeBodies()) {
+    for (SqlBody body : table.getMetadata().readDefinition().listWriteBodies()) {
       addBody(body, "a trigger or a constraint of " + table, collectsWrites);
     }
   }

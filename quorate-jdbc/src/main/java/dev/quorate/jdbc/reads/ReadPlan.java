@@ -88,6 +88,7 @@ public final class ReadPlan {
   public ReadKeys computeUncapturedWriteKeys(SessionSupplier sessions, Parameters parameters)
       throws SQLException {
     KeyComputation computation = new KeyComputation(sessions, parameters, null);
+    reads.uncapturedWrites.checkResource();
     computation.addReads(reads.uncapturedWrites);
     ReadKeys keys = computation.getKeys();
     keys.getDebitKeys().values().forEach(debitKeys -> debitKeys.forEach(keys::addKey));
@@ -104,6 +105,7 @@ public final class ReadPlan {
   }
 
   ReadKeys computeKeys(KeyComputation computation, long updateCount) throws SQLException {
+    reads.others.checkResource();
     computation.addReads(reads.others);
     // If every row that can match is locked, no undecided write has hidden one.
     if (reads.target != null

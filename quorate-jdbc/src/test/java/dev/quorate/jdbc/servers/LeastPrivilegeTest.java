@@ -228,6 +228,37 @@ final class LeastPrivilegeTest {
     assertThat(database.dumpTable("stock")).hasSize(2);
   }
 
+  @Test
+  void checkListsEveryRefusalAndMissingPrivilegeAtOnce() throws Exception {
+    database.execute(
+        engine.isMysqlFamily()
+            ? "CREATE TABLE journal (id INT PRIMARY KEY) ENGINE = MyISAM"
+            : "CREATE UNLOGGED TABLE journal (id INT PRIMARY KEY)",
+        "CREATE FUNCTION clear_journal() RETURNS INT "
+            + (engine.isMysqlFamily()
+                ? "DETERMINISTIC BEGIN DELETE FROM journal; RETURN 1; END"
+                : "LANGUAGE sql AS 'DELETE FROM journal; SELECT 1'"),
+        "CREATE TABLE sale (id INT PRIMARY KEY)",
+        "DROP TABLE rate");
+    grantPrivileges("SELECT, INSERT, UPDATE", "stock");
+    grantPrivileges(ALL_PRIVILEGES, "journal");
+    grantPrivileges(ALL_PRIVILEGES, "sale");
+    grantPrivileges("EXECUTE", "FUNCTION clear_journal");
+    if (engine.isMysql()) {
+      grantPrivileges("EXECUTE", "PROCEDURE quorate_begin_branch");
+    }
+
+    try (Connection connection = wrapped.getInstance().getPool().getConnection()) {
+      List<QuorateSchema.Problem> problems =
+          QuorateSchema.findProblems(connection, DataSourceOptions.builder().build());
+
+      assertThat(problems)
+          .extracting(QuorateSchema.Problem::subject)
+          .containsExactly("journal", "stock", "clear_journal()");
+      assertThat(problems.get(1).reason()).contains("GRANT DELETE");
+    }
+  }
+
   private void grantPrivileges(String privileges, String object) throws SQLException {
     database.execute("GRANT %s ON %s TO %s".formatted(privileges, object, database.getName()));
   }

@@ -33,6 +33,37 @@ class PostgresqlTest {
   }
 
   @Test
+  void branchCommitsSynchronouslyWhateverTheSessionSets() throws Exception {
+    database.execute(
+        "CREATE TABLE sale (id int PRIMARY KEY)",
+        "CREATE TABLE commit_setting (setting text)",
+        "CREATE FUNCTION record_setting() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO"
+            + " commit_setting VALUES (current_setting('synchronous_commit')); RETURN NULL; END $$",
+        "CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON quorate_undo INITIALLY DEFERRED"
+            + " FOR EACH ROW EXECUTE FUNCTION record_setting()");
+    wrapped.assertUndone(
+        List.of("sale"),
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, "SET LOCAL synchronous_commit = off");
+          Queries.executeSql(connection, "INSERT INTO sale VALUES (1)");
+          connection.commit();
+        });
+    assertThat(database.queryRows("SELECT setting FROM commit_setting")).containsOnly("on");
+  }
+
+  @Test
+  void textSearchTriggerAndDefaultThatOnlyReadsNeedNoDeclaration() throws Exception {
+    database.execute(
+        "CREATE FUNCTION get_title() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'new'; END $$",
+        "CREATE TABLE film (id int PRIMARY KEY, title text DEFAULT get_title(), words tsvector)",
+        "CREATE TRIGGER index_title BEFORE INSERT OR UPDATE ON film FOR EACH ROW"
+            + " EXECUTE FUNCTION tsvector_update_trigger('words', 'pg_catalog.english', 'title')",
+        "INSERT INTO film VALUES (1, 'old')");
+    wrapped.assertUndone("film", "INSERT INTO film VALUES (2)", "UPDATE film SET title = 'other'");
+  }
+
+  @Test
   void partitionedTableIsWrittenThroughItsParent() throws Exception {
     database.execute(
         "CREATE TABLE event (day int, id int, note text, PRIMARY KEY (day, id)) PARTITION BY LIST (day)",

@@ -55,8 +55,6 @@ final class MysqlCatalog {
       int prefixLength,
       @Nullable String expression) {}
 
-  private record Trigger(String name, SqlBody body) {}
-
   record Constraint(
       TableName childTable,
       String name,
@@ -136,8 +134,12 @@ final class MysqlCatalog {
         columns.put(violation.name(), violation);
       }
     }
-    List<Trigger> triggers = readTriggers(connection, name);
-    List<String> triggerNames = triggers.stream().map(Trigger::name).toList();
+    List<MysqlDefinition> triggers = readTriggers(connection, name);
+    List<SqlBody> triggerBodies = new ArrayList<>();
+    for (MysqlDefinition trigger : triggers) {
+      triggerBodies.add(trigger.readBody(connection, settings));
+    }
+    List<String> triggerNames = triggers.stream().map(MysqlDefinition::name).toList();
     DefinitionVersion version =
         new DefinitionVersion(
             Arrays.asList(
@@ -175,7 +177,8 @@ final class MysqlCatalog {
                     allIndexParts, IndexPart::indexName, IndexPart::columnName),
                 columnComparisons,
                 table.get().type().equals("VIEW") ? readViewQueries(connection, name) : List.of(),
-                triggers.stream().map(Trigger::body).toList())));
+                triggerBodies,
+                List.of())));
   }
 
   /** With {@code seesAllCascades}, no table that is hidden from the account has an action. */
@@ -202,14 +205,14 @@ final class MysqlCatalog {
         view);
   }
 
-  private List<Trigger> readTriggers(Connection connection, TableName table) throws SQLException {
+  private List<MysqlDefinition> readTriggers(Connection connection, TableName table)
+      throws SQLException {
     return queryTableRows(
         connection,
         "SELECT event_object_schema, event_object_table, trigger_name, action_statement"
             + " FROM information_schema.triggers"
             + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
-        row ->
-            new Trigger(row.getString(3), new SqlBody(row.getString(4), List.of(table.schema()))),
+        row -> new MysqlDefinition("TRIGGER", table.schema(), row.getString(3), row.getString(4)),
         table);
   }
 

@@ -43,15 +43,32 @@ final class PostgresqlBodies {
           .formatted(
               ParseTrees.formatUsedNames("ev_action"), ParseTrees.formatUsedNames("polqual"));
 
-  /** The functions of triggers, defaults and constraints, and the actions of rules. */
-  private static final String WRITE_BODIES_SQL =
+  private static final String WRITTEN_SQL =
       """
       WITH written (relation_id) AS (
         SELECT CAST(? AS oid) UNION SELECT relid FROM pg_partition_tree(CAST(? AS oid)))
+      """;
+
+  /** The listed C functions assign the column that their first argument names. */
+  private static final String TRIGGERS_SQL =
+      WRITTEN_SQL
+          + """
+      SELECT CASE WHEN body = '' AND proname IN ('moddatetime', 'tsvector_update_trigger', 'tsvector_update_trigger_column')
+          THEN 'BEGIN NEW.' || quote_ident(split_part(encode(tgargs, 'escape'), chr(92) || '000', 1)) || ' := NULL; END'
+          ELSE body END AS body, schemas
+      FROM written JOIN pg_trigger t ON tgrelid = relation_id AND NOT tgisinternal AND tgenabled <> 'D',
+        LATERAL (SELECT proname, %s FROM pg_proc routine WHERE oid = ANY (tgfoid || ARRAY(
+          SELECT refobjid FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = t.oid
+            AND refclassid = 'pg_proc'::regclass))) AS called
+      """
+              .formatted(ROUTINE_BODY_SQL);
+
+  /** The functions of defaults and constraints, and the actions of rules. */
+  private static final String OTHER_WRITE_BODIES_SQL =
+      WRITTEN_SQL
+          + """
       SELECT %s FROM pg_proc routine WHERE oid = ANY (ARRAY(
-        SELECT tgfoid FROM written JOIN pg_trigger ON tgrelid = relation_id
-          WHERE NOT tgisinternal AND tgenabled <> 'D'
-        UNION SELECT refobjid FROM written, LATERAL (
+        SELECT refobjid FROM written, LATERAL (
             SELECT 'pg_attrdef'::regclass, oid FROM pg_attrdef WHERE adrelid = relation_id
             UNION ALL SELECT 'pg_constraint'::regclass, oid FROM pg_constraint WHERE conrelid = relation_id
           ) AS expression (class_id, object_id)
@@ -60,7 +77,7 @@ final class PostgresqlBodies {
       UNION ALL SELECT %s, current_schemas(false)
         FROM written JOIN pg_rewrite ON ev_class = relation_id WHERE ev_type <> '1'
       """
-          .formatted(ROUTINE_BODY_SQL, formatCommand("ev_action"));
+              .formatted(ROUTINE_BODY_SQL, formatCommand("ev_action"));
 
   private PostgresqlBodies() {}
 
@@ -74,8 +91,13 @@ final class PostgresqlBodies {
         oid);
   }
 
-  static List<SqlBody> readWriteBodies(Connection connection, String oid) throws SQLException {
-    return Queries.queryRows(connection, WRITE_BODIES_SQL, PostgresqlBodies::mapBody, oid, oid);
+  static List<SqlBody> readTriggers(Connection connection, String oid) throws SQLException {
+    return Queries.queryRows(connection, TRIGGERS_SQL, PostgresqlBodies::mapBody, oid, oid);
+  }
+
+  static List<SqlBody> readOtherWriteBodies(Connection connection, String oid) throws SQLException {
+    return Queries.queryRows(
+        connection, OTHER_WRITE_BODIES_SQL, PostgresqlBodies::mapBody, oid, oid);
   }
 
   static SqlBody mapBody(ResultSet row) throws SQLException {

@@ -254,7 +254,8 @@ final class PostgresqlCatalog {
                     oid),
                 comparisons,
                 PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
-                PostgresqlBodies.readWriteBodies(connection, oid))));
+                PostgresqlBodies.readTriggers(connection, oid),
+                PostgresqlBodies.readOtherWriteBodies(connection, oid))));
   }
 
   /** Returns the column names of one index, and adds its expressions to {@code columns}. */

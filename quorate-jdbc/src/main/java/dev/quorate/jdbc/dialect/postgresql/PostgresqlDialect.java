@@ -186,13 +186,18 @@ final class PostgresqlDialect implements Dialect {
     return homeSchema;
   }
 
-  /** The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. */
+  /**
+   * The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. If the
+   * session has turned {@code synchronous_commit} off, the transaction returns to the default,
+   * which the durability check has seen.
+   */
   @Override
   public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     return "INSERT INTO "
         + undoTable
         + " (transaction_id, branch_id, payload, sequence_number)"
-        + " VALUES (?, ?, ?, pg_current_wal_insert_lsn() - '0/0')";
+        + " VALUES (?, ?, ?, CASE WHEN current_setting('synchronous_commit') <> 'off'"
+        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN pg_current_wal_insert_lsn() - '0/0' END)";
   }
 
   @Override

@@ -47,7 +47,10 @@ record PostgresqlValidity(
         WHERE inhparent IN (%2$s))
       """;
 
-  /** The domains of a table's columns, and the functions in their defaults and its own. */
+  /**
+   * The domains of a table's columns, and the functions of their defaults and its defaults and
+   * triggers.
+   */
   private static final String DEPENDENCIES_SQL =
       """
       WITH column_domain AS (
@@ -57,7 +60,8 @@ record PostgresqlValidity(
       UNION
       SELECT 'pg_proc', routine.oid, CAST(routine.xmin AS text), CASE WHEN %s THEN proname END
       FROM (SELECT 'pg_type'::regclass, oid FROM column_domain UNION ALL
-          SELECT 'pg_attrdef'::regclass, oid FROM pg_attrdef WHERE adrelid = CAST(? AS oid)
+          SELECT 'pg_attrdef'::regclass, oid FROM pg_attrdef WHERE adrelid = CAST(? AS oid) UNION ALL
+          SELECT 'pg_trigger'::regclass, oid FROM pg_trigger WHERE tgrelid = CAST(? AS oid)
         ) AS expression (class_id, object_id)
       JOIN pg_depend ON classid = class_id AND objid = object_id
       JOIN pg_proc routine ON refclassid = 'pg_proc'::regclass AND routine.oid = refobjid
@@ -106,7 +110,12 @@ record PostgresqlValidity(
                 new Dependency(
                     " AND (SELECT xmin = '%s' FROM pg_catalog.%s WHERE oid = %s)"
                         .formatted(row.getString(3), row.getString(1), row.getString(2)),
-                    row.getString(4)),
+                    implicitCalls
+                            .readerVersions()
+                            .contains(row.getString(2) + ":" + row.getString(3))
+                        ? null
+                        : row.getString(4)),
+            oid,
             oid,
             oid);
     return new PostgresqlValidity(

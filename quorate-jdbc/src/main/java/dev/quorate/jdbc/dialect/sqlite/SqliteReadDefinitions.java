@@ -56,7 +56,8 @@ final class SqliteReadDefinitions {
         CatalogRows.listIndexColumns(parts, IndexPart::indexName, IndexPart::columnName),
         comparisons,
         readBodies(connection, "view", table),
-        readBodies(connection, "trigger", table));
+        readBodies(connection, "trigger", table),
+        List.of());
   }
 
   /** Only a column with numeric affinity converts text that is an integer. */

@@ -1,0 +1,28 @@
+package dev.quorate.jdbc.servers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The locks of one resource do not protect the tables of another on the same server. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+class OtherResourceTest extends EngineTest {
+  @Test
+  void writeToSchemaOfAnotherResourceIsRefused() throws Exception {
+    createStock();
+    String table = database.getName() + ".stock";
+    String update = "UPDATE " + table + " SET quantity = 0 WHERE id = 1";
+    try (WrappedDatabase other = new WrappedDatabase(engine);
+        Connection local = other.getInstance().getDataSource().getConnection()) {
+      other.assertRefused(table, update, "belongs to another resource");
+      assertThatThrownBy(() -> Queries.executeSql(local, update))
+          .hasMessageContaining("belongs to another resource");
+      assertThat(Queries.queryStrings(local, "SELECT quantity FROM " + table + " WHERE id = 1"))
+          .containsExactly("10");
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.quorate.jdbc.servers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A trigger that only assigns columns of its own row needs no declaration. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
+class OwnRowTriggerTest extends EngineTest {
+  @BeforeEach
+  void createTable() throws SQLException {
+    createStock();
+  }
+
+  @Test
+  void undoRestoresEveryOtherColumn() throws SQLException {
+    createTrigger(
+        "IF (NEW.quantity <> OLD.quantity) THEN SET NEW.depot = abs(OLD.depot) + 1; END IF;");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(
+        transaction,
+        "UPDATE stock SET quantity = 1 WHERE id = 1",
+        "UPDATE stock SET quantity = quantity + 1",
+        "INSERT INTO stock VALUES (4, 0, 0)",
+        "UPDATE stock SET quantity = 9 WHERE id = 4",
+        "DELETE FROM stock WHERE id = 2");
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows("SELECT id, quantity FROM stock ORDER BY id"))
+        .containsExactly("1,10", "2,20", "3,30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET NEW.id = OLD.id + 10;",
+        "SET NEW.depot = get_depot();",
+        "SET NEW.depot = (SELECT max(n) FROM audit);",
+        "INSERT INTO audit VALUES (1);",
+        "IF NEW.quantity > OLD.quantity THEN SIGNAL SQLSTATE '45000'; END IF;"
+      })
+  void triggerThatDoesMoreIsRefused(String statements) throws SQLException {
+    database.execute(
+        "CREATE TABLE audit (n INT)",
+        "CREATE FUNCTION get_depot() RETURNS INT " + chooseSql("RETURN 1", "NO SQL RETURN 1"));
+    createTrigger(statements);
+    wrapped.assertRefused(
+        "stock", "UPDATE stock SET quantity = 1 WHERE id = 1", "not declared safe");
+  }
+
+  private void createTrigger(String mysqlStatements) throws SQLException {
+    if (engine == Engine.POSTGRESQL) {
+      database.execute(
+          "CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s RETURN NEW; END $$"
+              .formatted(mysqlStatements.replace("SET ", "").replace("SIGNAL", "RAISE")));
+    }
+    database.execute(
+        "CREATE TRIGGER touch BEFORE UPDATE ON stock FOR EACH ROW "
+            + chooseSql("EXECUTE FUNCTION touch()", "BEGIN " + mysqlStatements + " END"));
+  }
+}
