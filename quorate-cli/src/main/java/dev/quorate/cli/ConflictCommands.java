@@ -24,7 +24,16 @@ final class ConflictCommands {
     @Override
     void runOperation(TransactionAdmin admin) throws IOException {
       var conflicts = admin.listConflicts(page.parseAfterId(), page.getMaxCount());
-      printResult(conflicts, () -> printParticipations(conflicts));
+      printResult(
+          conflicts,
+          () -> {
+            printParticipations(conflicts);
+            if (!conflicts.isEmpty()) {
+              getOutput()
+                  .println(
+                      "'quorate recover show RESOURCE JDBC_URL ID' prints the rows and their values.");
+            }
+          });
     }
   }
 
@@ -47,7 +56,7 @@ final class ConflictCommands {
         paramLabel = "CHOICE",
         description = {
           "retry: compare the rows again, after you have repaired them.",
-          "restore: write the before images over the current rows.",
+          "restore: write the before images over the reported rows, unless they have changed again.",
           "keep: leave the current rows and drop the undo records."
         })
     private Choice choice = Choice.RETRY;

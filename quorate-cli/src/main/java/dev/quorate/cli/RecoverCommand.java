@@ -4,46 +4,36 @@ import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.client.ClientConfig;
-import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.QuorateSchema.UndoEntry;
-import dev.quorate.protocol.ResourceName;
-import dev.quorate.protocol.TransactionIds;
-import dev.quorate.protocol.wire.Status;
 import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.OfflineRecovery;
 import dev.quorate.server.OfflineRecovery.StoredReplica;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.AdminException;
-import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupStatus;
-import dev.quorate.server.admin.ResourceStatus;
-import dev.quorate.server.admin.TransactionAdmin;
-import dev.quorate.server.admin.TransactionReport;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.TlsConfig;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "recover",
-    description = "Restart groups that have lost their majority for good.",
-    subcommands = {RecoverCommand.Groups.class, RecoverCommand.UndoRecords.class})
+    description = "Restart groups that have lost their majority for good, and repair databases.",
+    subcommands = {
+      RecoverCommand.Groups.class,
+      UndoRecordCommands.ListOrphans.class,
+      UndoRecordCommands.Show.class,
+      UndoRecordCommands.Resolve.class
+    })
 final class RecoverCommand {
   @Command(
       name = "groups",
@@ -149,100 +139,6 @@ final class RecoverCommand {
                       + " with 'quorate recover undo-records'."
                   : "Nothing was changed. To restart these groups from this node, and lose whatever"
                       + " it lacks, add --accept-data-loss.");
-    }
-  }
-
-  @Command(
-      name = "undo-records",
-      description = "List the undo records in a database for which no order will come.")
-  static final class UndoRecords extends ReportingSubcommand {
-    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
-
-    /** {@code outcome} is what the home group knows; EXPIRED if it knows nothing. */
-    record OrphanedRecord(long transactionId, long branchId, Status outcome) {}
-
-    @Mixin private final ClusterOptions cluster = new ClusterOptions();
-
-    @Parameters(index = "0", paramLabel = "RESOURCE", description = "The database's resource name.")
-    private String resourceName = "";
-
-    @Parameters(
-        index = "1",
-        paramLabel = "JDBC_URL",
-        description = "The database. It is only read.")
-    private String jdbcUrl = "";
-
-    @Option(
-        names = "--user",
-        paramLabel = "NAME",
-        description = "The database account. Its password is $QUORATE_DATABASE_PASSWORD.")
-    private @Nullable String user;
-
-    @Override
-    public Integer call() throws IOException, SQLException {
-      ResourceName resource = new ResourceName(resourceName);
-      AdminClient client = cluster.createAdminClient();
-      List<OrphanedRecord> orphans;
-      try (Connection database =
-          DriverManager.getConnection(jdbcUrl, user, System.getenv("QUORATE_DATABASE_PASSWORD"))) {
-        orphans = findOrphans(database, resource, new TransactionAdmin(client, LEADER_TIMEOUT));
-      }
-      long backlogCount = sumBacklog(client.getClusterStatus(), resource);
-      printResult(
-          Map.of("records", orphans, "backlog_count", backlogCount),
-          () -> printOrphans(orphans, backlogCount));
-      return ExitCode.OK;
-    }
-
-    private static List<OrphanedRecord> findOrphans(
-        Connection database, ResourceName resource, TransactionAdmin admin)
-        throws IOException, SQLException {
-      List<Long> transactionIds =
-          QuorateSchema.listUndoRecords(database).stream().map(UndoEntry::transactionId).toList();
-      Map<Long, TransactionReport> unknownReports =
-          admin.inspectTransactions(transactionIds).stream()
-              .filter(
-                  report ->
-                      report.participations().stream()
-                          .noneMatch(each -> each.resourceName().equals(resource.value())))
-              .collect(toMap(TransactionReport::transactionId, identity()));
-      // Reading again leaves out the transactions that settled while the groups were asked.
-      List<OrphanedRecord> orphans = new ArrayList<>();
-      for (UndoEntry entry : QuorateSchema.listUndoRecords(database)) {
-        TransactionReport report = unknownReports.get(entry.transactionId());
-        if (report != null && !entry.isBarrier()) {
-          Status outcome = Objects.requireNonNullElse(report.outcome(), Status.EXPIRED);
-          orphans.add(new OrphanedRecord(entry.transactionId(), entry.branchId(), outcome));
-        }
-      }
-      return orphans;
-    }
-
-    private static long sumBacklog(ClusterStatus status, ResourceName resource) {
-      return status.groups().stream()
-          .flatMap(group -> group.resources().stream())
-          .filter(each -> each.name().equals(resource.value()))
-          .mapToLong(ResourceStatus::backlogCount)
-          .sum();
-    }
-
-    private void printOrphans(List<OrphanedRecord> orphans, long backlogCount) {
-      printTable(
-          orphans,
-          each ->
-              List.of(
-                  TransactionIds.format(each.transactionId()),
-                  TransactionIds.format(each.branchId()),
-                  each.outcome()),
-          "TRANSACTION",
-          "BRANCH",
-          "OUTCOME");
-      if (backlogCount > 0 && !orphans.isEmpty()) {
-        getOutput()
-            .printf(
-                "%d orders are still pending, and may delete records of committed transactions.%n",
-                backlogCount);
-      }
     }
   }
 }

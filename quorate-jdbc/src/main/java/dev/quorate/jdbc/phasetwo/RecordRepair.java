@@ -4,13 +4,16 @@ import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.catalog.Declarations;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Dialects;
+import dev.quorate.jdbc.dialect.support.Queries;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.Change;
 import dev.quorate.jdbc.undo.ChangeFormat;
+import dev.quorate.jdbc.undo.ResourceTable;
 import dev.quorate.jdbc.undo.UndoRecord;
 import dev.quorate.jdbc.undo.UndoTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
 import java.time.Duration;
 import java.util.List;
 import javax.sql.DataSource;
@@ -34,19 +37,30 @@ public final class RecordRepair implements AutoCloseable {
   }
 
   private final PhaseTwoSession sessions;
+  private final String clusterId;
   private final Catalog catalog;
   private final UndoTable undoTable;
 
-  public RecordRepair(DataSource database) throws SQLException {
+  /** Fails unless {@code database} is that of {@code resourceName}. */
+  public RecordRepair(DataSource database, String resourceName) throws SQLException {
     Dialect dialect;
     try (Connection connection = database.getConnection()) {
       dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+      String storedName =
+          Queries.queryString(connection, "SELECT resource_name FROM " + ResourceTable.NAME);
+      checkIdentity("resource", storedName, resourceName);
+      clusterId = Queries.queryString(connection, "SELECT cluster_id FROM " + ResourceTable.NAME);
     }
     catalog =
         new Catalog(
             dialect, new Declarations(List.of(), List.of(), List.of(), List.of(), List.of()));
     undoTable = new UndoTable(dialect);
     sessions = new PhaseTwoSession(new SessionSource(database, dialect, TIMEOUT), true);
+  }
+
+  /** Another cluster would take every record for an orphan. */
+  public void checkCluster(String expectedClusterId) throws SQLException {
+    checkIdentity("cluster", clusterId, expectedClusterId);
   }
 
   /** Describes each recorded change of a transaction, in the order of the writes. */
@@ -102,6 +116,14 @@ public final class RecordRepair implements AutoCloseable {
   @Override
   public void close() {
     sessions.close();
+  }
+
+  private static void checkIdentity(String kind, String stored, String expected)
+      throws SQLException {
+    if (!stored.equals(expected)) {
+      throw new SQLNonTransientException(
+          "The database belongs to " + kind + " " + stored + ", not to " + expected, "55000");
+    }
   }
 
   private <T> T runTransaction(PhaseTwoSession.SessionAction<T> action) throws SQLException {

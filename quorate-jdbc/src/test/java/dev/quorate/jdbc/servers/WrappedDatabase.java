@@ -153,7 +153,8 @@ public final class WrappedDatabase implements AutoCloseable {
   /** Returns what an operator reads from the database about the conflict of {@code transaction}. */
   public String waitForConflictRows(GlobalTransaction transaction) throws SQLException {
     waitForConflict();
-    try (RecordRepair repair = new RecordRepair(database.createDataSource(""))) {
+    try (RecordRepair repair =
+        new RecordRepair(database.createDataSource(""), database.getName())) {
       return String.join("\n", repair.describeConflicts(transaction.getId()));
     }
   }

@@ -1,0 +1,241 @@
+package dev.quorate.cli;
+
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.toMap;
+
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.QuorateSchema.UndoEntry;
+import dev.quorate.jdbc.phasetwo.RecordRepair;
+import dev.quorate.jdbc.phasetwo.RecordRepair.Resolution;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.ResourceStatus;
+import dev.quorate.server.admin.TransactionAdmin;
+import dev.quorate.server.admin.TransactionReport;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code quorate recover} that work on a service's database. */
+final class UndoRecordCommands {
+  private UndoRecordCommands() {}
+
+  /** {@code outcome} is what the home group knows; EXPIRED if it knows nothing. */
+  record OrphanedRecord(long transactionId, long branchId, Status outcome) {}
+
+  abstract static class DatabaseSubcommand extends ReportingSubcommand {
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+
+    @Mixin final ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(index = "0", paramLabel = "RESOURCE", description = "The database's resource name.")
+    String resourceName = "";
+
+    @Parameters(index = "1", paramLabel = "JDBC_URL", description = "The database.")
+    private String jdbcUrl = "";
+
+    @Option(
+        names = "--user",
+        paramLabel = "NAME",
+        description = "The database account. Its password is $QUORATE_DATABASE_PASSWORD.")
+    private @Nullable String user;
+
+    final List<OrphanedRecord> listOrphans() throws IOException, SQLException {
+      try (Connection database = openConnection()) {
+        return findOrphans(
+            database,
+            new ResourceName(resourceName),
+            new TransactionAdmin(cluster.createAdminClient(), LEADER_TIMEOUT));
+      }
+    }
+
+    final RecordRepair openRepair() throws SQLException {
+      Object database =
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {DataSource.class},
+              (_, method, _) -> {
+                if (!method.getName().equals("getConnection")) {
+                  throw new UnsupportedOperationException(method.getName());
+                }
+                return openConnection();
+              });
+      return new RecordRepair((DataSource) database, resourceName);
+    }
+
+    /** MySQL's own driver is not distributed, and MariaDB's speaks its protocol. */
+    private Connection openConnection() throws SQLException {
+      return DriverManager.getConnection(
+          jdbcUrl.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"),
+          user,
+          System.getenv("QUORATE_DATABASE_PASSWORD"));
+    }
+
+    private static List<OrphanedRecord> findOrphans(
+        Connection database, ResourceName resource, TransactionAdmin admin)
+        throws IOException, SQLException {
+      List<Long> transactionIds =
+          QuorateSchema.listUndoRecords(database).stream().map(UndoEntry::transactionId).toList();
+      Map<Long, TransactionReport> unknownReports =
+          admin.inspectTransactions(transactionIds).stream()
+              .filter(
+                  report ->
+                      report.participations().stream()
+                          .noneMatch(each -> each.resourceName().equals(resource.value())))
+              .collect(toMap(TransactionReport::transactionId, identity()));
+      // Reading again leaves out the transactions that settled while the groups were asked.
+      List<OrphanedRecord> orphans = new ArrayList<>();
+      for (UndoEntry entry : QuorateSchema.listUndoRecords(database)) {
+        TransactionReport report = unknownReports.get(entry.transactionId());
+        if (report != null && !entry.isBarrier()) {
+          Status outcome = Objects.requireNonNullElse(report.outcome(), Status.EXPIRED);
+          orphans.add(new OrphanedRecord(entry.transactionId(), entry.branchId(), outcome));
+        }
+      }
+      return orphans;
+    }
+  }
+
+  @Command(
+      name = "undo-records",
+      description = "List the undo records in a database for which no order will come.")
+  static final class ListOrphans extends DatabaseSubcommand {
+    @Override
+    public Integer call() throws IOException, SQLException {
+      List<OrphanedRecord> orphans = listOrphans();
+      long backlogCount =
+          sumBacklog(
+              cluster.createAdminClient().getClusterStatus(), new ResourceName(resourceName));
+      printResult(
+          Map.of("records", orphans, "backlog_count", backlogCount),
+          () -> printOrphans(orphans, backlogCount));
+      return ExitCode.OK;
+    }
+
+    private static long sumBacklog(ClusterStatus status, ResourceName resource) {
+      return status.groups().stream()
+          .flatMap(group -> group.resources().stream())
+          .filter(each -> each.name().equals(resource.value()))
+          .mapToLong(ResourceStatus::backlogCount)
+          .sum();
+    }
+
+    private void printOrphans(List<OrphanedRecord> orphans, long backlogCount) {
+      printTable(
+          orphans,
+          each ->
+              List.of(
+                  TransactionIds.format(each.transactionId()),
+                  TransactionIds.format(each.branchId()),
+                  each.outcome()),
+          "TRANSACTION",
+          "BRANCH",
+          "OUTCOME");
+      if (backlogCount > 0 && !orphans.isEmpty()) {
+        getOutput()
+            .printf(
+                "%d orders are still pending, and may delete records of committed transactions.%n",
+                backlogCount);
+      }
+    }
+  }
+
+  @Command(
+      name = "show",
+      description =
+          "Print a transaction's recorded changes, and the rows that conflict with their undo.")
+  static final class Show extends DatabaseSubcommand {
+    @Parameters(index = "2", paramLabel = "ID", description = "The transaction.")
+    private String transactionId = "";
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+      long id = TransactionIds.parse(transactionId);
+      try (RecordRepair repair = openRepair()) {
+        List<String> changes = repair.describeChanges(id);
+        if (changes.isEmpty()) {
+          throw new IOException(
+              "transaction " + transactionId + " has no undo record in " + resourceName);
+        }
+        List<String> conflicts = repair.describeConflicts(id);
+        printResult(
+            Map.of("changes", changes, "conflicts", conflicts),
+            () -> {
+              changes.forEach(getOutput()::println);
+              getOutput()
+                  .println(conflicts.isEmpty() ? "\nNo row has changed since." : "\nConflicts:");
+              conflicts.forEach(getOutput()::println);
+            });
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "resolve",
+      description = "Apply or discard undo records for which no order will come.")
+  static final class Resolve extends DatabaseSubcommand {
+    @Parameters(index = "2", paramLabel = "ID", description = "The transaction.")
+    private String transactionId = "";
+
+    @Parameters(
+        index = "3",
+        paramLabel = "CHOICE",
+        description = {
+          "commit: keep the rows and apply the deferred credits.",
+          "rollback: undo the changes, unless a row has changed since.",
+          "restore: also overwrite the rows that rollback has reported.",
+          "discard: only delete the records."
+        })
+    private Resolution choice = Resolution.ROLLBACK;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+      long id = TransactionIds.parse(transactionId);
+      try (RecordRepair repair = openRepair()) {
+        repair.checkCluster(cluster.createAdminClient().getClusterStatus().clusterId());
+        Status outcome =
+            listOrphans().stream()
+                .filter(orphan -> orphan.transactionId() == id)
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        new IOException(
+                            "transaction "
+                                + transactionId
+                                + " has no orphaned undo record in "
+                                + resourceName))
+                .outcome();
+        Status chosenOutcome = choice == Resolution.COMMIT ? Status.COMMITTED : Status.ROLLED_BACK;
+        if (outcome == Status.UNDECIDED
+            || (choice != Resolution.DISCARD
+                && outcome != Status.EXPIRED
+                && outcome != chosenOutcome)) {
+          throw new IOException(
+              "transaction %s is %s, which excludes %s".formatted(transactionId, outcome, choice));
+        }
+        repair.resolveRecords(id, choice);
+      }
+      printResult(
+          Map.of("transaction_id", id, "resource_name", resourceName, "choice", choice),
+          () -> getOutput().println("The choice is applied, and the records are deleted."));
+      return ExitCode.OK;
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.quorate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.server.EmbeddedCluster;
+import dev.quorate.testdatabases.DatabaseProduct;
+import dev.quorate.testdatabases.DatabaseServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Repairs a database, named by a MySQL URL, whose undo records the cluster has forgotten. */
+class UndoRecordCommandsTest {
+  @TempDir Path directory;
+  private Path clientFile;
+  private String url;
+  private QuorateClient client;
+  private QuorateDataSource wrapper;
+  private Connection database;
+
+  @Test
+  void orphanedRecordsAreShownAppliedAndDiscarded() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1);
+        DatabaseServer server = DatabaseServer.start(DatabaseProduct.MARIADB);
+        HikariDataSource pool = new HikariDataSource()) {
+      clientFile =
+          Files.writeString(
+              directory.resolve("seeds.toml"),
+              "seeds = [\"" + cluster.getSeeds().getFirst() + "\"]");
+      pool.setJdbcUrl(server.createDatabase("shop"));
+      url = pool.getJdbcUrl().replace("jdbc:mariadb:", "jdbc:mysql:") + "&sslMode=DISABLED";
+      database = pool.getConnection();
+      Queries.executeSql(database, "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)");
+      Queries.executeSql(database, "INSERT INTO stock VALUES (1, 10)");
+      client = QuorateClient.connect(ClientConfig.load(clientFile));
+      wrapper =
+          QuorateDataSource.wrap(
+              client,
+              "stock",
+              pool,
+              DataSourceOptions.builder().addReservableColumn("stock", "quantity", 0).build());
+      try {
+        checkCommittedRecords();
+        checkRolledBackRecords();
+      } finally {
+        wrapper.close();
+        client.close();
+      }
+    }
+  }
+
+  private void checkCommittedRecords() throws Exception {
+    String credit = "UPDATE stock SET quantity = quantity + 5 WHERE id = 1";
+    String id = createOrphan(credit, GlobalTransaction::commit);
+    assertThat(runRecover(0, "undo-records", "stock", url)).contains(id, "COMMITTED");
+    assertThat(runRecover(0, "show", "stock", url, id))
+        .contains("Deferred addition of 5 to quantity");
+    assertThat(runRecover(1, "resolve", "stock", url, id, "rollback")).contains("is COMMITTED");
+    assertThat(runRecover(1, "resolve", "wallet", url, id, "commit"))
+        .contains("belongs to resource stock");
+    runRecover(0, "resolve", "stock", url, id, "commit");
+    runRecover(1, "resolve", "stock", url, id, "commit");
+    runRecover(
+        0, "resolve", "stock", url, createOrphan(credit, GlobalTransaction::commit), "discard");
+    assertThat(readQuantity()).isEqualTo("15");
+  }
+
+  private void checkRolledBackRecords() throws Exception {
+    String id = createOrphan("UPDATE stock SET quantity = 1", GlobalTransaction::rollback);
+    Queries.executeSql(database, "UPDATE stock SET quantity = 77");
+    assertThat(runRecover(1, "resolve", "stock", url, id, "restore"))
+        .contains("Nothing was restored");
+    assertThat(runRecover(1, "resolve", "stock", url, id, "rollback"))
+        .contains("1 row of shop.stock");
+    assertThat(runRecover(0, "show", "stock", url, id)).contains("current: {id=1, quantity=77}");
+    runRecover(0, "resolve", "stock", url, id, "restore");
+    assertThat(readQuantity()).isEqualTo("15");
+    assertThat(QuorateSchema.listUndoRecords(database)).isEmpty();
+  }
+
+  /** Puts the record and the row back after phase two, and returns the transaction's id. */
+  private String createOrphan(String sql, Consumer<GlobalTransaction> decision) throws Exception {
+    try (GlobalTransaction transaction = client.begin(Duration.ofMinutes(1));
+        Connection connection = wrapper.getConnection()) {
+      Queries.executeSql(connection, sql);
+      String id = TransactionIds.format(transaction.getId());
+      assertThat(runRecover(1, "resolve", "stock", url, id, "discard")).contains("no orphaned");
+      String quantity = readQuantity();
+      Queries.executeSql(
+          database, "CREATE OR REPLACE TABLE saved_undo AS SELECT * FROM quorate_undo");
+      decision.accept(transaction);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> QuorateSchema.listUndoRecords(database).isEmpty());
+      Queries.executeSql(database, "INSERT INTO quorate_undo SELECT * FROM saved_undo");
+      Queries.executeSql(database, "UPDATE stock SET quantity = " + quantity);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> runRecover(0, "undo-records", "stock", url).contains(id));
+      return id;
+    }
+  }
+
+  private String readQuantity() throws SQLException {
+    return Queries.queryString(database, "SELECT quantity FROM stock");
+  }
+
+  private String runRecover(int expectedExitCode, String... arguments) {
+    List<Object> command = new ArrayList<>(List.of("recover"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--config", clientFile));
+    return OperatorCommandsTest.runCommand(expectedExitCode, command.toArray());
+  }
+}
