@@ -28,3 +28,20 @@ parameters determine. A `VARCHAR` key on MySQL has no such lock key, so exactly 
 would have taken the write lock without notice.
 
 **Auto-updated columns are restored but not compared**, since a debit changes them unrecorded.
+
+## Statements that assign more
+
+With `updated_at = now(3)` added, a flash sale's debit silently took the write lock and sold 11/s instead of 118/s.
+
+**Other numbers may only grow.** Then no order of undos takes one below its starting value, and it needs no declared bound. If it is itself reservable, its
+credit is subtracted again under the same row lock and deferred, which costs a round trip and needs no rewriting of the SET list.
+
+**Only modification times may stay.** Restoring one is impossible in general: after two debits, the second's before image is the first's undone time. Keeping any
+timestamp would be wrong for `expires_at` or `last_withdrawal_at`, so the column must also have a conventional name.
+
+## Reading one's own credit
+
+"A transaction no longer reads its own credit" lost money: a credit of 50, a read and a save of the entity left 100 instead of 150.
+Adding the credit to results would need a query engine for predicates, aggregates and views. So a statement that may observe a credit applies it first, under
+the write lock. The credit may be in another instance's branch, so this needs a query of the undo table. A debit whose only use of the counter is a guard such
+as `quantity >= ?` skips that query unless it matches no row: a credit cannot turn its success into a failure.

@@ -126,6 +126,6 @@ class UndoRecordCommandsTest {
     List<Object> command = new ArrayList<>(List.of("recover"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--config", clientFile));
-    return OperatorCommandsTest.runCommand(expectedExitCode, command.toArray());
+    return InProcessCommands.runCommand(expectedExitCode, command.toArray());
   }
 }

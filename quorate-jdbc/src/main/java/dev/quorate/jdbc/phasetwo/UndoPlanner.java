@@ -4,6 +4,7 @@ import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.undo.Change;
 import dev.quorate.jdbc.undo.Change.CounterChange;
@@ -179,23 +180,17 @@ final class UndoPlanner {
         new RowOperation.Addition(table, change.key(), columnIndex, amount, versionIndex));
   }
 
-  /**
-   * Versions are not compared, because the undo of a secondary row advances them without the row's
-   * lock. Nor are modification times where a reservation can change them unrecorded.
-   */
   private void reportDifferences(RowChange change, LayoutBinding binding, @Nullable Tuple current) {
     Table table = binding.table();
     Tuple after = change.after();
     List<String> columns = new ArrayList<>(0);
     if (current != null && after != null) {
       int versionIndex = versions.findColumnIndex(new RowId(table, change.getKey()));
-      boolean hasCounters = !table.getPolicy().lowerBounds().isEmpty();
       for (Map.Entry<Integer, @Nullable Object> value :
           binding.selectWritableValues(after).entrySet()) {
         Column column = table.getColumn(value.getKey());
-        if (value.getKey() != versionIndex
-            && !Objects.deepEquals(value.getValue(), current.getValue(value.getKey()))
-            && !(hasCounters && column.isModificationTime())) {
+        if (!Objects.deepEquals(value.getValue(), current.getValue(value.getKey()))
+            && !mayChangeUnrecorded(table, value.getKey(), versionIndex)) {
           columns.add(column.name());
         }
       }
@@ -203,6 +198,20 @@ final class UndoPlanner {
     if (!columns.isEmpty() || (current == null) != (after == null)) {
       report.addChangedRow(change, current == null ? null : binding.selectLayout(current), columns);
     }
+  }
+
+  /** Reservations, and the undo of a secondary row, write a row without recording its images. */
+  private static boolean mayChangeUnrecorded(Table table, int columnIndex, int versionIndex) {
+    Column column = table.getColumn(columnIndex);
+    boolean isSetByTrigger = table.getPolicy().triggerColumns().contains(columnIndex);
+    if (columnIndex == versionIndex) {
+      return true;
+    } else if (!table.getPolicy().lowerBounds().isEmpty()) {
+      return isSetByTrigger || column.isModificationTime();
+    }
+    return versionIndex >= 0
+        && isSetByTrigger
+        && (column.hasTrait(Trait.TIMESTAMP) || column.hasTrait(Trait.EXACT_NUMERIC));
   }
 
   private Map<Tuple, Tuple> getRows(Table table) {

@@ -108,6 +108,24 @@ final class VersionColumnTest extends EngineTest {
   }
 
   @Test
+  void triggerThatReservationFiresIsNoConflict() throws Exception {
+    database.execute("ALTER TABLE item ADD write_count INT DEFAULT 0");
+    String trigger = "CREATE TRIGGER count_write BEFORE UPDATE ON item FOR EACH ROW ";
+    String assignment = "NEW.write_count = OLD.write_count + 1";
+    if (engine == Engine.POSTGRESQL) {
+      database.execute(
+          "CREATE FUNCTION count_write() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN "
+              + assignment
+              + "; RETURN NEW; END'");
+    }
+    database.execute(
+        chooseSql(
+            "SELECT 1", trigger + "EXECUTE FUNCTION count_write()", trigger + "SET " + assignment));
+
+    assertVersionAfterUndo(8, SAVE, DEBIT);
+  }
+
+  @Test
   void timestampVersionIsRefused() throws Exception {
     database.execute("CREATE TABLE note (id INT PRIMARY KEY, version TIMESTAMP NULL)");
     wrapped.getInstance().getDataSource().addVersionColumn("note", "version");

@@ -1,0 +1,25 @@
+# Undo and constraints
+
+**Problem.** Undo reverted statements in reverse order, which assumes that every constraint held before each statement. It does not with deferred constraints,
+disabled checks or orphan rows, and a single transaction could park itself. Working through the cases showed a worse one: point a row at a parent, then insert the parent.
+The undo deletes the parent first, `ON DELETE CASCADE` is never deferred, and the restoring update matches nothing.
+
+**Decision.** `References` derives from the record which foreign-key values were created and removed. If a child precedes its parent, or the plain order fails, the undo
+defers constraints and deletes parents last. If that is impossible, it disables foreign keys and afterwards checks every value that it touched. A restoring update
+that finds no row is an error. This replaced the separate ways of writing reference cycles on MySQL and SQLite.
+
+## Orphans
+
+At undo time, a missing parent looks the same whether the row was an orphan all along or an outside writer deleted the parent. Only the second is a conflict.
+
+| Option | Result |
+|---|---|
+| Always restore without checks | Free, but silently creates orphans after an outside write |
+| A locking query at each statement | A shared lock on the parent deadlocks "delete a line, update the order"; gap locks deadlock inserts |
+| A plain query at each statement | Under REPEATABLE READ it fixes the snapshot earlier than the application expects |
+| One plain query before the local commit | Chosen. No statement follows it, and it covers the whole branch |
+
+These were compared by reasoning, not measured. The query is skipped for keys that PostgreSQL has validated, and for parents with auto-increment keys, which every checkout inserts.
+A checkout that inserts with generated ids and updates no reference pays nothing.
+
+A row that violates an unvalidated `CHECK` cannot be written back at all. The check is a hidden column of the row image, so the refusal needs no query.

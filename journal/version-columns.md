@@ -1,0 +1,28 @@
+# Version columns
+
+**Problem.** An undo restored the version column like any other, so the next writer issued the undone number again, and a save based on the
+undone state passed its `WHERE version = ?`. With JPA at 44 requests/s on one row, 33 of 34 rolled-back writes survived.
+
+**Decision.** An undo sets the version to the highest that the row has had, plus one.
+
+| Option | Why not |
+|---|---|
+| Leave the version at its after value | A reader of the undone state holds exactly that number |
+| Restore it, and remember the used numbers | The application computes the next number itself |
+| Advance it only if the transaction changed it | A native update that omits the version is read and saved back just the same |
+| Add one to the current value | A delete and a new insert lower the version, so the old numbers would return |
+
+**The record names the column.** Phase two starts when the pool is wrapped, and JPA's metamodel exists only later, so a starting instance applies undos without
+declarations. The cost is one key per written row, and that release 0.1 cannot read such a record. The applier's own declarations cover the records of 0.1.
+
+**Highest means serial-number order.** A `short` version overflows from 32,767 to -32,768. The arithmetic maximum of those two, plus one, is the number just used.
+
+**Versions are not compared.** The undo of a subclass row advances the root's version without the root's global lock. Taking that lock in phase one would
+cost each secondary write a further key, only to detect an outside writer that changed nothing else.
+
+**Reservations increment it.** Otherwise an entity save overwrites committed debits: five debits beside one save left 1,000,000 instead of 999,995.
+The wrapper appends the increment to the statement, which costs no round trip. It does so under the write lock and outside global transactions too,
+because the same statement would otherwise protect or not depending on the locks that its branch happened to hold. A deferred credit increments
+when it is applied; its rollback has written nothing.
+
+**A timestamp version refuses global writes, not startup.** No successor of a time is certainly unused, but the service may never write that entity in a global transaction.
