@@ -25,12 +25,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A database has lost a branch that it had committed"}
       - alert: QuoratePhaseTwoStalled
-        expr: >-
-          max by (resource) (quorate_resource_backlog_orders) > 0
-          and (max by (resource) (quorate_resource_failing) == 1 or max by (resource) (quorate_resource_instances) == 0)
-        for: 2m
+        expr: max by (resource) (quorate_resource_oldest_order_age_seconds) > 30
+        for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.resource }} does not apply its {{ $value }} pending orders"}
+        annotations: {summary: "{{ $labels.resource }} has not applied an order for {{ $value | humanizeDuration }}"}
       - alert: QuorateBacklogHigh
         expr: max by (resource) (quorate_resource_backlog_orders) > 1000000
         for: 1m

@@ -35,6 +35,7 @@ final class StatusCommand extends Subcommand {
       output.println(AdminCodec.formatJson(status));
     } else {
       output.println("Cluster " + status.clusterId() + " is " + status.describeHealth() + ".");
+      status.listResourceProblems().forEach(problem -> output.println("  " + problem));
       printNodes(status, output);
       printGroups(status, output);
       printBacklogs(status, output);
@@ -92,14 +93,17 @@ final class StatusCommand extends Subcommand {
             .sorted(Comparator.comparingLong(ResourceStatus::backlogCount).reversed())
             .toList();
     if (!resources.isEmpty()) {
-      TextTable table = new TextTable("RESOURCE", "BACKLOG", "LOCKS", "CONFLICTS");
+      TextTable table =
+          new TextTable("RESOURCE", "BACKLOG", "LOCKS", "CONFLICTS", "INSTANCES", "OLDEST_MS");
       resources.forEach(
           resource ->
               table.addRow(
                   resource.name(),
                   resource.backlogCount(),
                   resource.lockCount(),
-                  resource.conflictCount()));
+                  resource.conflictCount(),
+                  resource.instanceCount(),
+                  resource.oldestOrderAgeMs()));
       output.println();
       table.printRows(output);
     }

@@ -18,6 +18,8 @@ public enum ErrorCode {
   INVALID_REQUEST,
   /** The node refused this client, or its credentials do not cover the resource. */
   PERMISSION_DENIED,
+  /** The resource is bound to another database. */
+  WRONG_DATABASE,
   /** The client, the resource or the branch is closed. */
   CLOSED,
   /** The waiting thread was interrupted; its interrupt status is set. */

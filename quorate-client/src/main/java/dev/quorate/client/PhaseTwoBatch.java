@@ -11,6 +11,7 @@ import java.util.List;
  * @param undos rolled back
  * @param endedBranches branches that start no local commit: delete their barriers, never a record
  * @param isFirstDelivery true if no order of the batch can have been delivered before
+ * @param binding for a handler that has called {@link QuorateClient#claimDatabase}
  */
 public record PhaseTwoBatch(
     long term,
@@ -18,7 +19,36 @@ public record PhaseTwoBatch(
     List<Long> confirmTransactionIds,
     List<Undo> undos,
     List<EndedBranch> endedBranches,
-    boolean isFirstDelivery) {
+    boolean isFirstDelivery,
+    Binding binding) {
+  /** Creates a batch of a resource that is bound to no database. */
+  public PhaseTwoBatch(
+      long term,
+      List<Long> cleanupTransactionIds,
+      List<Long> confirmTransactionIds,
+      List<Undo> undos,
+      List<EndedBranch> endedBranches,
+      boolean isFirstDelivery) {
+    this(
+        term,
+        cleanupTransactionIds,
+        confirmTransactionIds,
+        undos,
+        endedBranches,
+        isFirstDelivery,
+        Binding.NONE);
+  }
+
+  /**
+   * The database that a batch is for. A handler that finds another server, or a checkpoint below
+   * {@code minCheckpoint}, claims its database again and fails the batch if that is refused.
+   *
+   * @param serverId see {@link DatabaseIdentity#computeId}
+   * @param newCheckpoint to be stored durably, if it is above the stored one
+   */
+  public record Binding(long serverId, long minCheckpoint, long newCheckpoint) {
+    public static final Binding NONE = new Binding(0, 0, 0);
+  }
 
   /**
    * Undoes every branch of one transaction in this resource.

@@ -12,17 +12,35 @@ public sealed interface PhaseTwoReport {
    *
    * @param blockedTransactionIds transactions whose order, of any kind, is to be delivered again
    * @param conflicts transactions that await an operator
-   * @param missingRecordTransactionIds transactions of a first delivery that had fewer records than
-   *     prepared branches
+   * @param missingRecordTransactionIds transactions of which the database has lost a prepared
+   *     branch
+   * @param appliedBranches branches whose record became a barrier, which a later batch deletes
    */
   record Applied(
       List<Long> blockedTransactionIds,
       List<Conflict> conflicts,
-      List<Long> missingRecordTransactionIds)
-      implements PhaseTwoReport {}
+      List<Long> missingRecordTransactionIds,
+      List<PhaseTwoBatch.EndedBranch> appliedBranches)
+      implements PhaseTwoReport {
+    /** Creates the report of a handler that deletes the records that it applies. */
+    public Applied(
+        List<Long> blockedTransactionIds,
+        List<Conflict> conflicts,
+        List<Long> missingRecordTransactionIds) {
+      this(blockedTransactionIds, conflicts, missingRecordTransactionIds, List.of());
+    }
+  }
 
-  /** The batch failed as a whole, as when the database is unreachable. */
-  record Failed(String description) implements PhaseTwoReport {}
+  /**
+   * The batch failed as a whole, as when the database is unreachable.
+   *
+   * @param isUnapplied true if it certainly changed nothing
+   */
+  record Failed(String description, boolean isUnapplied) implements PhaseTwoReport {
+    public Failed(String description) {
+      this(description, /* isUnapplied= */ false);
+    }
+  }
 
   /** The batch was refused because the resource has stored the higher {@code storedTerm}. */
   record Fenced(long storedTerm) implements PhaseTwoReport {}

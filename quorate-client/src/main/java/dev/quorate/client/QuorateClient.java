@@ -68,6 +68,15 @@ public interface QuorateClient extends AutoCloseable {
    */
   Resource openResource(ResourceName name, PhaseTwoHandler handler);
 
+  /**
+   * Presents the database that this instance writes to. The first claim binds the resource to it.
+   * From then on only clients with an accepted claim get the resource's orders.
+   *
+   * @throws QuorateException with {@link ErrorCode#WRONG_DATABASE} unless it is the bound database,
+   *     or its successor after a restart or a failover
+   */
+  void claimDatabase(ResourceName name, DatabaseIdentity identity);
+
   /** Returns the event loop, on which asynchronous callers can run without a thread hand-off. */
   Executor getEventLoop();
 

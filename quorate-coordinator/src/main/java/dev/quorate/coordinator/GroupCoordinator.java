@@ -1,6 +1,7 @@
 package dev.quorate.coordinator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.GroupMessage;
@@ -168,8 +169,7 @@ public final class GroupCoordinator {
         resource.getLocks().getLockedKeyCount(),
         resource.getLocks().getQueues().getWaiterCount()
             + (leader == null ? 0 : leader.countDependencyWaits(resource)),
-        leader == null ? 0 : leader.getInstanceCount(resource),
-        leader == null ? null : leader.getLastFailure(resource));
+        leader == null ? DeliveryStatistics.NONE : leader.getDeliveryStatistics(resource));
   }
 
   private Leader getLeader() {

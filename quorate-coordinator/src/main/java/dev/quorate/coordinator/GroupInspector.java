@@ -1,6 +1,7 @@
 package dev.quorate.coordinator;
 
 import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
@@ -50,6 +51,15 @@ public interface GroupInspector {
       UndoOrder.Mode mode,
       String attribution,
       Consumer<Boolean> onResult);
+
+  /** Binds a resource to the server with {@code serverId}. Repeat it until it is done. */
+  ResourceChange rebindResource(ResourceName name, long serverId, long commandId);
+
+  /** Removes a resource that is not in use. Repeat it until it is done. */
+  ResourceChange retireResource(ResourceName name, boolean discardsOrders);
+
+  /** The state of an operator's command. It is in progress if it is neither done nor refused. */
+  record ResourceChange(boolean isDone, @Nullable String refusal) {}
 
   record TransactionView(
       long transactionId,

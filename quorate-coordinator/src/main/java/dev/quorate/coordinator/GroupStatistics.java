@@ -26,8 +26,6 @@ public record GroupStatistics(
    * @param backlogCount phase-two orders that the database has not applied, of every kind
    * @param lockHoldingBacklogCount the undos and confirms among them, parked ones included
    * @param parkedCount conflicts that wait for an operator
-   * @param instanceCount instances that poll or are applying a batch; 0 on a follower
-   * @param lastFailure why the latest batch failed, or null if it succeeded
    */
   public record ResourceStatistics(
       String name,
@@ -37,8 +35,19 @@ public record GroupStatistics(
       int parkedCount,
       int lockedKeyCount,
       int waiterCount,
-      int instanceCount,
-      @Nullable String lastFailure) {}
+      DeliveryStatistics delivery) {}
+
+  /**
+   * What only the leader knows about a resource's phase two.
+   *
+   * @param instanceCount instances that poll or are applying a batch
+   * @param oldestOrderAgeMs how long the oldest order that is not parked has waited at this leader
+   * @param lastFailure why the latest batch made no progress, or null if it did
+   */
+  public record DeliveryStatistics(
+      int instanceCount, long oldestOrderAgeMs, @Nullable String lastFailure) {
+    public static final DeliveryStatistics NONE = new DeliveryStatistics(0, 0, null);
+  }
 
   public long getBacklogCount() {
     return resources.stream().mapToLong(ResourceStatistics::backlogCount).sum();

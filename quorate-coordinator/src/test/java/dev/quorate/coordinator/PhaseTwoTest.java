@@ -115,7 +115,7 @@ class PhaseTwoTest {
       stock.report(stock.receiveOrders(), OrderReport.newBuilder().setFailure("unreachable"));
     }
     assertThat(cluster.timeMs - startMs).isGreaterThan(5_000);
-    assertThat(stock.getStatistics().lastFailure()).isEqualTo("unreachable");
+    assertThat(stock.getStatistics().delivery().lastFailure()).isEqualTo("unreachable");
 
     List<Integer> batchSizes = new ArrayList<>();
     while (stock.getStatistics().backlogCount() > 0) {
@@ -178,6 +178,7 @@ class PhaseTwoTest {
       stock.report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(listUndoIds(batch)));
     }
     assertThat(blockedCount).isBetween(3_000, 6_000);
+    assertThat(stock.getStatistics().delivery().oldestOrderAgeMs()).isGreaterThanOrEqualTo(60_000);
 
     int batchCount = 0;
     for (; stock.getStatistics().backlogCount() > 0; batchCount++) {
@@ -185,6 +186,7 @@ class PhaseTwoTest {
     }
     assertThat(batchCount).isLessThan(15);
     assertThat(cluster.timeMs - startMs).isLessThan(63_000);
+    assertThat(stock.getStatistics().delivery().oldestOrderAgeMs()).isZero();
   }
 
   @Test
@@ -204,6 +206,18 @@ class PhaseTwoTest {
     assertThat(attemptCount).isBetween(2, 6);
     assertThat(cluster.timeMs - startMs).isEqualTo(1_000);
     assertThat(stock.getStatistics().backlogCount()).isEqualTo(1);
+  }
+
+  @Test
+  void ordersAgeAtALeaderThatNoInstanceHasReached() {
+    long transactionId = stock.prepare(1);
+    stock.group.electLeader();
+    cluster.runFor(1_000);
+    cluster.commit(transactionId);
+    cluster.runFor(40_000);
+
+    assertThat(stock.getStatistics().delivery())
+        .isEqualTo(new GroupStatistics.DeliveryStatistics(0, 40_000, null));
   }
 
   @Test

@@ -299,7 +299,7 @@ class OperatorCommandsTest {
 
   private ClusterStatus waitUntilHealthy() throws IOException {
     return ClusterFiles.createAdminClient(files.getOperatorFile(), TIMEOUT)
-        .waitUntil(ClusterStatus::isHealthy, TIMEOUT);
+        .waitUntil(ClusterStatus::isFullyReplicated, TIMEOUT);
   }
 
   private JsonNode readJson(Object... arguments) throws IOException {

@@ -1,9 +1,13 @@
 package dev.quorate.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
-final class Digests {
+/** Hash functions whose results are stored, so they never change. */
+public final class Digests {
   static final int SHA_256_BYTES = 32;
 
   private Digests() {}
@@ -14,5 +18,10 @@ final class Digests {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("Every Java platform provides SHA-256", e);
     }
+  }
+
+  /** Returns the first 64 bits of the SHA-256 digest of {@code text}. */
+  public static long computeHash(String text) {
+    return ByteBuffer.wrap(computeSha256(text.getBytes(UTF_8))).getLong();
   }
 }

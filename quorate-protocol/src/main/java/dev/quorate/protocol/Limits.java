@@ -2,6 +2,7 @@ package dev.quorate.protocol;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.protocol.wire.Read;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public final class Limits {
 
   /** Characters of a failure or conflict description that a node retains. */
   public static final int MAX_DESCRIPTION_LENGTH = 8_192;
+
+  /** How long a database claim waits for proof that the bound server is still in use. */
+  public static final Duration TAKEOVER_DELAY = Duration.ofSeconds(2);
 
   private Limits() {}
 

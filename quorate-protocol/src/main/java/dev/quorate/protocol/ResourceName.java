@@ -1,8 +1,5 @@
 package dev.quorate.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,7 +22,7 @@ public record ResourceName(String value) {
 
   /** Computes the id that stands for this name in requests and in the log. */
   public long computeId() {
-    return hash(value);
+    return Digests.computeHash(value);
   }
 
   /**
@@ -35,13 +32,10 @@ public record ResourceName(String value) {
   public int computeGroupId(int groupCount) {
     Matcher numbered = NUMBERED_NAME.matcher(value);
     return numbered.matches()
-        ? (Math.floorMod(hash(numbered.group(1)), groupCount) + Integer.parseInt(numbered.group(2)))
+        ? (Math.floorMod(Digests.computeHash(numbered.group(1)), groupCount)
+                + Integer.parseInt(numbered.group(2)))
             % groupCount
-        : Math.floorMod(hash(value), groupCount);
-  }
-
-  private static long hash(String text) {
-    return ByteBuffer.wrap(Digests.computeSha256(text.getBytes(UTF_8))).getLong();
+        : Math.floorMod(Digests.computeHash(value), groupCount);
   }
 
   @Override

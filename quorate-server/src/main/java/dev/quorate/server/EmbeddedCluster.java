@@ -88,7 +88,7 @@ public final class EmbeddedCluster implements AutoCloseable {
       for (NodeConfig node : nodes) {
         cluster.startNode(node);
       }
-      cluster.waitUntil(ClusterStatus::isHealthy);
+      cluster.waitUntil(ClusterStatus::isFullyReplicated);
       return cluster;
     } catch (IOException | RuntimeException e) {
       cluster.runningNodes.values().forEach(QuorateServer::abort);

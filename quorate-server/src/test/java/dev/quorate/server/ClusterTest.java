@@ -79,7 +79,7 @@ class ClusterTest {
               cluster.killNode(nodeId);
               driver.commitTransactions(10);
               cluster.startNode(nodeId);
-              cluster.waitUntil(ClusterStatus::isHealthy);
+              cluster.waitUntil(ClusterStatus::isFullyReplicated);
             }
           });
       driver.assertAllSettledAsCommitted();
@@ -110,7 +110,7 @@ class ClusterTest {
       cluster.killNode(3);
       wipeDataDirectory(cluster.getConfig(3));
       cluster.startNode(3);
-      cluster.waitUntil(ClusterStatus::isHealthy);
+      cluster.waitUntil(ClusterStatus::isFullyReplicated);
       cluster.killNode(1);
 
       assertAllOutcomesAreCommitted(driver);
@@ -181,7 +181,7 @@ class ClusterTest {
 
   private static boolean hasBalancedLeaders(ClusterStatus status) {
     int expectedCount = status.groups().size() / status.nodes().size();
-    return status.isHealthy()
+    return status.isFullyReplicated()
         && status.nodes().stream().allMatch(node -> node.countLeaders() == expectedCount);
   }
 

@@ -144,7 +144,7 @@ class ConnectionLimitsTest {
     }
 
     assertThat(openConnection().sendHello(createHello(Purpose.CLIENT)).getIsRetryable()).isTrue();
-    assertThat(cluster.getAdminClient().getClusterStatus().isHealthy()).isTrue();
+    assertThat(cluster.getAdminClient().getClusterStatus().isFullyReplicated()).isTrue();
 
     connections.getFirst().close();
     await()

@@ -57,7 +57,7 @@ class ConsoleBrowserCheck {
           .untilAsserted(
               () ->
                   assertThat(renderPage(url))
-                      .contains(">healthy<", "<polyline", "ROLLED_BACK", "PARKED")
+                      .contains(">unhealthy: ", "<polyline", "ROLLED_BACK", "PARKED")
                       .contains(
                           "resolve " + holderId + " stock", TransactionIds.format(waiter.getId()))
                       .contains("differs: " + ESCAPED_MARKUP, "sku/" + ESCAPED_MARKUP)

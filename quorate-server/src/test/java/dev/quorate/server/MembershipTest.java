@@ -77,7 +77,7 @@ class MembershipTest {
     driver.assertAllSettledAsCommitted();
 
     // Their files name only removed nodes, so they must have stored each other's addresses.
-    cluster.waitUntil(ClusterStatus::isHealthy);
+    cluster.waitUntil(ClusterStatus::isFullyReplicated);
     for (int nodeId = 4; nodeId <= 6; nodeId++) {
       cluster.stopNode(nodeId);
     }
@@ -119,7 +119,7 @@ class MembershipTest {
     cluster.stopNode(3);
     startNewNode(3, 1);
 
-    assertThat(cluster.waitUntil(ClusterStatus::isHealthy).nodes().getLast().address())
+    assertThat(cluster.waitUntil(ClusterStatus::isFullyReplicated).nodes().getLast().address())
         .isEqualTo(cluster.getConfig(3).getAdvertisedAddress());
   }
 
@@ -150,7 +150,7 @@ class MembershipTest {
     ClusterStatus status =
         cluster.waitUntil(
             current ->
-                current.isHealthy()
+                current.isFullyReplicated()
                     && current.nodes().stream().map(NodeStatus::nodeId).toList().equals(nodeIds)
                     && current.nodes().stream()
                         .allMatch(node -> node.replicas().size() == replicasPerNode));

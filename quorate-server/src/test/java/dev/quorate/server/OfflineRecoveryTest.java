@@ -54,7 +54,7 @@ class OfflineRecoveryTest {
     driver.commitTransactions(5);
     cluster.startNode(2);
     cluster.startNode(3);
-    cluster.waitUntil(ClusterStatus::isHealthy);
+    cluster.waitUntil(ClusterStatus::isFullyReplicated);
     cluster.killNode(1);
 
     assertAllOutcomesAreCommitted(driver);
@@ -74,7 +74,8 @@ class OfflineRecoveryTest {
     }
     cluster.waitUntil(
         status ->
-            status.isHealthy() && status.groups().stream().allMatch(group -> group.term() > 1_000));
+            status.isFullyReplicated()
+                && status.groups().stream().allMatch(group -> group.term() > 1_000));
     driver.commitTransactions(20);
 
     assertThat(driver.getCommittedIds()).hasSize(lostIds.size() + 20);
@@ -88,7 +89,7 @@ class OfflineRecoveryTest {
   }
 
   private static boolean haveAllReplicasAppliedTheSame(ClusterStatus status) {
-    return status.isHealthy()
+    return status.isFullyReplicated()
         && status.nodes().stream()
                 .map(node -> node.replicas().stream().map(ReplicaStatus::appliedIndex).toList())
                 .distinct()

@@ -62,7 +62,7 @@ class SilentConnectionTest {
     AdminClient.create(addresses, null, CheckoutDriver.TIMEOUT)
         .waitUntil(
             status ->
-                status.isHealthy()
+                status.isFullyReplicated()
                     && status.groups().stream().map(GroupStatus::leaderNodeId).distinct().count()
                         == 3,
             CheckoutDriver.TIMEOUT);

@@ -109,7 +109,7 @@ class StartupTest {
   void exceptionOnAnEventLoopStopsTheNode() throws IOException {
     QuorateServer.formatFoundingNode(config, SYSTEM);
     try (QuorateServer node = QuorateServer.start(config, SYSTEM)) {
-      createAdminClient().waitUntil(ClusterStatus::isHealthy, CheckoutDriver.TIMEOUT);
+      createAdminClient().waitUntil(ClusterStatus::isFullyReplicated, CheckoutDriver.TIMEOUT);
       var _ = node.getLoops().callOnLoop(0, core -> core.findGroup(-1));
 
       assertThatIOException()

@@ -1,6 +1,7 @@
 package dev.quorate.client.core;
 
 import dev.quorate.client.ClientConfig;
+import dev.quorate.client.DatabaseIdentity;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.PhaseTwoHandler;
@@ -124,6 +125,13 @@ public final class ClientCore implements QuorateClient {
         (ignored, nowNanos) ->
             pollers.computeIfPresent(
                 name, (present, poller) -> poller.removeHandler(handler) ? poller : null));
+  }
+
+  @Override
+  public void claimDatabase(ResourceName name, DatabaseIdentity identity) {
+    ResourceRoute route = ResourceRoute.computeRoute(name, dispatcher.getGroupCount());
+    dispatcher.awaitResult(
+        () -> new ClaimDatabaseCall(dispatcher, route, identity).submitTo(dispatcher));
   }
 
   @Override

@@ -57,6 +57,8 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private final Map<Long, Reply> attachRefusals = new HashMap<>();
 
+  private final Long2LongMap serverIdsByResourceId = new Long2LongOpenHashMap();
+  private final long clientId;
   private long connectionEpoch;
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
   private long frameIntervalNanos;
@@ -76,6 +78,7 @@ final class GroupSession implements LeaderTracker.Listener {
       Consumer<GroupSession> flushScheduler) {
     this.groupId = groupId;
     this.environment = environment;
+    clientId = environment.nextRandomLong();
     this.view = view;
     this.flushScheduler = flushScheduler;
     maxPendingCount = config.maxPendingRequests();
@@ -101,6 +104,20 @@ final class GroupSession implements LeaderTracker.Listener {
   /** Returns a number that changes whenever the leader connection ends. */
   long getConnectionEpoch() {
     return connectionEpoch;
+  }
+
+  AttachRequest.Builder createAttach(ResourceRoute resource, long requestId) {
+    return AttachRequest.newBuilder()
+        .setRequestId(requestId)
+        .setResourceName(resource.name().value())
+        .setClientId(clientId)
+        .setConnectionEpoch(connectionEpoch)
+        .setServerId(serverIdsByResourceId.get(resource.id()));
+  }
+
+  /** Makes later connections name the database server that the group has accepted. */
+  void setServerId(ResourceRoute resource, long serverId) {
+    serverIdsByResourceId.put(resource.id(), serverId);
   }
 
   int getPendingCount() {
@@ -245,11 +262,7 @@ final class GroupSession implements LeaderTracker.Listener {
       long attachId = sentCalls.allocateRequestId();
       attachIdsByResourceId.put(resource.id(), attachId);
       frame.addRequest(
-          RequestBatch.ATTACHES_FIELD_NUMBER,
-          AttachRequest.newBuilder()
-              .setRequestId(attachId)
-              .setResourceName(resource.name().value())
-              .build());
+          RequestBatch.ATTACHES_FIELD_NUMBER, createAttach(resource, attachId).build());
     }
     call.addTo(frame, sentCalls.addCall(call), nowNanos);
     if (frame.getSizeBytes() >= TARGET_FRAME_BYTES) {

@@ -30,6 +30,7 @@ final class WireConversions {
           case LOCK_QUEUE_FULL -> ErrorCode.LOCK_QUEUE_FULL;
           case LOCK_WAIT_TIMEOUT, LOCK_CONFLICT -> ErrorCode.LOCK_WAIT_TIMEOUT;
           case DEADLOCK_VICTIM -> ErrorCode.DEADLOCK_VICTIM;
+          case WRONG_DATABASE -> ErrorCode.WRONG_DATABASE;
           case BACKLOG_FULL -> ErrorCode.BACKLOG_FULL;
           case OVERLOADED -> ErrorCode.OVERLOADED;
           case LIMIT_EXCEEDED -> ErrorCode.LIMIT_EXCEEDED;
@@ -74,7 +75,9 @@ final class WireConversions {
                 .map(
                     end -> new PhaseTwoBatch.EndedBranch(end.getTransactionId(), end.getBranchId()))
                 .toList(),
-        orders.getIsFirstDelivery());
+        orders.getIsFirstDelivery(),
+        new PhaseTwoBatch.Binding(
+            orders.getServerId(), orders.getMinCheckpoint(), orders.getNewCheckpoint()));
   }
 
   static OrderReport.Builder convertReport(PhaseTwoReport report) {
@@ -83,6 +86,12 @@ final class WireConversions {
       builder
           .addAllBlockedTransactionIds(applied.blockedTransactionIds())
           .addAllMissingRecordTransactionIds(applied.missingRecordTransactionIds());
+      for (PhaseTwoBatch.EndedBranch branch : applied.appliedBranches()) {
+        builder
+            .addAppliedBranchesBuilder()
+            .setTransactionId(branch.transactionId())
+            .setBranchId(branch.branchId());
+      }
       applied.conflicts().forEach(conflict -> addConflict(builder, conflict));
     } else if (report instanceof PhaseTwoReport.Fenced fenced) {
       builder
@@ -90,7 +99,9 @@ final class WireConversions {
           .setFailure("The resource has stored the higher term " + fenced.storedTerm());
     } else {
       // An empty failure would read as success.
-      String description = ((PhaseTwoReport.Failed) report).description();
+      PhaseTwoReport.Failed failed = (PhaseTwoReport.Failed) report;
+      String description = failed.description();
+      builder.setIsUnapplied(failed.isUnapplied());
       builder.setFailure(
           description == null || description.isEmpty()
               ? "The handler failed"

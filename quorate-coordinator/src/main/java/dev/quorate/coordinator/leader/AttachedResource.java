@@ -11,6 +11,8 @@ final class AttachedResource {
   final long id;
   final QueueAdmission admission = new QueueAdmission();
   final DependencyWaits dependencies;
+  final Attachments attachments = new Attachments();
+  final DatabaseBinder binder;
   final PhaseTwoDispatcher dispatcher;
 
   /** The unanswered requests that are queued in the lock table, by waiter id. */
@@ -24,7 +26,8 @@ final class AttachedResource {
     this.state = state;
     this.id = state.getId();
     this.dependencies = new DependencyWaits(state.getLocks());
-    this.dispatcher = new PhaseTwoDispatcher(context, state);
+    this.binder = new DatabaseBinder(context, state, attachments);
+    this.dispatcher = new PhaseTwoDispatcher(context, state, binder);
   }
 
   int countDependencyWaits() {

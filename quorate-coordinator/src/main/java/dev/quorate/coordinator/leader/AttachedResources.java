@@ -41,6 +41,27 @@ final class AttachedResources {
     return resources;
   }
 
+  /** Starts to remove a resource from the state. Returns why it must stay, or null. */
+  @Nullable String retireResource(AttachedResource resource, boolean discardsOrders) {
+    Resource state = resource.state;
+    if (resource.attachments.getSessionCount() > 0 || state.getOpenCount() > 0) {
+      return "%s has %d connected clients and %d undecided transactions; stop its service first"
+          .formatted(state.getName(), resource.attachments.getSessionCount(), state.getOpenCount());
+    }
+    if (state.getBacklogCount() > 0 && !discardsOrders) {
+      return "%s has %d pending orders, of which %d are undos or confirms; let an instance apply them, or pass --discard-orders"
+          .formatted(state.getName(), state.getBacklogCount(), state.getPendingCount());
+    }
+    context.proposals.add().addRetiredResourceIds(resource.id);
+    resourcesById.remove(resource.id);
+    resources.remove(resource);
+    context.alerts.raise(
+        context.nowMs,
+        "Resource %s is retired with %d pending orders"
+            .formatted(state.getName(), state.getBacklogCount()));
+    return null;
+  }
+
   void handleAttach(ClientSession session, AttachRequest attach) {
     Request request = new Request(session, attach.getRequestId());
     ResourceName name;
@@ -55,16 +76,19 @@ final class AttachedResources {
     } else if (!session.connection.isAuthorized(name)) {
       request.refuse(Status.PERMISSION_DENIED, "The client's certificate does not cover " + name);
     } else {
-      attach(request, name);
+      attachResource(request, name, attach);
     }
   }
 
-  private void attach(Request request, ResourceName name) {
+  private void attachResource(Request request, ResourceName name, AttachRequest attach) {
     long id = name.computeId();
     AttachedResource resource = resourcesById.get(id);
     if (resource == null && resources.size() >= MAX_RESOURCE_COUNT) {
       request.refuse(
-          Status.LIMIT_EXCEEDED, "A group has at most " + MAX_RESOURCE_COUNT + " resources");
+          Status.LIMIT_EXCEEDED,
+          "A group has at most "
+              + MAX_RESOURCE_COUNT
+              + " resources; see `quorate resources retire`");
       return;
     }
     if (resource == null) {
@@ -75,8 +99,20 @@ final class AttachedResources {
           Status.INVALID_REQUEST, "The id of " + name + " is taken; choose another name");
       return;
     }
+    if (resource.attachments.isSuperseded(attach)) {
+      request.refuse(Status.PERMISSION_DENIED, "The client has a later connection");
+      return;
+    }
+    for (ClientSession superseded : resource.attachments.addSession(request.session(), attach)) {
+      superseded.resources.remove(id);
+      resource.dispatcher.handleSessionClosed(superseded);
+    }
     request.session().resources.put(id, resource);
-    request.reply(Status.OK);
+    if (attach.hasClaim()) {
+      resource.binder.handleClaim(request, attach);
+    } else {
+      request.reply(Status.OK);
+    }
   }
 
   private AttachedResource addResource(Resource state) {

@@ -4,6 +4,7 @@ import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.Delivery;
@@ -17,7 +18,6 @@ import dev.quorate.protocol.wire.RequestBatch;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One term of one group's leader. It changes the state only through the log, and holds nothing that
@@ -138,14 +138,9 @@ public final class Leader {
     return attached == null ? 0 : attached.countDependencyWaits();
   }
 
-  public int getInstanceCount(Resource state) {
+  public DeliveryStatistics getDeliveryStatistics(Resource state) {
     AttachedResource attached = resource.resources.find(state.getId());
-    return attached == null ? 0 : attached.dispatcher.getInstanceCount();
-  }
-
-  public @Nullable String getLastFailure(Resource state) {
-    AttachedResource attached = resource.resources.find(state.getId());
-    return attached == null ? null : attached.dispatcher.getLastFailure();
+    return attached == null ? DeliveryStatistics.NONE : attached.dispatcher.getStatistics();
   }
 
   /** Reports the wait of each begin and lock request to the home group of its transaction. */

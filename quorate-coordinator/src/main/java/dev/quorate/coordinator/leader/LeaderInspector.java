@@ -162,6 +162,26 @@ final class LeaderInspector implements GroupInspector {
         onResult);
   }
 
+  @Override
+  public ResourceChange rebindResource(ResourceName name, long serverId, long commandId) {
+    AttachedResource resource = leader.resources.find(name.computeId());
+    if (resource == null) {
+      return new ResourceChange(/* isDone= */ false, "The cluster has no resource " + name);
+    }
+    return new ResourceChange(resource.binder.bindServer(serverId, commandId), null);
+  }
+
+  @Override
+  public ResourceChange retireResource(ResourceName name, boolean discardsOrders) {
+    Resource state = context.state.findResource(name.computeId());
+    AttachedResource resource = leader.resources.find(name.computeId());
+    return new ResourceChange(
+        /* isDone= */ state == null,
+        resource != null && resource.state.equals(state)
+            ? leader.resources.retireResource(resource, discardsOrders)
+            : null);
+  }
+
   private static ParticipationView describeParticipation(Resource resource, long transactionId) {
     Participation participation = requireNonNull(resource.find(transactionId));
     ParticipationState state =

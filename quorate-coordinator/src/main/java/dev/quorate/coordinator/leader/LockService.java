@@ -42,6 +42,7 @@ final class LockService {
             acquire.getReservationKeysList(),
             acquire.getMarksCount(),
             acquire.getReadsList())
+        || !resource.binder.checkServer(request)
         || !checkMarkCount(request, resource, acquire)
         || !checkCapacity(request, resource, acquire.getTransactionId())) {
       return;
@@ -77,7 +78,9 @@ final class LockService {
       return; // Its wait for dependencies has timed out.
     }
     pending.priority = priority;
-    if (admitToQueues(pending, writeKeys)) {
+    if (!pending.isSessionAttached()) {
+      pending.refuse(Status.PERMISSION_DENIED, "The connection was closed or superseded");
+    } else if (admitToQueues(pending, writeKeys)) {
       submitAcquire(pending, writeKeys);
     } else {
       context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);

@@ -71,6 +71,10 @@ final class PendingAcquire {
     return arrivalMs + Integer.toUnsignedLong(message.getWaitMs());
   }
 
+  boolean isSessionAttached() {
+    return resource.attachments.hasSession(request.session());
+  }
+
   boolean isAnswered() {
     return isAnswered;
   }

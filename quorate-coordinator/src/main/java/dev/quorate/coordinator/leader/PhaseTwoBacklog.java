@@ -179,6 +179,12 @@ final class PhaseTwoBacklog {
         claim.orders().reversed().stream()
             .limit(claim.retryCount())
             .anyMatch(order -> !blockedIds.contains(order.transactionId()));
+    for (BranchReference branch : report.getAppliedBranchesList()) {
+      result
+          .getBarrierCleanupBuilder()
+          .addRequeuedElements(branch.getTransactionId())
+          .addRequeuedElements(branch.getBranchId());
+    }
     return new Completion(result.build(), claim.getCost() - blockedCost, hasSucceededRetry);
   }
 

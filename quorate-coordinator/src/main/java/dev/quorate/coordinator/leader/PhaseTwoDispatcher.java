@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.leader.PhaseTwoBacklog.Claim;
@@ -9,8 +10,6 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Reply;
-import dev.quorate.protocol.wire.Status;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * to the end of the queue of polls, so every instance is tried before any is tried again.
  */
 final class PhaseTwoDispatcher {
-  private static final int MAX_POLL_COUNT = 10_000;
 
   /** After this time the next instance gets the batch too. The first report ends it. */
   private static final long REPORT_TIMEOUT_MS = 1_000;
@@ -37,7 +35,9 @@ final class PhaseTwoDispatcher {
   /** Keeps orders that stay blocked out of most batches, while other orders succeed (R11). */
   private final PhaseTwoBackoff retryBackoff = new PhaseTwoBackoff();
 
-  private final ArrayDeque<Request> polls = new ArrayDeque<>();
+  private final DatabaseBinder binder;
+  private final PollQueue polls;
+  private long serverId;
   private long nextBatchId = 1;
   private boolean isAwaitingQuorum;
 
@@ -54,7 +54,7 @@ final class PhaseTwoDispatcher {
   private int claimDeliveryCount;
 
   private @Nullable SentBatch batch;
-  private @Nullable ClientSession preferredSession;
+
   private @Nullable String lastFailure;
 
   /** A batch that awaits a report from any instance in {@code sendTimesMs}. */
@@ -71,34 +71,29 @@ final class PhaseTwoDispatcher {
     }
   }
 
-  PhaseTwoDispatcher(LeaderContext context, Resource resource) {
+  PhaseTwoDispatcher(LeaderContext context, Resource resource, DatabaseBinder binder) {
     this.context = context;
+    this.binder = binder;
+    this.polls = new PollQueue(context, binder);
+    this.serverId = binder.getServerId();
     this.resource = resource;
     this.backlog = new PhaseTwoBacklog(resource, context.nowMs);
   }
 
-  int getInstanceCount() {
-    return countInstances();
-  }
-
-  @Nullable String getLastFailure() {
-    return lastFailure;
+  DeliveryStatistics getStatistics() {
+    return new DeliveryStatistics(
+        countInstances(), context.nowMs - backlog.getOldestArrivalMs(context.nowMs), lastFailure);
   }
 
   void handlePoll(Request poll) {
-    if (polls.size() >= MAX_POLL_COUNT) {
-      poll.refuse(Status.LIMIT_EXCEEDED, "A resource has at most " + MAX_POLL_COUNT + " instances");
-    } else if (poll.session().equals(preferredSession)) {
-      polls.addFirst(poll);
-    } else {
-      polls.addLast(poll);
-    }
+    polls.addPoll(poll);
   }
 
   /** Handles a report, unless another instance has completed its batch. */
   void handleReport(ClientSession session, OrderReport report) {
     SentBatch sent = batch;
     if (sent == null
+        || sent.message.getServerId() != binder.getServerId()
         || sent.message.getBatchId() != report.getBatchId()
         || !(sent.sendTimesMs.remove(session) instanceof Long sendTimeMs)) {
       return;
@@ -106,6 +101,7 @@ final class PhaseTwoDispatcher {
     if (report.getFencingTerm() != 0) {
       failDelivery(sent, session, "the database has seen term " + report.getFencingTerm());
     } else if (!report.getFailure().isEmpty()) {
+      claimDeliveryCount -= sent.claim != null && report.getIsUnapplied() ? 1 : 0;
       failDelivery(sent, session, AlertLog.truncate(report.getFailure()));
     } else {
       completeBatch(sent, session, report, context.nowMs - sendTimeMs);
@@ -113,7 +109,8 @@ final class PhaseTwoDispatcher {
   }
 
   void handleSessionClosed(ClientSession session) {
-    polls.removeIf(poll -> poll.session().equals(session));
+    binder.removeSession(session);
+    polls.removeSession(session);
     if (batch != null && batch.sendTimesMs.remove(session) != null) {
       failDelivery(batch, session, "the connection closed");
     }
@@ -133,21 +130,35 @@ final class PhaseTwoDispatcher {
   }
 
   void flush() {
+    if (binder.flush() || serverId != binder.getServerId()) {
+      followBinding();
+    }
+    polls.flush();
     recordArrivals(backlog.takeCleanupArrivalCount(context.nowMs));
     if (batch != null && !batch.isOverdue && context.nowMs >= batch.deadlineMs) {
       batch.isOverdue = true;
       recordFailure("an instance", "no report within " + REPORT_TIMEOUT_MS + " ms");
     }
-    if (!isAwaitingQuorum && !polls.isEmpty() && isDeliveryDue()) {
+    if (!isAwaitingQuorum && polls.getPollCount() > 0 && isDeliveryDue()) {
       // A quorum confirms this leader after the poll arrived and just before the orders leave (R8).
-      Request poll = polls.remove();
+      Request poll = polls.takePoll();
       isAwaitingQuorum = true;
       context.runtime.runAfterReadBarrier(() -> deliverBatch(poll));
     }
   }
 
+  private void followBinding() {
+    polls.reclassifyPolls();
+    if (serverId != binder.getServerId()) {
+      serverId = binder.getServerId();
+      batch = null;
+      isProbeDue = true;
+      batchBackoff.recordProgress();
+    }
+  }
+
   private int countInstances() {
-    return polls.size()
+    return polls.getPollCount()
         + (batch == null ? 0 : batch.sendTimesMs.size())
         + (isAwaitingQuorum ? 1 : 0);
   }
@@ -168,6 +179,7 @@ final class PhaseTwoDispatcher {
     }
     return isProbeDue
         || !isFenced
+        || binder.isCheckpointDue()
         || claim != null
         || backlog.isBatchDue(window.getCostLimit(), retryBackoff.hasElapsed(nowMs), nowMs);
   }
@@ -175,10 +187,11 @@ final class PhaseTwoDispatcher {
   private void deliverBatch(Request poll) {
     isAwaitingQuorum = false;
     context.updateTime();
-    if (poll.session().isClosed()) {
+    if (!binder.hasSession(poll.session())) {
       return;
     }
-    SentBatch sent = !isDeliveryDue() ? null : batch != null ? batch : createBatch();
+    boolean isDue = isDeliveryDue() && binder.isOnBoundServer(poll.session());
+    SentBatch sent = !isDue ? null : batch != null ? batch : createBatch();
     if (sent == null) {
       handlePoll(poll);
       return;
@@ -196,7 +209,8 @@ final class PhaseTwoDispatcher {
 
   /** Returns null if the work that was due has been settled meanwhile. */
   private @Nullable SentBatch createBatch() {
-    if (claim == null && !isProbeDue) {
+    boolean isEmpty = isProbeDue || binder.isCheckpointDue();
+    if (claim == null && !isEmpty) {
       Claim next =
           backlog.claimWork(
               window.getCostLimit(), retryBackoff.hasElapsed(context.nowMs), context.nowMs);
@@ -208,10 +222,13 @@ final class PhaseTwoDispatcher {
         return null;
       }
     }
-    Claim content = isProbeDue ? null : claim;
+    Claim content = isEmpty ? null : claim;
     OrderBatch.Builder message =
-        content == null ? OrderBatch.newBuilder() : backlog.encodeClaim(content);
-    return new SentBatch(message.setBatchId(nextBatchId++).setTerm(context.term), content);
+        content == null
+            ? OrderBatch.newBuilder().setNewCheckpoint(binder.getNewCheckpoint())
+            : backlog.encodeClaim(content);
+    return new SentBatch(
+        binder.addBinding(message).setBatchId(nextBatchId++).setTerm(context.term), content);
   }
 
   private void completeBatch(
@@ -220,13 +237,14 @@ final class PhaseTwoDispatcher {
     isFenced = true;
     boolean isPreferred =
         report.getBlockedTransactionIdsCount() == 0 && latencyMs <= REPORT_TIMEOUT_MS / 4;
-    preferredSession = isPreferred ? session : null;
+    polls.setPreferredSession(isPreferred ? session : null);
     if (sent.claim != null) {
       claim = null;
       logResults(sent.claim, report, latencyMs);
       return;
     }
     isProbeDue = false;
+    binder.onCheckpointStored(sent.message.getNewCheckpoint());
     if (claim == null && !backlog.orders.hasBlockedOrders()) {
       recordProgress();
     }
@@ -284,7 +302,7 @@ final class PhaseTwoDispatcher {
               .formatted(resource.getName(), instanceName, cause));
     }
     lastFailure = cause;
-    preferredSession = null;
+    polls.setPreferredSession(null);
     window.recordFailure();
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.format.Conflict;
+import dev.quorate.coordinator.format.DatabaseBinding;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.QueueProgress;
 import dev.quorate.coordinator.resource.Participation.Open;
@@ -49,6 +50,7 @@ public final class Resource {
   private final LongArrayFIFOQueue changedKeys = new LongArrayFIFOQueue();
 
   private ResourceObserver observer = ResourceObserver.NONE;
+  private DatabaseBinding binding = DatabaseBinding.getDefaultInstance();
   private long nextWaiterId;
 
   public Resource(
@@ -217,6 +219,14 @@ public final class Resource {
 
   public long getId() {
     return id;
+  }
+
+  public DatabaseBinding getBinding() {
+    return binding;
+  }
+
+  public void setBinding(DatabaseBinding binding) {
+    this.binding = binding;
   }
 
   public LockTable getLocks() {

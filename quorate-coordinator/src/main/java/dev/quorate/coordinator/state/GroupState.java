@@ -12,6 +12,7 @@ import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CancelWait;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.ConflictResolution;
+import dev.quorate.coordinator.format.DatabaseBinding;
 import dev.quorate.coordinator.format.Decide;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.PhaseTwoDone;
@@ -82,6 +83,7 @@ public final class GroupState {
     }
     clock.startEntry(index, timeMs);
     transactions.advance(term, timeMs);
+    commands.getRetiredResourceIdsList().forEach(this::removeResource);
     for (String name : commands.getRegisteredResourceNamesList()) {
       Resource resource = prepareResource(new ResourceName(name));
       preparedResources.remove(resource.getId());
@@ -212,6 +214,9 @@ public final class GroupState {
   }
 
   private void applyResourceCommands(CommandBatch commands) {
+    for (DatabaseBinding binding : commands.getDatabaseBindingsList()) {
+      getResource(binding.getResourceId()).setBinding(binding);
+    }
     for (PhaseTwoDone result : commands.getPhaseTwoResultsList()) {
       completePhaseTwo(result);
     }
@@ -257,10 +262,19 @@ public final class GroupState {
     }
   }
 
+  private void removeResource(long resourceId) {
+    if (resources.remove(resourceId) instanceof Resource removed) {
+      undoneKeyCount -= removed.getUndoHistory().getKeyCount();
+      conflictResolutions.removeIf(resolution -> resolution.getResourceId() == resourceId);
+    }
+  }
+
+  /** A request that was in progress when its resource was retired is applied to an empty one. */
   private Resource getResource(long resourceId) {
     Resource resource = resources.get(resourceId);
     if (resource == null) {
-      throw new IllegalStateException("The log names the unregistered resource " + resourceId);
+      resource = new Resource(new ResourceName("retired"), clock, 0, 0, 0);
+      resource.setObserver(resourceObserver);
     }
     return resource;
   }

@@ -58,6 +58,7 @@ public final class SnapshotReader {
           .forEach(stored -> transactions.add(SnapshotRecords.decode(stored)));
       if (page.hasResource()) {
         resource = createResource(page.getResource(), state.getClock());
+        resource.setBinding(page.getResource().getBinding());
         state.addResource(resource);
       }
       if (resource != null) {

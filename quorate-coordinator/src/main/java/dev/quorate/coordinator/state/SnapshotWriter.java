@@ -73,6 +73,7 @@ public final class SnapshotWriter {
     return new ResourceView(
         StoredResource.newBuilder()
             .setName(resource.getName().value())
+            .setBinding(resource.getBinding())
             .setNextWaiterId(resource.getNextWaiterId())
             .setCleanupPosition(resource.getCleanupQueue().getStartPosition())
             .setBarrierCleanupPosition(resource.getBarrierCleanupQueue().getStartPosition())

@@ -118,7 +118,7 @@ class TccFaultTest {
         waitForCommits();
         replaceInstance(round % INSTANCE_COUNT);
         waitForCommits();
-        ClusterStatus status = cluster.waitUntil(ClusterStatus::isHealthy);
+        ClusterStatus status = cluster.waitUntil(ClusterStatus::isFullyReplicated);
         int leaderNodeId = status.groups().get(round % GROUP_COUNT).leaderNodeId();
         cluster.killNode(leaderNodeId);
         replaceInstance((round + 1) % INSTANCE_COUNT);

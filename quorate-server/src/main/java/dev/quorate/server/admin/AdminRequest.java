@@ -26,6 +26,8 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.ListConflicts.class, name = "list_conflicts"),
   @JsonSubTypes.Type(value = AdminRequest.ListResolutions.class, name = "list_resolutions"),
   @JsonSubTypes.Type(value = AdminRequest.ResolveConflict.class, name = "resolve_conflict"),
+  @JsonSubTypes.Type(value = AdminRequest.RebindResource.class, name = "rebind_resource"),
+  @JsonSubTypes.Type(value = AdminRequest.RetireResource.class, name = "retire_resource"),
 })
 public sealed interface AdminRequest {
   /** The most items in one request or response, which bounds the time taken from a leader. */
@@ -114,6 +116,25 @@ public sealed interface AdminRequest {
       if (mode == UndoOrder.Mode.UNRECOGNIZED) {
         throw new IllegalArgumentException("mode must be VERIFY, RESTORE or KEEP");
       }
+    }
+  }
+
+  /** Answered with a {@code ResourceChange}. Its repetitions have the same {@code commandId}. */
+  record RebindResource(int groupId, String resourceName, long serverId, long commandId)
+      implements ToLeader, Change {
+    public RebindResource {
+      var _ = new ResourceName(resourceName);
+      if (serverId == 0 || commandId == 0) {
+        throw new IllegalArgumentException("serverId and commandId must not be 0");
+      }
+    }
+  }
+
+  /** Answered with a {@code ResourceChange}. */
+  record RetireResource(int groupId, String resourceName, boolean discardsOrders)
+      implements ToLeader, Change {
+    public RetireResource {
+      var _ = new ResourceName(resourceName);
     }
   }
 

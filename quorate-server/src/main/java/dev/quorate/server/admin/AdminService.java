@@ -106,20 +106,9 @@ public final class AdminService {
         members.stream().filter(member -> !member.isVoter()).map(Member::nodeId).toList(),
         statistics.openTransactionCount(),
         statistics.resolvingTransactionCount() + statistics.getBacklogCount(),
-        statistics.resources().stream().map(AdminService::describeResource).toList(),
+        statistics.resources().stream().map(ResourceStatus::describeResource).toList(),
         raft.haltReason().orElse(null),
         statistics.counters(),
         statistics.commitDurationCounts());
-  }
-
-  private static ResourceStatus describeResource(GroupStatistics.ResourceStatistics resource) {
-    return new ResourceStatus(
-        resource.name(),
-        resource.backlogCount(),
-        resource.lockedKeyCount(),
-        resource.parkedCount(),
-        resource.waiterCount(),
-        resource.instanceCount(),
-        resource.lastFailure());
   }
 }

@@ -32,18 +32,30 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
   }
 
   /** Returns whether every node answered, and every replica votes and follows its leader. */
-  public boolean isHealthy() {
+  public boolean isFullyReplicated() {
     return isAvailable()
         && nodes.stream().allMatch(NodeStatus::isReachable)
         && groups.stream().allMatch(this::hasAllReplicas);
   }
 
-  /** Returns {@code healthy}, {@code degraded} or {@code unavailable}. */
+  /** Returns the problems of the resources whose group has a leader. */
+  public List<String> listResourceProblems() {
+    return groups.stream()
+        .filter(GroupStatus::hasLeader)
+        .flatMap(group -> group.resources().stream())
+        .flatMap(resource -> resource.listProblems().stream())
+        .toList();
+  }
+
+  /**
+   * Returns the first that applies: {@code unavailable} without a leader, {@code degraded} without
+   * a replica, {@code unhealthy} with a resource problem, or {@code healthy}.
+   */
   public String describeHealth() {
-    if (isHealthy()) {
-      return "healthy";
+    if (!isFullyReplicated()) {
+      return isAvailable() ? "degraded" : "unavailable";
     }
-    return isAvailable() ? "degraded" : "unavailable";
+    return listResourceProblems().isEmpty() ? "healthy" : "unhealthy";
   }
 
   String describeProblems() {

@@ -2,6 +2,7 @@ package dev.quorate.server.admin;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
@@ -45,6 +46,20 @@ final class LeaderRequests {
       case AdminRequest.ListConflicts page ->
           readState(
               group, state -> state.listConflicts(page.afterTransactionId(), page.maxCount()));
+      case AdminRequest.RebindResource rebind ->
+          readState(
+              group,
+              state ->
+                  state.rebindResource(
+                      new ResourceName(rebind.resourceName()),
+                      rebind.serverId(),
+                      rebind.commandId()));
+      case AdminRequest.RetireResource retire ->
+          readState(
+              group,
+              state ->
+                  state.retireResource(
+                      new ResourceName(retire.resourceName()), retire.discardsOrders()));
       case AdminRequest.ListResolutions _ -> readState(group, GroupInspector::listResolutions);
       case AdminRequest.ResolveConflict resolve -> resolveConflict(group, resolve, operatorName);
     };

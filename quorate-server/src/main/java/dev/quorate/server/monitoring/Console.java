@@ -49,7 +49,14 @@ final class Console {
 
   private HttpReply readStatus() throws IOException {
     ClusterStatus status = createAdminClient().getClusterStatus();
-    return HttpReply.createJson(Map.of("health", status.describeHealth(), "cluster", status));
+    return HttpReply.createJson(
+        Map.of(
+            "health",
+            status.describeHealth(),
+            "problems",
+            status.listResourceProblems(),
+            "cluster",
+            status));
   }
 
   private HttpReply readDetails() throws IOException {

@@ -5,6 +5,8 @@ import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import dev.quorate.server.admin.ResourceStatus;
+import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.security.Identity;
 import java.io.IOException;
 import java.util.List;
@@ -46,9 +48,22 @@ public final class HttpRoutes {
     }
   }
 
+  /** A restart repairs no resource, so only the text reports one, and without its name. */
   private HttpReply checkHealth() throws IOException {
-    var _ = node.readEveryLoop(core -> List.of());
-    return HttpReply.createText(HTTP_OK, "healthy");
+    int problemCount = node.readEveryLoop(HttpRoutes::listResourceProblems).size();
+    return HttpReply.createText(
+        HTTP_OK,
+        problemCount == 0
+            ? "healthy"
+            : "unhealthy: " + problemCount + " resource problems; `quorate status` lists them");
+  }
+
+  private static List<String> listResourceProblems(LoopCore core) {
+    return core.listGroups().stream()
+        .filter(group -> group.getReplica().isLeading())
+        .flatMap(group -> group.getCoordinator().getStatistics().resources().stream())
+        .flatMap(resource -> ResourceStatus.describeResource(resource).listProblems().stream())
+        .toList();
   }
 
   private HttpReply checkReadiness() throws IOException {

@@ -142,12 +142,17 @@ final class NodeMetrics {
         "resource_instances",
         "Service instances that take phase-two work",
         labels,
-        resource.instanceCount());
+        resource.delivery().instanceCount());
+    metrics.addGauge(
+        "resource_oldest_order_age_seconds",
+        "How long the oldest order that is not parked has waited at this leader",
+        labels,
+        resource.delivery().oldestOrderAgeMs() / 1e3);
     metrics.addGauge(
         "resource_failing",
-        "1 if the latest phase-two batch failed",
+        "1 if the latest phase-two batch made no progress",
         labels,
-        resource.lastFailure() == null ? 0 : 1);
+        resource.delivery().lastFailure() == null ? 0 : 1);
   }
 
   private static void addCounter(MetricSet metrics, Labels group, Counter counter, long value) {

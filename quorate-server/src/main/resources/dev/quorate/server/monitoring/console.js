@@ -21,16 +21,21 @@ function sumOver(items, getValue) {
   return items.reduce((sum, item) => sum + getValue(item), 0);
 }
 
-function showHealth(health) {
-  Object.assign(document.getElementById('health'), { textContent: health, className: `badge ${health}` });
+function showHealth(health, problems = []) {
+  const remainder = problems.length > 1 ? `, and ${problems.length - 1} more` : '';
+  Object.assign(document.getElementById('health'), {
+    textContent: problems.length > 0 ? `${health}: ${problems[0]}${remainder}` : health,
+    title: problems.join('\n'),
+    className: `badge ${health}`,
+  });
 }
 
 async function refreshStatus() {
-  const { health, cluster } = await fetchJson('api/status').catch((failure) => {
+  const { health, problems, cluster } = await fetchJson('api/status').catch((failure) => {
     showHealth('unknown');
     throw failure;
   });
-  showHealth(health);
+  showHealth(health, problems);
   showContent('cluster-id', `Cluster ${cluster.cluster_id}`);
   showReplicas(cluster);
   showResources(cluster.groups.flatMap((group) => group.resources));
@@ -78,6 +83,7 @@ function showResources(resources) {
   showContent('resources', createTable(resources, [
     ['Database', (resource) => resource.name],
     ['Backlog', (resource) => resource.backlog_count],
+    ['Oldest, ms', (resource) => resource.oldest_order_age_ms],
     ['Locks', (resource) => resource.lock_count],
     ['Waiters', (resource) => resource.waiter_count],
     ['Instances', (resource) => resource.instance_count],

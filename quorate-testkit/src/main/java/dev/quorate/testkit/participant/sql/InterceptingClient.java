@@ -1,5 +1,6 @@
 package dev.quorate.testkit.participant.sql;
 
+import dev.quorate.client.DatabaseIdentity;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.PhaseTwoHandler;
@@ -58,6 +59,11 @@ record InterceptingClient(QuorateClient delegate, UnaryOperator<PhaseTwoHandler>
   @Override
   public CompletableFuture<Outcome> queryOutcomeAsync(long transactionId) {
     return delegate.queryOutcomeAsync(transactionId);
+  }
+
+  @Override
+  public void claimDatabase(ResourceName name, DatabaseIdentity identity) {
+    delegate.claimDatabase(name, identity);
   }
 
   @Override

@@ -1,0 +1,118 @@
+package dev.quorate.cli;
+
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.ResourceAdmin;
+import dev.quorate.server.admin.ResourceStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "resources",
+    description = "List, rebind and retire the cluster's databases.",
+    subcommands = {
+      ResourcesCommand.ListResources.class,
+      ResourcesCommand.Rebind.class,
+      ResourcesCommand.Retire.class
+    })
+final class ResourcesCommand {
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+
+  @Command(name = "list", description = "List the resources and their pending work.")
+  static final class ListResources extends ReportingSubcommand {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException {
+      List<ResourceStatus> resources = listResources(cluster.createAdminClient());
+      printResult(
+          resources,
+          () ->
+              printTable(
+                  resources,
+                  each ->
+                      List.of(
+                          each.name(),
+                          each.instanceCount(),
+                          each.backlogCount(),
+                          each.conflictCount()),
+                  "RESOURCE",
+                  "INSTANCES",
+                  "BACKLOG",
+                  "CONFLICTS"));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "rebind",
+      description = {
+        "Make another database the resource's only one.",
+        "Its pending orders go there, and the previous database is refused from now on."
+      })
+  static final class Rebind extends Subcommand {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(index = "0", paramLabel = "RESOURCE", description = "The resource's name.")
+    private String resourceName = "";
+
+    @Parameters(
+        index = "1",
+        paramLabel = "SERVER_ID",
+        description = "The id in the error of the service that was refused.")
+    private String serverId = "";
+
+    @Override
+    public Integer call() throws IOException {
+      if (!serverId.matches("\\p{XDigit}{16}")) {
+        throw new IllegalArgumentException(
+            "SERVER_ID must be 16 hexadecimal digits, not '" + serverId + "'");
+      }
+      new ResourceAdmin(cluster.createAdminClient(), LEADER_TIMEOUT)
+          .rebindResource(new ResourceName(resourceName), HexFormat.fromHexDigitsToLong(serverId));
+      getOutput().println(resourceName + " is bound to server " + serverId + ".");
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "retire", description = "Remove a resource whose service is stopped.")
+  static final class Retire extends Subcommand {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(index = "0", paramLabel = "RESOURCE", description = "The resource's name.")
+    private String resourceName = "";
+
+    @Option(
+        names = "--discard-orders",
+        description = "Drop its pending orders. Rolled-back writes then stay in its database.")
+    private boolean discardsOrders;
+
+    @Override
+    public Integer call() throws IOException {
+      ResourceName name = new ResourceName(resourceName);
+      AdminClient client = cluster.createAdminClient();
+      if (listResources(client).stream().noneMatch(each -> each.name().equals(resourceName))) {
+        throw new IOException(
+            "the cluster has no resource " + name + "; see 'quorate resources list'");
+      }
+      new ResourceAdmin(client, LEADER_TIMEOUT).retireResource(name, discardsOrders);
+      getOutput().println(name + " is retired.");
+      return ExitCode.OK;
+    }
+  }
+
+  private static List<ResourceStatus> listResources(AdminClient client) throws IOException {
+    return client.getClusterStatus().groups().stream()
+        .flatMap(group -> group.resources().stream())
+        .sorted(Comparator.comparing(ResourceStatus::name))
+        .toList();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.quorate.client;
+
+import dev.quorate.protocol.Digests;
+
+/**
+ * What an instance has read through one connection, for {@link QuorateClient#claimDatabase}.
+ *
+ * @param server names the database and the process that serves it; no copy has the same text
+ * @param endpoint the configured address, which a failover does not change; only its hash is sent
+ * @param checkpoint the highest {@link PhaseTwoBatch.Binding#newCheckpoint} that is stored, or 0
+ */
+public record DatabaseIdentity(String server, String endpoint, long checkpoint, Role role) {
+  /** A server's part in replication. */
+  public enum Role {
+    PRIMARY,
+    /** It accepts writes and also applies those of another server. */
+    WRITABLE_REPLICA,
+    READ_ONLY
+  }
+
+  /** Returns the id by which the cluster knows a {@link #server} or an {@link #endpoint}. */
+  public static long computeId(String text) {
+    return Digests.computeHash(text);
+  }
+}

@@ -1,0 +1,192 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.GroupInspector.ResourceChange;
+import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.wire.AttachRequest;
+import dev.quorate.protocol.wire.BranchReference;
+import dev.quorate.protocol.wire.DatabaseClaim;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.Status;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** Which database server gets a resource's branches and orders, and the end of a resource. */
+class DatabaseBindingTest {
+  private static final long SERVER_ID = 0xa;
+  private static final long OTHER_SERVER_ID = 0xb;
+  private static final long ENDPOINT_ID = 1;
+  private static final long OTHER_ENDPOINT_ID = 2;
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestInstance stock = cluster.connectInstance(1);
+  private final TestInstance other = cluster.connectInstance(1);
+
+  @Test
+  void bindingSurvivesASnapshotAndRefusesAnotherAddressOrAnOlderCheckpoint() throws IOException {
+    long checkpoint = bindDatabase();
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    stock.group.coordinator.captureSnapshot().writeTo(snapshot);
+    stock.group.coordinator.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray())).run();
+    stock.group.electLeader();
+    TestInstance instance = cluster.connectInstance(1);
+
+    assertThat(
+            claimDatabase(instance, OTHER_SERVER_ID, OTHER_ENDPOINT_ID, checkpoint)
+                .getReply()
+                .getDetail())
+        .contains("another address", "rebind " + stock.resource + " 000000000000000b");
+    assertThat(claimDatabase(instance, OTHER_SERVER_ID, ENDPOINT_ID, checkpoint - 1).getStatus())
+        .isEqualTo(Status.WRONG_DATABASE);
+    assertThat(claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint - 1).getStatus())
+        .isEqualTo(Status.WRONG_DATABASE);
+    assertThat(claimDatabase(instance, SERVER_ID, OTHER_ENDPOINT_ID, checkpoint).getStatus())
+        .isEqualTo(Status.OK);
+  }
+
+  @Test
+  void exactCopyAtTheSameAddressIsRefusedWhileTheOriginalIsInUse() {
+    long checkpoint = bindDatabase();
+    cluster.runFor(10_000);
+
+    Call claim = claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, checkpoint);
+    stock.applyOrders();
+
+    assertThat(claim.getStatus()).isEqualTo(Status.WRONG_DATABASE);
+  }
+
+  @Test
+  void takeoverEndsTheBranchesAndReportsOfTheOldServer() {
+    long checkpoint = bindDatabase();
+    cluster.rollBack(stock.prepare(1));
+    OrderBatch oldBatch = stock.receiveOrders();
+
+    Call claim = claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, checkpoint);
+    cluster.runFor(2_000);
+    stock.report(oldBatch, OrderReport.newBuilder());
+
+    assertThat(claim.getStatus()).isEqualTo(Status.OK);
+    assertThat(stock.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.WRONG_DATABASE);
+    assertThat(stock.applyOrders().getUndosList()).isEmpty();
+    assertThat(other.applyOrders().getNewCheckpoint()).isGreaterThan(checkpoint);
+    assertThat(other.applyOrders().getUndosList()).hasSize(1).isEqualTo(oldBatch.getUndosList());
+    assertThat(claimDatabase(stock, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
+        .isEqualTo(Status.WRONG_DATABASE);
+  }
+
+  @Test
+  void idleDatabaseStoresNoCheckpoints() {
+    bindDatabase();
+
+    Call poll = stock.poll();
+    cluster.runFor(10_000);
+
+    assertThat(poll.isAnswered()).isFalse();
+  }
+
+  @Test
+  void barrierOfAnAppliedRecordIsDeletedOnlyAfterItsReportIsLogged() {
+    long transactionId = stock.prepare(1);
+    cluster.rollBack(transactionId);
+    BranchReference branch =
+        BranchReference.newBuilder().setTransactionId(transactionId).setBranchId(7).build();
+
+    stock.report(stock.receiveOrders(), OrderReport.newBuilder().addAppliedBranches(branch));
+
+    assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.OK);
+    assertThat(stock.applyOrders().getEndedBranchesList()).containsExactly(branch);
+    assertThat(stock.getStatistics().backlogCount()).isZero();
+  }
+
+  @Test
+  void batchThatChangedNothingIsStillAFirstDelivery() {
+    cluster.commit(stock.prepare(1));
+
+    stock.report(
+        stock.receiveOrders(), OrderReport.newBuilder().setFailure("reset").setIsUnapplied(true));
+    stock.applyOrders();
+
+    assertThat(stock.receiveOrders())
+        .matches(batch -> batch.getCleanupTransactionIdsCount() == 1 && batch.getIsFirstDelivery());
+  }
+
+  @Test
+  void laterConnectionOfAClientSupersedesItsEarlierOnes() {
+    AttachRequest.Builder attach = AttachRequest.newBuilder().setClientId(5);
+    sendAttach(stock, attach.setConnectionEpoch(1));
+    sendAttach(other, attach.setConnectionEpoch(2));
+
+    assertThat(stock.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.PERMISSION_DENIED);
+    assertThat(sendAttach(stock, attach.setConnectionEpoch(1)).getStatus())
+        .isEqualTo(Status.PERMISSION_DENIED);
+    assertThat(other.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void resourceIsRetiredOnlyWithoutClientsAndOrdersAndItsNameIsThenFree() {
+    bindDatabase();
+    cluster.rollBack(stock.prepare(1));
+    assertThat(retireResource(true).refusal()).contains("2 connected clients");
+    stock.group.electLeader();
+    assertThat(retireResource(false).refusal()).contains("1 pending orders");
+
+    retireResource(true);
+
+    assertThat(retireResource(true).isDone()).isTrue();
+    assertThat(stock.group.coordinator.getStatistics().resources()).isEmpty();
+    TestInstance successor = cluster.connectInstance(1);
+    assertThat(claimDatabase(successor, OTHER_SERVER_ID, OTHER_ENDPOINT_ID, 0).getStatus())
+        .isEqualTo(Status.OK);
+    assertThat(successor.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void requestInProgressDoesNotOutliveItsRetiredResource() {
+    long transactionId = cluster.begin();
+    cluster.getGroup(0).isQuorumLost = true;
+    stock.group.isQuorumLost = true;
+    stock.lock(transactionId + 1, 1);
+    stock.group.coordinator.handleConnectionClosed(stock);
+    stock.group.coordinator.handleConnectionClosed(other);
+
+    retireResource(false);
+    stock.group.isQuorumLost = false;
+    cluster.getGroup(0).isQuorumLost = false;
+    cluster.runFor(1_000);
+
+    assertThat(retireResource(false).isDone()).isTrue();
+  }
+
+  private ResourceChange retireResource(boolean discardsOrders) {
+    ResourceChange change =
+        stock.group.coordinator.getInspector().retireResource(stock.resource, discardsOrders);
+    cluster.runUntilIdle();
+    return change;
+  }
+
+  /** Returns the first checkpoint. */
+  private long bindDatabase() {
+    assertThat(claimDatabase(stock, SERVER_ID, ENDPOINT_ID, 0).getStatus()).isEqualTo(Status.OK);
+    return stock.applyOrders().getNewCheckpoint();
+  }
+
+  private static Call claimDatabase(
+      TestInstance instance, long serverId, long endpointId, long checkpoint) {
+    return sendAttach(
+        instance,
+        AttachRequest.newBuilder()
+            .setServerId(serverId)
+            .setClaim(
+                DatabaseClaim.newBuilder().setEndpointId(endpointId).setCheckpoint(checkpoint)));
+  }
+
+  private static Call sendAttach(TestInstance instance, AttachRequest.Builder attach) {
+    return instance.call(
+        (batch, id) ->
+            batch.addAttaches(attach.setRequestId(id).setResourceName(instance.resource.value())));
+  }
+}
