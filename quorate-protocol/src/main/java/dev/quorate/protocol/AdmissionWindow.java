@@ -23,7 +23,7 @@ public final class AdmissionWindow<T> {
   /** An overload has ended once nothing was refused for this long. */
   private static final long HISTORY_MS = TRACKED_INTERVAL_COUNT * INTERVAL_MS;
 
-  private static final int MIN_LIMIT = 64;
+  public static final int MIN_LIMIT = 64;
 
   /** Without congestion, a burst of this size never waits. */
   private static final int IDLE_LIMIT = 8 * MIN_LIMIT;

@@ -12,8 +12,7 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Decides when a home leader begins a transaction. Its window shrinks while most begins or most
- * branches wait in queues, while the log falls behind, or while transactions fail to finish in
- * time.
+ * branches wait in queues, or while transactions finish later and later.
  *
  * <p>A begin does not name its databases, so the window ignores a queue that only some branches
  * meet. The client of that database limits those. See journal/overload.md.
@@ -22,9 +21,6 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
   /** A transaction meets this wait for an event loop about twenty times. */
   static final int TARGET_QUEUE_DELAY_MS = 20;
 
-  /** Far above a distant replica or a slow disk, which fewer transactions would not speed up. */
-  private static final int TARGET_COMMIT_TIME_MS = 300;
-
   record PendingBegin(Request request, BeginRequest message) {}
 
   private final LeaderContext context;
@@ -32,10 +28,7 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
   private final AdmissionWindow<PendingBegin> window;
   private final CongestionMeter beginMeter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
   private final CongestionMeter branchMeter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
-  private final CongestionMeter logMeter = new CongestionMeter(TARGET_COMMIT_TIME_MS);
-  private long lateDecisionCount;
-  private long commitCount;
-  private boolean hasTimelyCommit;
+  private final CompletionMeter completionMeter = new CompletionMeter();
 
   /** {@code beginHandler} receives each admitted begin, and the milliseconds that it has waited. */
   BeginAdmission(LeaderContext context, ObjLongConsumer<PendingBegin> beginHandler) {
@@ -58,7 +51,7 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
   }
 
   void recordLateDecision() {
-    lateDecisionCount++;
+    completionMeter.recordLateDecision();
   }
 
   void recordBranchCongestion(CongestionReport report) {
@@ -72,17 +65,18 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
   void recordDecision(Transaction transaction) {
     window.recordEnd(transaction.getBeginMs());
     if (transaction.getPhase() == Transaction.Phase.COMMITTED) {
-      commitCount++;
-      hasTimelyCommit |=
-          context.nowMs - transaction.getBeginMs() < transaction.getDeadlineMs() - context.nowMs;
+      completionMeter.recordCommit(
+          context.nowMs - transaction.getBeginMs(), transaction.getDeadlineMs() - context.nowMs);
     }
   }
 
   @Override
   public double takeCongestionLevel() {
-    logMeter.recordDelay(context.proposals.getOldestEntryAgeMs(context.nowMs), 1);
+    if (window.getLimit() == AdmissionWindow.MIN_LIMIT) {
+      completionMeter.raiseBase();
+    }
     double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
-    return Math.max(queueLevel, Math.max(logMeter.takeLevel(), takeLatenessLevel()));
+    return Math.max(queueLevel, completionMeter.takeLevel());
   }
 
   @Override
@@ -98,17 +92,5 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
         .refuse(
             Status.OVERLOADED,
             "The admission window of " + window.getLimit() + " transactions is full");
-  }
-
-  /**
-   * Detects a queue that no client or node measures, such as that of a web server. One commit in
-   * the first half of its timeout proves that not every transaction meets that queue.
-   */
-  private double takeLatenessLevel() {
-    boolean isCongested = lateDecisionCount > commitCount && !hasTimelyCommit;
-    lateDecisionCount = 0;
-    commitCount = 0;
-    hasTimelyCommit = false;
-    return isCongested ? 1 : 0;
   }
 }

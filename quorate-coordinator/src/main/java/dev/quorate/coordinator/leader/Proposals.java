@@ -93,11 +93,6 @@ final class Proposals {
     return (int) commitTimeUs;
   }
 
-  /** Returns how long the oldest entry that is not applied has waited, or 0 if there is none. */
-  long getOldestEntryAgeMs(long nowMs) {
-    return unapplied.isEmpty() ? 0 : nowMs - unapplied.element().appendMs();
-  }
-
   /** Returns whether the group should refuse even the work of transactions in progress. */
   boolean isFull() {
     return unappliedBytes >= MAX_UNAPPLIED_BYTES;

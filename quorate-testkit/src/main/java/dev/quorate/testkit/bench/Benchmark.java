@@ -206,6 +206,7 @@ public final class Benchmark implements AutoCloseable {
     Files.write(
         output.getFaultFile(), outcome.log().faultEvents().stream().map(String::valueOf).toList());
     Files.writeString(output.getReportFile(), report.formatJson() + "\n");
+    Files.writeString(output.getThroughputFile(), analysis.getTimeline().formatThroughputCsv());
     Files.writeString(
         output.getPlotFile(),
         TimelinePlot.renderSvg(

@@ -51,6 +51,21 @@ public final class Timeline {
     }
   }
 
+  /** Formats the arrivals and the commits per second as CSV. */
+  public String formatThroughputCsv() {
+    StringBuilder text = new StringBuilder("start_s,offered_per_s,commits_per_s\n");
+    for (int index = 0; index < buckets.size(); index++) {
+      Bucket bucket = buckets.get(index);
+      text.append(index * bucketWidthS)
+          .append(',')
+          .append(bucket.arrivalCount.sum() / bucketWidthS)
+          .append(',')
+          .append(bucket.commitCount.sum() / bucketWidthS)
+          .append('\n');
+    }
+    return text.toString();
+  }
+
   RunLog getLog() {
     return log;
   }

@@ -14,7 +14,8 @@ import java.util.Set;
  * @param reservationShare the share of changes that are debits and credits
  * @param readerShare the share of branches that validate a read and declare marks
  * @param meanFaultGapMs the mean time between the starts of two faults
- * @param isFailoverTrial replaces the random faults with one failed leader, and checks availability
+ * @param isTrial replaces the random faults and small limits with one failed leader or an overload,
+ *     and checks availability
  */
 record Scenario(
     SimulatedCluster.Size clusterSize,
@@ -28,7 +29,24 @@ record Scenario(
     long networkLatencyNanos,
     int meanFaultGapMs,
     Set<FaultKind> faultKinds,
-    boolean isFailoverTrial) {
+    boolean isTrial) {
+
+  /** Draws the cluster of an overload trial, in which every node leads one group. */
+  static Scenario drawOverloadScenario(Scheduler scheduler) {
+    return new Scenario(
+        new SimulatedCluster.Size(3, 3, 3, 1),
+        /* databaseCount= */ 3,
+        /* instancesPerDatabase= */ 2,
+        /* rowCount= */ 30,
+        /* reservationShare= */ 0.5,
+        /* readerShare= */ 0.5,
+        /* ratePerS= */ 10,
+        /* durationMs= */ 0,
+        scheduler.drawDelayNanos(0.05, 5),
+        /* meanFaultGapMs= */ 0,
+        Set.of(),
+        /* isTrial= */ true);
+  }
 
   static Scenario drawScenario(Scheduler scheduler) {
     int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 3, 4, 5));

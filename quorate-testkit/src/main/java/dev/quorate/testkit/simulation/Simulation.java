@@ -2,13 +2,17 @@ package dev.quorate.testkit.simulation;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.testkit.simulation.cluster.LimitChoice;
 import dev.quorate.testkit.simulation.cluster.ReplicaAudit;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
 import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.runtime.Network;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import dev.quorate.testkit.simulation.service.FinalAudit;
 import dev.quorate.testkit.simulation.service.ModelDatabase;
+import dev.quorate.testkit.simulation.service.OverloadTrial;
+import dev.quorate.testkit.simulation.service.OverloadTrial.Bottleneck;
 import dev.quorate.testkit.simulation.service.ServiceInstance;
 import dev.quorate.testkit.simulation.service.Services;
 import java.time.Duration;
@@ -26,9 +30,11 @@ public final class Simulation {
 
   private static final int WARM_UP_MS = 500;
   private static final int FAILOVER_TRIAL_MS = 3_000;
+  private static final int SEEDS_PER_OVERLOAD_TRIAL = 125;
 
   private final Scheduler scheduler;
   private final History history;
+  private final @Nullable Bottleneck bottleneck;
   private final Scenario scenario;
   private final SimulatedCluster cluster;
   private final Services services;
@@ -37,13 +43,20 @@ public final class Simulation {
   private Simulation(long seed, @Nullable Consumer<String> trace) {
     scheduler = new Scheduler(seed);
     history = new History(scheduler, trace);
-    scenario = Scenario.drawScenario(scheduler);
+    bottleneck =
+        seed % SEEDS_PER_OVERLOAD_TRIAL == 0
+            ? List.of(Bottleneck.values())
+                .get(Math.floorMod(seed / SEEDS_PER_OVERLOAD_TRIAL, Bottleneck.values().length))
+            : null;
+    scenario =
+        bottleneck == null
+            ? Scenario.drawScenario(scheduler)
+            : Scenario.drawOverloadScenario(scheduler);
     int hostCount =
         FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * scenario.instancesPerDatabase();
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
     cluster =
-        new SimulatedCluster(
-            scheduler, network, history, scenario.clusterSize(), !scenario.isFailoverTrial());
+        new SimulatedCluster(scheduler, network, history, scenario.clusterSize(), selectLimits());
     services =
         new Services(
             scheduler,
@@ -89,10 +102,17 @@ public final class Simulation {
     return instances;
   }
 
+  private LimitChoice selectLimits() {
+    if (bottleneck != null) {
+      return LimitChoice.DEFAULTS;
+    }
+    return scenario.isTrial() ? LimitChoice.SMALL_BUFFERS : LimitChoice.SMALL_CAPACITIES;
+  }
+
   private ClientConfig drawClientConfig() {
     ClientConfig.Builder config =
         ClientConfig.builder().setSeeds(cluster.listSeeds()).setConnectTimeout(Duration.ofHours(1));
-    if (!scenario.isFailoverTrial()) {
+    if (!scenario.isTrial()) {
       config.setRequestTimeout(
           Duration.ofMillis(scheduler.drawElement(List.of(400, 2_000, 5_000))));
     }
@@ -105,8 +125,13 @@ public final class Simulation {
     if (scenario.faultKinds().contains(FaultKind.MOVE_REPLICA)) {
       cluster.startJoiningNode();
     }
-    services.startLoad(scenario.ratePerS());
-    if (scenario.isFailoverTrial()) {
+    // Begins are refused only for a queue that all transactions meet.
+    if (bottleneck != Bottleneck.APPLICATION_QUEUE) {
+      services.startLoad(scenario.ratePerS());
+    }
+    if (bottleneck != null) {
+      runOverloadTrial(bottleneck);
+    } else if (scenario.isTrial()) {
       scheduler.runFor(WARM_UP_MS);
       services.startAvailabilityProbes();
       scheduler.runFor(scheduler.getRandom().nextInt(WARM_UP_MS));
@@ -116,6 +141,28 @@ public final class Simulation {
       faults.start(List.copyOf(scenario.faultKinds()), scenario.meanFaultGapMs());
       scheduler.runFor(scenario.durationMs());
     }
+  }
+
+  private void runOverloadTrial(Bottleneck limit) {
+    scheduler.runFor(WARM_UP_MS);
+    List<Long> initialTerms = listTerms();
+    new OverloadTrial(
+            services,
+            limit,
+            cluster.getNodes().size(),
+            costNanos -> cluster.getNodes().forEach(node -> node.setRequestCostNanos(costNanos)))
+        .runTrial();
+    if (!listTerms().equals(initialTerms)) {
+      throw new InvariantViolation(
+          "OverloadCausesNoElection", "terms " + initialTerms + " became " + listTerms());
+    }
+  }
+
+  private List<Long> listTerms() {
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.listGroups().stream())
+        .map(group -> group.getReplica().getTerm())
+        .toList();
   }
 
   private void runFaultFreePhase() {

@@ -60,6 +60,10 @@ public record OutputDirectory(Path root) {
     return root.resolve("faults.txt");
   }
 
+  public Path getThroughputFile() {
+    return root.resolve("throughput.csv");
+  }
+
   public Path getPlotFile() {
     return root.resolve("timeline.svg");
   }

@@ -39,7 +39,7 @@ public final class SimulatedCluster implements Connector {
   private final History history;
   private final ClusterConfig config;
   private final int eventLoopCount;
-  private final boolean mayShedLoad;
+  private final LimitChoice limitChoice;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
   private int lastConnectionId;
@@ -48,8 +48,8 @@ public final class SimulatedCluster implements Connector {
   public record Size(int nodeCount, int replicaCount, int groupCount, int eventLoopCount) {}
 
   public SimulatedCluster(
-      Scheduler scheduler, Network network, History history, Size size, boolean mayShedLoad) {
-    this.mayShedLoad = mayShedLoad;
+      Scheduler scheduler, Network network, History history, Size size, LimitChoice limitChoice) {
+    this.limitChoice = limitChoice;
     this.scheduler = scheduler;
     this.network = network;
     this.history = history;
@@ -139,9 +139,8 @@ public final class SimulatedCluster implements Connector {
     return scheduler;
   }
 
-  /** Returns whether a node may have limits so low that the load reaches them. */
-  boolean mayShedLoad() {
-    return mayShedLoad;
+  LimitChoice getLimitChoice() {
+    return limitChoice;
   }
 
   Network getNetwork() {

@@ -216,7 +216,9 @@ final class SimulatedConnection implements Connection {
 
     private void readBatches() {
       while (session != null && !isEndClosed && !isReadingPaused && !unreadBatches.isEmpty()) {
-        session.handleFrame(unreadBatches.remove().toByteArray());
+        RequestBatch batch = unreadBatches.remove();
+        session.handleFrame(batch.toByteArray());
+        node.chargeRequests(batch);
       }
     }
   }

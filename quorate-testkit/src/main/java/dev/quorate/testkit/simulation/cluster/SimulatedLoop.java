@@ -95,7 +95,8 @@ final class SimulatedLoop implements LoopRuntime {
   @Override
   public void flushPeerMessages() {
     peerFrames.forEach(
-        (nodeId, messages) -> cluster.sendPeerFrame(process.getHostId(), nodeId, messages));
+        (nodeId, messages) ->
+            writeWhenComputed(() -> cluster.sendPeerFrame(process.getHostId(), nodeId, messages)));
     peerFrames.clear();
   }
 
@@ -103,6 +104,14 @@ final class SimulatedLoop implements LoopRuntime {
   public void sendToLoop(int loopIndex, List<PeerMessage> messages) {
     SimulatedLoop target = loopsOfNode.get(loopIndex);
     target.execute(() -> messages.forEach(target.getCore()::handleMessage));
+  }
+
+  private void writeWhenComputed(Runnable write) {
+    if (process.getBusyNanos() == 0) {
+      write.run();
+    } else {
+      scheduler.schedule(process.getBusyNanos(), write);
+    }
   }
 
   private void tick() {
@@ -126,7 +135,7 @@ final class SimulatedLoop implements LoopRuntime {
       openTurn();
     }
     flushPeerMessages();
-    clientWrites.forEach(Runnable::run);
+    clientWrites.forEach(this::writeWhenComputed);
     clientWrites.clear();
     afterTurn.run();
   }

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.simulation.cluster;
 
 import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.raft.RaftSettings;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.storage.NodeStorage;
@@ -36,15 +37,19 @@ public final class SimulatedNode {
   private List<SimulatedLoop> loops = List.of();
   private boolean hasPower = true;
   private boolean isWriteScheduled;
+  private long requestCostNanos;
 
   SimulatedNode(SimulatedCluster cluster, int nodeId, ClusterConfig view, int eventLoopCount) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
+    NodeConfig defaults = NodeConfig.create(nodeId, DATA_DIRECTORY, view);
     config =
-        NodeConfig.create(nodeId, DATA_DIRECTORY, view)
-            .withStorage(StorageSettings.SMALL)
-            .withRaft(drawRaftSettings())
-            .withCoordinator(drawCoordinatorSettings());
+        cluster.getLimitChoice() == LimitChoice.DEFAULTS
+            ? defaults
+            : defaults
+                .withStorage(StorageSettings.SMALL)
+                .withRaft(drawRaftSettings())
+                .withCoordinator(drawCoordinatorSettings());
     layout = new LoopLayout(view.groupCount(), Math.min(eventLoopCount, view.groupCount()));
     disk = new NodeDisk(scheduler);
     process = new SimulatedProcess(scheduler, nodeId);
@@ -105,6 +110,17 @@ public final class SimulatedNode {
     loops = List.of();
     hasPower &= !isPowerLoss;
     disk.handleProcessEnd(isPowerLoss);
+  }
+
+  /** Sets the processor time of an acquire, a vote or a decision. The default is none. */
+  public void setRequestCostNanos(long costNanos) {
+    requestCostNanos = costNanos;
+  }
+
+  void chargeRequests(RequestBatch batch) {
+    process.consumeCpu(
+        requestCostNanos
+            * (batch.getAcquiresCount() + batch.getVotesCount() + batch.getDecidesCount()));
   }
 
   NodeConfig getConfig() {
@@ -218,8 +234,12 @@ public final class SimulatedNode {
 
   private CoordinatorSettings drawCoordinatorSettings() {
     CoordinatorSettings defaults = CoordinatorSettings.DEFAULTS;
-    return cluster.mayShedLoad() && scheduler.drawChance(0.15)
+    return hasSmallCapacities() && scheduler.drawChance(0.15)
         ? new CoordinatorSettings(defaults.outcomeRetention(), 20, 15)
         : defaults;
+  }
+
+  private boolean hasSmallCapacities() {
+    return cluster.getLimitChoice() == LimitChoice.SMALL_CAPACITIES;
   }
 }

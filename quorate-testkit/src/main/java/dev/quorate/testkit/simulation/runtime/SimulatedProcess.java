@@ -1,8 +1,10 @@
 package dev.quorate.testkit.simulation.runtime;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -23,6 +25,9 @@ public final class SimulatedProcess implements Executor {
   private final double clockRate;
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private final Set<Runnable> exitActions = new LinkedHashSet<>();
+  private final Queue<Runnable> runQueue = new ArrayDeque<>();
+  private long busyUntilNanos;
+  private boolean isBusy;
   private boolean isPaused;
   private boolean isAlive = true;
 
@@ -46,7 +51,21 @@ public final class SimulatedProcess implements Executor {
   }
 
   public long getClockNanos() {
-    return clockOriginNanos + (long) (scheduler.getTimeNanos() * clockRate);
+    return clockOriginNanos + (long) ((scheduler.getTimeNanos() + getBusyNanos()) * clockRate);
+  }
+
+  /** Makes the current task take {@code durationNanos} longer, on the process's one processor. */
+  public void consumeCpu(long durationNanos) {
+    busyUntilNanos = scheduler.getTimeNanos() + getBusyNanos() + durationNanos;
+    if (!isBusy && durationNanos > 0) {
+      isBusy = true;
+      scheduler.schedule(durationNanos, this::runQueuedTasks);
+    }
+  }
+
+  /** Returns how far the current task is ahead of the scheduler's time. */
+  public long getBusyNanos() {
+    return Math.max(0, busyUntilNanos - scheduler.getTimeNanos());
   }
 
   @Override
@@ -62,7 +81,9 @@ public final class SimulatedProcess implements Executor {
 
   /** Runs {@code task} now, or when the process resumes. */
   public void runWhenRunning(Runnable task) {
-    if (isRunning()) {
+    if (isBusy) {
+      runQueue.add(task);
+    } else if (isRunning()) {
       task.run();
     } else if (isAlive) {
       pausedTasks.add(task);
@@ -106,5 +127,15 @@ public final class SimulatedProcess implements Executor {
     isAlive = false;
     pausedTasks.clear();
     exitActions.clear();
+  }
+
+  private void runQueuedTasks() {
+    isBusy = getBusyNanos() > 0;
+    if (isBusy) {
+      scheduler.schedule(getBusyNanos(), this::runQueuedTasks);
+    }
+    while (!isBusy && !runQueue.isEmpty()) {
+      runWhenRunning(runQueue.remove());
+    }
   }
 }
