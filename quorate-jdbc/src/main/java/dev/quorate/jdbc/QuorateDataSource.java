@@ -10,6 +10,7 @@ import dev.quorate.jdbc.phasetwo.OutsideCatalogReader;
 import dev.quorate.jdbc.phasetwo.PhaseTwoSession;
 import dev.quorate.jdbc.phasetwo.PhaseTwoWorker;
 import dev.quorate.jdbc.proxy.LogicalConnection;
+import dev.quorate.jdbc.reads.ReadAnalyzer;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
@@ -91,6 +92,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               catalog,
               new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
               new Planner(dialect, catalog),
+              new ReadAnalyzer(dialect, catalog),
               undoTable,
               setup.poolDefaults(),
               new Semaphore(options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),

@@ -21,6 +21,7 @@ final class TransactionHandle implements GlobalTransaction {
   TransactionHandle(Dispatcher dispatcher, TransactionHeader header) {
     this.dispatcher = dispatcher;
     context = TransactionContext.fromHeader(header);
+    context.setReadValidationDeferred(true);
     deadlineNanos = dispatcher.getEnvironment().getTimeNanos() + header.remainingTime().toNanos();
   }
 

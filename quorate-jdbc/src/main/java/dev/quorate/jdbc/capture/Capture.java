@@ -215,6 +215,7 @@ public final class Capture implements SessionSupplier {
       checkLowerBounds(table, before, after);
       columns = table.getChangedColumns(before, after);
     }
+    table.getMarkFormat().addMarks(before, after, locks);
     RowChange change =
         new RowChange(
             new Layout(table.getName(), columns.getNames(), table.getKey().size()),

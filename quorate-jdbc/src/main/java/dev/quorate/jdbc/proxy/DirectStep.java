@@ -5,7 +5,9 @@ import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.WriteResult;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
+import dev.quorate.jdbc.session.Parameters.Argument;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.transaction.ReplayLog;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step;
@@ -13,6 +15,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,34 +37,58 @@ final class DirectStep implements Step, SessionHolder.Cursor {
       KeyRequest keyRequest) {}
 
   private final SessionHolder holder;
-  private final Request request;
+  private Request request;
   private final Access access;
   private final ReplayLog log;
   private final RecordedResultSet results;
   private final boolean isReusable;
-  private final boolean mayChangeOnceClosed;
   private @Nullable Statement statement;
   private long[] updateCounts = {};
   private @Nullable BufferedRows generatedKeys;
 
-  /** With {@code mayChangeOnceClosed}, a replay does not compare a result that has been closed. */
   DirectStep(
       SessionHolder holder,
       Request request,
       Access access,
       ReplayLog log,
-      RecordedResultSet results,
-      boolean mayChangeOnceClosed) {
+      RecordedResultSet results) {
     this.holder = holder;
     this.request = request;
     this.access = access;
     this.log = log;
     this.results = results;
-    this.mayChangeOnceClosed = mayChangeOnceClosed;
     isReusable =
         !request.parameterSets.isEmpty()
             && !request.keyRequest.isRequested()
             && request.options.equals(StatementOptions.DEFAULTS);
+  }
+
+  /** Returns a step that compares with the same closed result on another connection. */
+  DirectStep copyForHolder(SessionHolder other) {
+    DirectStep copy = new DirectStep(other, request, access, log, results);
+    copy.updateCounts = updateCounts;
+    return copy;
+  }
+
+  /** Makes further runs send {@code query} instead of the application's statement. */
+  void replaceQuery(SqlFragment query, Parameters parameters) throws SQLException {
+    closeCursor();
+    List<@Nullable Argument> arguments = new ArrayList<>();
+    for (int parameterIndex : query.parameterIndexes()) {
+      arguments.add(parameters.getArgument(parameterIndex));
+    }
+    request =
+        new Request(
+            query.text(),
+            List.of(new Parameters(arguments)),
+            false,
+            request.fetchesAllRows,
+            request.options,
+            request.keyRequest);
+  }
+
+  Request getRequest() {
+    return request;
   }
 
   RecordedResultSet getResults() {
@@ -93,13 +120,18 @@ final class DirectStep implements Step, SessionHolder.Cursor {
 
   @Override
   public boolean replay(Capture capture) throws SQLException {
+    return repeatStatement();
+  }
+
+  /** Returns whether a new run gives everything that the application has received. */
+  boolean repeatStatement() throws SQLException {
     long[] expectedCounts = updateCounts;
     WriteResult expectedKeys = new WriteResult(0, generatedKeys);
     runStatement();
     boolean isSame =
         Arrays.equals(expectedCounts, updateCounts)
             && expectedKeys.hasSameValues(new WriteResult(0, generatedKeys))
-            && ((mayChangeOnceClosed && results.isClosed()) || results.replayCalls());
+            && results.replayCalls();
     if (!results.isReadable()) {
       closeCursor();
     }
@@ -114,6 +146,13 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   @Override
   public boolean pinsSession() {
     return results.isReadable() && !log.isRecording();
+  }
+
+  @Override
+  public void prepareReplay() {
+    if (log.isRecording()) {
+      results.recordUnreadRows();
+    }
   }
 
   @Override

@@ -74,7 +74,7 @@ public final class LogicalConnection extends JdbcProxy {
   /** Runs {@code step} in the open transaction, or in one of its own in autocommit mode. */
   void runStep(Step step) throws SQLException {
     try {
-      getTransaction().runStep(step);
+      getTransaction().runStep(step, isAutoCommit);
     } catch (SQLException | RuntimeException failure) {
       endAutoCommitAfterFailure(failure);
       throw failure;

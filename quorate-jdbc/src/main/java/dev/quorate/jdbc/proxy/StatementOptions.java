@@ -63,6 +63,10 @@ record StatementOptions(int resultSetType, int holdability, Map<String, Setting>
     return getNumber("QueryTimeout").intValue();
   }
 
+  boolean limitsRows() {
+    return getNumber("MaxRows").longValue() > 0;
+  }
+
   PreparedStatement prepareStatement(Connection connection, String sql, KeyRequest keyRequest)
       throws SQLException {
     if (keyRequest.isRequested()) {

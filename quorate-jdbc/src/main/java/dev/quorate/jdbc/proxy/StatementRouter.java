@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.proxy;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.LockingReadPlan;
 import dev.quorate.jdbc.capture.Plan;
@@ -7,16 +8,13 @@ import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
 import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.proxy.StatementAdmission.Admission;
+import dev.quorate.jdbc.reads.ReadPlan;
 import dev.quorate.jdbc.session.BufferedRows;
-import dev.quorate.jdbc.session.Parameters;
-import dev.quorate.jdbc.session.Parameters.Argument;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.SessionUse;
-import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.transaction.CallCheckingStep;
 import dev.quorate.jdbc.transaction.LocalTransaction;
-import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step;
 import dev.quorate.jdbc.transaction.Step.Access;
@@ -84,15 +82,20 @@ record StatementRouter(
           .getLog()
           .discardSteps("it reads the session's last generated key");
     }
+    if (first.calls().takesTransactionLock()) {
+      connection.getTransaction().getReads().recordAdvisoryLock();
+    }
     Execution execution =
         areAllCaptured
             ? executeWrites(commands, usedNames, isBatch)
-            : executeDirectly(first.plan(), commands, usedNames, isBatch);
+            : executeDirectly(first, commands, usedNames, isBatch);
     for (PlannedStatement planned : statements) {
+      boolean advancesSequence =
+          planned.plan() instanceof Plan.Unmodified && planned.calls().advancesSequence();
       holder.recordStatementUse(
           planned.calls().sessionUse(),
-          planned.statement() instanceof Insert,
-          execution.generatedKeys != null || execution.returnedRows != null);
+          planned.statement() instanceof Insert || advancesSequence,
+          advancesSequence || execution.generatedKeys != null || execution.returnedRows != null);
     }
     return execution;
   }
@@ -133,8 +136,9 @@ record StatementRouter(
       List<Command> commands, List<UsedNames> usedNames, boolean isBatch) throws SQLException {
     WriteStep step =
         new WriteStep(
-            connection.getParticipant().planner(),
-            connection.getHolder().getNamespace(),
+            connection.getParticipant(),
+            connection.getHolder(),
+            connection.getTransaction().getReads(),
             commands,
             keyRequest,
             options.getQueryTimeoutSeconds());
@@ -154,35 +158,17 @@ record StatementRouter(
   }
 
   private Execution executeDirectly(
-      Plan plan, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
+      PlannedStatement planned, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
       throws SQLException {
-    Command first = commands.get(0);
     DirectStep step;
-    if (plan instanceof LockingReadPlan lockingRead) {
-      SqlFragment replacement = lockingRead.getReplacementQuery().orElse(null);
-      Command query = replacement == null ? first : bindFragment(replacement, first.parameters());
-      step = createDirectStep(List.of(query), false, Access.LOCK, false, true);
-      runStep(
-          new LockingReadStep(
-              connection.getParticipant().planner(),
-              connection.getHolder().getNamespace(),
-              first.sql(),
-              first.parameters(),
-              step),
-          usedNames);
-    } else {
-      Direct.Kind kind =
-          plan instanceof Plan.Unmodified unmodified ? unmodified.statement().kind() : null;
-      boolean isWrite = kind == null || kind == Direct.Kind.ADMINISTRATION;
-      boolean needsTransaction = !usedNames.isEmpty() || !connection.isAutoCommit();
+    try {
       step =
-          createDirectStep(
-              commands,
-              isBatch,
-              isWrite ? Access.WRITE : Access.READ,
-              kind == Direct.Kind.READ,
-              needsTransaction);
-      runWithoutLocks(step, usedNames, kind, needsTransaction);
+          planned.plan() instanceof LockingReadPlan lockingRead
+              ? runLockingRead(lockingRead, commands.get(0), usedNames)
+              : runWithoutLocks(planned, commands, usedNames, isBatch);
+    } catch (SQLException failure) {
+      connection.getParticipant().sessions().recordFailure(failure);
+      throw failure;
     }
     List<Long> updateCounts = new ArrayList<>(commands.size());
     for (long updateCount : step.getUpdateCounts()) {
@@ -191,33 +177,87 @@ record StatementRouter(
     return new Execution(updateCounts, null, step.getGeneratedKeys(), step);
   }
 
-  private void runWithoutLocks(
-      DirectStep step,
-      List<UsedNames> usedNames,
-      Direct.@Nullable Kind kind,
-      boolean needsTransaction)
+  private DirectStep runLockingRead(
+      LockingReadPlan plan, Command command, List<UsedNames> usedNames) throws SQLException {
+    DirectStep step = createDirectStep(List.of(command), false, Access.LOCK, true);
+    runStep(
+        new LockingReadStep(
+            connection.getParticipant().planner(),
+            connection.getHolder().getNamespace(),
+            command,
+            plan.getStatement().waitPolicy(),
+            new ValidatedStep(connection, step, planReads(command), false)),
+        usedNames);
+    return step;
+  }
+
+  private DirectStep runWithoutLocks(
+      PlannedStatement planned, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
       throws SQLException {
-    Participant participant = connection.getParticipant();
-    try {
-      if (!needsTransaction) {
-        step.runStatement();
-      } else {
-        if (kind == Direct.Kind.ADMINISTRATION) {
-          connection.getTransaction().recordSchemaChange();
-        }
-        runStep(step, usedNames);
-      }
-    } catch (SQLException failure) {
-      participant.sessions().recordFailure(failure);
-      throw failure;
+    Direct.Kind kind =
+        planned.plan() instanceof Plan.Unmodified unmodified ? unmodified.statement().kind() : null;
+    if (kind == Direct.Kind.SESSION || kind == Direct.Kind.ADMINISTRATION) {
+      return runCommand(kind, commands, usedNames, isBatch);
     }
-    if (kind == Direct.Kind.ADMINISTRATION) {
-      participant.catalog().invalidateSchema();
+    ReadPlan readPlan = planReads(commands.get(0));
+    boolean isWrite = kind == null || readPlan.hasUncapturedWrites();
+    boolean needsValidation =
+        readPlan.hasUncapturedWrites()
+            || (!readPlan.isEmpty() && (isWrite || TransactionContext.getCurrent() != null));
+    boolean needsTransaction =
+        needsValidation || !usedNames.isEmpty() || !connection.isAutoCommit();
+    DirectStep step =
+        createDirectStep(commands, isBatch, isWrite ? Access.WRITE : Access.READ, needsTransaction);
+    if (!needsTransaction) {
+      step.runStatement();
+      return step;
+    }
+    if (!isWrite && !readPlan.isEmpty() && connection.getHolder().mayReadUncommitted()) {
+      try {
+        connection.getTransaction().recordUncommittedRead();
+      } catch (SQLException refusal) {
+        throw connection.recordRefusal(refusal);
+      }
+    }
+    // No isolation level makes the time or a sequence's next value repeatable.
+    boolean mayChangeOnceClosed =
+        !isWrite
+            && ((readPlan.isEmpty() && planned.calls().relations().isEmpty())
+                || (connection.getTransaction().isReadOnly() && connection.isReadCommitted()));
+    runStep(new ValidatedStep(connection, step, readPlan, mayChangeOnceClosed), usedNames);
+    return step;
+  }
+
+  private DirectStep runCommand(
+      Direct.Kind kind, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
+      throws SQLException {
+    boolean isAdministration = kind == Direct.Kind.ADMINISTRATION;
+    boolean needsTransaction = !usedNames.isEmpty() || !connection.isAutoCommit();
+    DirectStep step =
+        createDirectStep(
+            commands, isBatch, isAdministration ? Access.WRITE : Access.READ, needsTransaction);
+    if (!needsTransaction) {
+      step.runStatement();
+    } else {
+      if (isAdministration) {
+        connection.getTransaction().recordSchemaChange();
+      }
+      runStep(step, usedNames);
+    }
+    if (isAdministration) {
+      connection.getParticipant().catalog().invalidateSchema();
     }
     // DDL can create a temporary table.
-    if (kind == Direct.Kind.SESSION || kind == Direct.Kind.ADMINISTRATION) {
-      connection.getHolder().markSessionModified();
-    }
+    connection.getHolder().recordSessionStatement(commands.get(0).sql());
+    return step;
+  }
+
+  private ReadPlan planReads(Command command) throws SQLException {
+    SessionHolder holder = connection.getHolder();
+    return connection
+        .getParticipant()
+        .readAnalyzer()
+        .planReads(holder, holder.getNamespace(), command.sql());
   }
 
   private void runStep(Step step, List<UsedNames> usedNames) throws SQLException {
@@ -233,11 +273,7 @@ record StatementRouter(
   }
 
   private DirectStep createDirectStep(
-      List<Command> commands,
-      boolean isBatch,
-      Access access,
-      boolean isPlainRead,
-      boolean needsTransaction) {
+      List<Command> commands, boolean isBatch, Access access, boolean needsTransaction) {
     SessionHolder holder = connection.getHolder();
     LocalTransaction transaction = connection.getTransaction();
     if (!needsTransaction) {
@@ -256,16 +292,6 @@ record StatementRouter(
             keyRequest),
         access,
         transaction.getLog(),
-        new RecordedResultSet(statement, transaction),
-        isPlainRead && transaction.isReadOnly() && connection.isReadCommitted());
-  }
-
-  private static Command bindFragment(SqlFragment fragment, Parameters parameters)
-      throws SQLException {
-    List<@Nullable Argument> arguments = new ArrayList<>();
-    for (int parameterIndex : fragment.parameterIndexes()) {
-      arguments.add(parameters.getArgument(parameterIndex));
-    }
-    return new Command(fragment.text(), new Parameters(arguments));
+        new RecordedResultSet(statement, transaction));
   }
 }

@@ -1,7 +1,11 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
@@ -14,46 +18,68 @@ import dev.quorate.protocol.TransactionIds;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
 final class BranchLocks implements GlobalLocks, Capture.BranchState {
+  private final TransactionContext context;
   private final Branch branch;
   private final UndoTable undoTable;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
+  private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
 
-  BranchLocks(Branch branch, UndoTable undoTable) {
-    this.branch = branch;
-    this.undoTable = undoTable;
+  BranchLocks(Participant participant, TransactionContext context) {
+    this.context = context;
+    branch = participant.resource().openBranch(context);
+    undoTable = participant.undoTable();
+  }
+
+  TransactionContext getContext() {
+    return context;
   }
 
   long getTransactionId() {
     return branch.getTransactionId();
   }
 
-  LockSet findMissingLocks(LockSet locks) {
-    return held.isEmpty() ? locks : locks.subtractLocks(held);
+  @Override
+  public LockSet findMissingLocks(LockSet locks) {
+    return locks.subtractLocks(held);
   }
 
   @Override
-  public boolean confirmLocks(LockSet locks) {
-    LockSet missing = findMissingLocks(locks);
-    if (!missing.isEmpty()
-        && !branch.tryAcquire(missing.getWriteKeys(), missing.getReservationKeys())) {
-      return false;
-    }
-    held.addAll(missing);
-    return true;
+  public boolean wasHeld(ReadKey key, Snapshot snapshot) {
+    Long grantNanos =
+        key instanceof ReadKey.WriteLock lock ? grantNanosByKey.get(lock.key()) : null;
+    return grantNanos != null && grantNanos - snapshot.timeNanos() < 0;
   }
 
   @Override
-  public void awaitLocks(LockSet locks, Duration timeout) {
-    LockSet missing = findMissingLocks(locks);
-    if (!missing.isEmpty()) {
-      branch.acquire(missing.getWriteKeys(), missing.getReservationKeys(), timeout);
+  public AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads) {
+    return CommitConditions.isEmpty(missing)
+        ? new AcquireResult(true, branch.check(List.of(), reads).readStatuses())
+        : awaitLocks(missing, reads, Duration.ZERO);
+  }
+
+  @Override
+  public AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout) {
+    AcquireResult result = branch.acquire(GlobalLocks.createRequest(missing, reads), timeout);
+    if (result.isGranted()) {
       held.addAll(missing);
+      Long grantNanos = System.nanoTime();
+      missing.getWriteKeys().forEach(key -> grantNanosByKey.put(key, grantNanos));
     }
+    return result;
+  }
+
+  @Override
+  public Set<LockKey> findLockedKeys(Collection<LockKey> keys) {
+    return branch.check(keys, List.of()).lockedKeys();
   }
 
   /** Returns the vote for after the commit. */

@@ -11,11 +11,13 @@ import dev.quorate.jdbc.dialect.StoredCode.WriteCounts;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLNonTransientException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,21 @@ public final class CallCheckingStep implements Step {
   @Override
   public Access getAccess() {
     return step.getAccess();
+  }
+
+  @Override
+  public @Nullable RecordedRead getRead() {
+    return step.getRead();
+  }
+
+  @Override
+  public WaitLimit getWaitLimit() {
+    return step.getWaitLimit();
+  }
+
+  @Override
+  public boolean skipRows(Set<LockKey> lockedKeys) {
+    return step.skipRows(lockedKeys);
   }
 
   @Override

@@ -1,19 +1,41 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.client.AcquireResult;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.LockRequest;
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
 import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.protocol.LockKey;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 
-/** A local transaction's use of global locks. A refusal is a {@code QuorateException}. */
+/** A local transaction's requests to the coordinator. A refusal is a {@code QuorateException}. */
 sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
-  /**
-   * Returns whether no other transaction holds {@code locks} against this one. It never queues, so
-   * the caller may hold database locks.
-   */
-  boolean confirmLocks(LockSet locks);
+  static LockRequest createRequest(LockSet locks, List<ReadSet> reads) {
+    return new LockRequest(
+        locks.getWriteKeys(), locks.getReservationKeys(), locks.getMarks(), reads);
+  }
 
-  /** Queues for {@code locks}. The caller must hold no database locks. */
-  void awaitLocks(LockSet locks, Duration timeout);
+  /** Returns those of {@code locks} that need a request. */
+  LockSet findMissingLocks(LockSet locks);
+
+  /** Returns whether {@code key} is a write lock that was granted before {@code snapshot}. */
+  boolean wasHeld(ReadKey key, Snapshot snapshot);
+
+  /**
+   * Asks whether another transaction holds {@code missing} against this one, and validates {@code
+   * reads}. It never queues, so the caller may hold database locks.
+   */
+  AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads);
+
+  /** Like {@link #confirmLocks}, but queues. The caller must hold no database locks. */
+  AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout);
+
+  /** Returns those of {@code keys} that another transaction holds or reserves. */
+  Set<LockKey> findLockedKeys(Collection<LockKey> keys);
 
   void reportEnd(BranchVote vote);
 

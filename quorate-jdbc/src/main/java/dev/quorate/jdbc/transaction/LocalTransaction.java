@@ -36,8 +36,11 @@ public final class LocalTransaction {
   private final ReplayLog log = new ReplayLog();
   private final List<Capture.Action> commitChecks = new ArrayList<>(0);
   private final Set<UsedNames> usedNames = new HashSet<>();
+  private final ReadTracker reads;
+  private @Nullable CommitConditions conditions;
   private @Nullable GlobalLocks locks;
   private boolean hasAttemptedWrite;
+  private boolean hasReadUncommitted;
   private boolean hasChangedSchema;
   private boolean mayHaveCommitted;
   private boolean isEnded;
@@ -48,6 +51,11 @@ public final class LocalTransaction {
   public LocalTransaction(Participant participant, SessionHolder holder) {
     this.participant = participant;
     this.holder = holder;
+    reads = new ReadTracker(participant, holder);
+  }
+
+  public ReadTracker getReads() {
+    return reads;
   }
 
   public ReplayLog getLog() {
@@ -69,7 +77,7 @@ public final class LocalTransaction {
     return locks == null;
   }
 
-  public void runStep(Step step) throws SQLException {
+  public void runStep(Step step, boolean precedesCommit) throws SQLException {
     checkUsable();
     Session session = holder.findSession();
     if (session != null) {
@@ -77,10 +85,18 @@ public final class LocalTransaction {
     }
     StepRunner runner = null;
     try {
+      TransactionContext context = TransactionContext.getCurrent();
+      if (context != null) {
+        reads.joinContext(context);
+      }
+      reads.mergeExcessReads(log.isRecording());
       if (step.getAccess() == Access.READ) {
         runRead(step);
       } else {
-        runner = new StepRunner(participant, holder, log, joinContext(step.getAccess()), step);
+        checkIsolation(hasReadUncommitted && step.getAccess() == Access.WRITE);
+        runner =
+            new StepRunner(
+                participant, holder, log, joinContext(step.getAccess()), step, precedesCommit);
         runner.runStep();
       }
       log.addStep(step);
@@ -90,7 +106,10 @@ public final class LocalTransaction {
       } else if (runner != null && runner.hasPartialEffects()) {
         abortCause = failure;
       }
-      handleFailure(failure);
+      if (runner == null || !runner.isBlocked()) {
+        log.addStep(new FailedStep(step, failure));
+      }
+      recordFailure(failure);
       throw failure;
     } catch (QuorateException refusal) {
       abort(refusal);
@@ -98,6 +117,19 @@ public final class LocalTransaction {
     } catch (RuntimeException | Error failure) {
       abort(new SQLException(failure));
       throw failure;
+    }
+  }
+
+  /** Precedes a query under READ UNCOMMITTED, which no validation covers. */
+  public void recordUncommittedRead() throws SQLException {
+    checkIsolation(hasAttemptedWrite || TransactionContext.getCurrent() != null);
+    hasReadUncommitted = true;
+  }
+
+  private static void checkIsolation(boolean isViolated) throws SQLException {
+    if (isViolated) {
+      throw SqlErrors.createRefusal(
+          "READ UNCOMMITTED in a global transaction, or in a local one that reads and writes");
     }
   }
 
@@ -120,13 +152,23 @@ public final class LocalTransaction {
   /** Precedes DDL, which may commit implicitly and may be rolled back. */
   public void recordSchemaChange() throws SQLException {
     checkUsable();
+    try {
+      confirmConditions();
+    } catch (SQLException failure) {
+      abort(failure);
+      throw failure;
+    }
     hasChangedSchema = true;
     log.discardSteps("it ran DDL");
   }
 
-  /** Accounts for a database error of a statement or a result of this transaction. */
+  /** Accounts for a database error of a result of this transaction. */
   public void handleFailure(SQLException failure) {
-    log.discardSteps("one of its statements failed");
+    log.discardSteps("one of its results failed");
+    recordFailure(failure);
+  }
+
+  private void recordFailure(SQLException failure) {
     Session session = holder.findSession();
     if (session != null) {
       session.getWrittenTables().addExpectedRows(WrittenTables.UNKNOWN_ROW_COUNT);
@@ -139,7 +181,7 @@ public final class LocalTransaction {
 
   public SavepointStep setSavepoint(int savepointId, @Nullable String name) throws SQLException {
     SavepointStep savepoint = new SavepointStep(this, savepointId, name);
-    runStep(savepoint);
+    runStep(savepoint, false);
     return savepoint;
   }
 
@@ -148,7 +190,7 @@ public final class LocalTransaction {
     Exception cause = abortCause;
     abortCause = isEnded ? cause : null;
     try {
-      runStep(rollback);
+      runStep(rollback, false);
       holder.refreshNamespace();
     } catch (SQLException failure) {
       abortCause = abortCause == null ? cause : abortCause;
@@ -157,13 +199,14 @@ public final class LocalTransaction {
   }
 
   public void releaseSavepoint(SavepointStep savepoint) throws SQLException {
-    runStep(savepoint.createRelease(this));
+    runStep(savepoint.createRelease(this), false);
   }
 
   /** Commits with the undo record and votes. The transaction has ended, even after a failure. */
   public void commit() throws SQLException {
     try {
       checkUsable();
+      confirmConditions();
       if (holder.findSession() != null) {
         prepareCommit();
         mayHaveCommitted = true;
@@ -191,6 +234,31 @@ public final class LocalTransaction {
         endTransaction(hasAttemptedWrite ? BranchVote.FAILED : BranchVote.READ_ONLY);
       }
       holder.recordTransactionEnd();
+      validateLateReads();
+    }
+  }
+
+  /** After the transaction's end, validates the reads that its context will not. */
+  public void validateLateReads() throws SQLException {
+    if (isEnded) {
+      reads.validateUnlessDeferred();
+    }
+  }
+
+  /**
+   * A transaction without a write leaves its reads to its context, if that validates them later.
+   */
+  private void confirmConditions() throws SQLException {
+    TransactionContext context = reads.prepareImmediateValidation();
+    if (context == null && !hasAttemptedWrite && getCommitVote() == BranchVote.READ_ONLY) {
+      return;
+    }
+    try {
+      Step step = new EmptyStep(isReadOnly() ? Access.READ : Access.WRITE);
+      new StepRunner(participant, holder, log, getConditions(context), step, true)
+          .confirmConditions();
+    } catch (QuorateException refusal) {
+      throw CoordinatorErrors.translateRefusal(refusal);
     }
   }
 
@@ -224,7 +292,7 @@ public final class LocalTransaction {
         if (attemptCount >= StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
           throw stale;
         }
-        replayTransaction(locks, stale);
+        replayTransaction(stale);
         runCommitChecks();
       }
     }
@@ -236,7 +304,7 @@ public final class LocalTransaction {
    */
   private void runRead(Step step) throws SQLException {
     for (int attemptCount = 1; ; attemptCount++) {
-      Session session = holder.getSession();
+      Session session = holder.prepareSnapshot();
       boolean isFirstStatement = !session.isInTransaction();
       session.beginRead();
       try {
@@ -250,6 +318,8 @@ public final class LocalTransaction {
           throw failure;
         }
         holder.rollBackForRetry();
+      } finally {
+        reads.addRead(step);
       }
     }
   }
@@ -287,13 +357,14 @@ public final class LocalTransaction {
     if (locks instanceof BranchLocks branch) {
       branch.getUndoRecord().truncateStatements(0);
     }
-    runStep(log.removeLastStep());
+    runStep(log.removeLastStep(), true);
   }
 
-  private void replayTransaction(GlobalLocks heldLocks, StaleSchemaException cause)
-      throws SQLException {
+  private void replayTransaction(StaleSchemaException cause) throws SQLException {
     try {
-      StepRunner.replayTransaction(participant, holder, log, heldLocks, cause);
+      new StepRunner(
+              participant, holder, log, getConditions(null), new EmptyStep(Access.WRITE), true)
+          .replayTransaction(cause);
     } catch (QuorateException refusal) {
       throw CoordinatorErrors.translateRefusal(refusal);
     }
@@ -311,16 +382,10 @@ public final class LocalTransaction {
     return locks instanceof BranchLocks branch ? branch.getCommitVote() : BranchVote.READ_ONLY;
   }
 
-  private GlobalLocks joinContext(Access access) throws SQLException {
+  private CommitConditions joinContext(Access access) throws SQLException {
     TransactionContext context = TransactionContext.getCurrent();
     hasAttemptedWrite |= access == Access.WRITE;
-    if (locks == null) {
-      locks =
-          context == null
-              ? new LocalWriterLocks(participant)
-              : new BranchLocks(
-                  participant.resource().openBranch(context), participant.undoTable());
-    }
+    CommitConditions joined = getConditions(context);
     boolean isSameContext =
         locks instanceof BranchLocks branch
             ? context != null && context.getTransactionId() == branch.getTransactionId()
@@ -333,7 +398,23 @@ public final class LocalTransaction {
           "a local transaction that spans the start or the end of a global transaction; commit or"
               + " roll it back first");
     }
-    return locks;
+    return joined;
+  }
+
+  /** The first call makes the transaction a branch of {@code context}, or else a local writer. */
+  private CommitConditions getConditions(@Nullable TransactionContext context) throws SQLException {
+    if (conditions == null) {
+      try {
+        locks =
+            context == null
+                ? new LocalWriterLocks(participant)
+                : new BranchLocks(participant, context);
+      } catch (QuorateException refusal) {
+        throw CoordinatorErrors.translateRefusal(refusal);
+      }
+      conditions = new CommitConditions(locks, reads);
+    }
+    return conditions;
   }
 
   private Capture createCapture() {
@@ -395,6 +476,7 @@ public final class LocalTransaction {
   private void endTransaction(BranchVote vote) {
     isEnded = true;
     log.discardSteps("it has ended");
+    reads.endTransaction();
     if (hasChangedSchema) {
       participant.catalog().invalidateSchema();
     }

@@ -1,15 +1,21 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,33 +28,46 @@ final class LocalWriterLocks implements GlobalLocks {
 
   private final Participant participant;
   private @Nullable QueueTicket ticket;
+  private boolean hasLockConflict;
 
   LocalWriterLocks(Participant participant) {
     this.participant = participant;
   }
 
   @Override
-  public boolean confirmLocks(LockSet locks) {
-    if (locks.isEmpty()) {
-      return true;
-    } else if (ticket != null) {
-      // Asking again for granted keys proves that the ticket's transaction has not timed out.
-      return ticket.branch.tryAcquire(locks.getWriteKeys(), locks.getReservationKeys());
-    }
-    List<LockKey> keys = new ArrayList<>(locks.getWriteKeys());
-    keys.addAll(locks.getReservationKeys());
-    for (int start = 0; start < keys.size(); start += Limits.MAX_KEY_COUNT) {
-      int end = Math.min(keys.size(), start + Limits.MAX_KEY_COUNT);
-      if (!participant.resource().areUnlocked(keys.subList(start, end))) {
-        return false;
-      }
-    }
-    return true;
+  public LockSet findMissingLocks(LockSet locks) {
+    return locks.withoutMarks();
   }
 
   @Override
-  public void awaitLocks(LockSet locks, Duration timeout) {
-    if (ticket == null) {
+  public boolean wasHeld(ReadKey key, Snapshot snapshot) {
+    return false;
+  }
+
+  @Override
+  public AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads) {
+    if (ticket != null) {
+      // Asking again for granted keys proves that the ticket's transaction has not timed out.
+      return ticket.branch.acquire(GlobalLocks.createRequest(missing, reads), Duration.ZERO);
+    }
+    List<LockKey> keys = new ArrayList<>(missing.getWriteKeys());
+    keys.addAll(missing.getReservationKeys());
+    int end = Math.min(keys.size(), Limits.MAX_KEY_COUNT);
+    CheckResult result = participant.resource().check(keys.subList(0, end), reads, Duration.ZERO);
+    hasLockConflict = !result.lockedKeys().isEmpty();
+    for (int start = end; start < keys.size() && !hasLockConflict; start = end) {
+      end = Math.min(keys.size(), start + Limits.MAX_KEY_COUNT);
+      hasLockConflict = !findLockedKeys(keys.subList(start, end)).isEmpty();
+    }
+    return new AcquireResult(!hasLockConflict, result.readStatuses());
+  }
+
+  @Override
+  public AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout) {
+    if (ticket == null && !hasLockConflict) {
+      return new AcquireResult(
+          false, participant.resource().check(List.of(), reads, timeout).readStatuses());
+    } else if (ticket == null) {
       long timeoutMs =
           Math.min(3 * participant.lockWaitTimeout().toMillis(), Limits.MAX_TIMEOUT_MS);
       // The outer scope ends the binding that begin gives the application's thread.
@@ -59,7 +78,16 @@ final class LocalWriterLocks implements GlobalLocks {
                 transaction, participant.resource().openBranch(transaction.getContext()));
       }
     }
-    ticket.branch.acquire(locks.getWriteKeys(), locks.getReservationKeys(), timeout);
+    return ticket.branch.acquire(GlobalLocks.createRequest(missing, reads), timeout);
+  }
+
+  @Override
+  public Set<LockKey> findLockedKeys(Collection<LockKey> keys) {
+    CheckResult result =
+        ticket == null
+            ? participant.resource().check(keys, List.of(), Duration.ZERO)
+            : ticket.branch.check(keys, List.of());
+    return result.lockedKeys();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.reads.ReadAnalyzer;
 import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.UndoTable;
@@ -23,6 +24,7 @@ public record Participant(
     Catalog catalog,
     CatalogReader outsideReader,
     Planner planner,
+    ReadAnalyzer readAnalyzer,
     UndoTable undoTable,
     PoolDefaults poolDefaults,
     Semaphore waiterPermits,

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.transaction;
 
-import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -55,13 +54,8 @@ public final class ReplayLog {
     }
   }
 
-  void replaySteps(Capture capture) throws SQLException {
-    for (int index = 0; index < steps.size(); index++) {
-      if (!steps.get(index).replay(capture)) {
-        throw SqlErrors.createSerializationFailure(
-            "it was replayed after a conflict, and call " + (index + 1) + " had another result",
-            null);
-      }
-    }
+  /** Returns a copy, because a replay can discard the steps. */
+  List<Step> getSteps() {
+    return List.copyOf(steps);
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,13 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     /** Returns whether the application may still read it and a replay would not reopen it. */
     boolean pinsSession();
 
+    /** Precedes a rollback after which a replay may reopen it. */
+    void prepareReplay();
+
     void closeCursor() throws SQLException;
   }
+
+  private static final Pattern READ_UNCOMMITTED = Pattern.compile("(?i)READ[\\s-]+UNCOMMITTED");
 
   private final Participant participant;
   private final Map<String, Setting> settings = new LinkedHashMap<>();
@@ -38,7 +44,9 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private volatile @Nullable Session session;
   private String namespace;
   private int isolationLevel;
+  private Snapshot snapshot;
   private boolean isSessionModified;
+  private boolean hasSetReadUncommitted;
   private boolean readsGeneratedKey;
   private boolean hasRunStatement;
   private boolean hasLostGeneratedKey;
@@ -53,6 +61,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     this.participant = participant;
     namespace = participant.poolDefaults().namespace();
     isolationLevel = participant.poolDefaults().isolationLevel();
+    snapshot = createSnapshot();
   }
 
   @Override
@@ -79,6 +88,55 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   public int getIsolationLevel() {
     return isolationLevel;
+  }
+
+  /** Returns whether SQL or an unwrapped connection may have changed the session's settings. */
+  public boolean isSessionModified() {
+    return isSessionModified;
+  }
+
+  /** Follows a statement that changes the session. */
+  public void recordSessionStatement(String sql) throws SQLException {
+    hasSetReadUncommitted |= READ_UNCOMMITTED.matcher(sql).find();
+    markSessionModified();
+  }
+
+  /** Returns whether a query can see a write whose marks have not been granted. */
+  public boolean mayReadUncommitted() {
+    return (hasSetReadUncommitted || isolationLevel == Connection.TRANSACTION_READ_UNCOMMITTED)
+        && participant.sessions().getDialect().canReadUncommitted();
+  }
+
+  boolean isInTransaction() {
+    Session current = session;
+    return current != null && current.isInTransaction();
+  }
+
+  /** Returns the session for a statement that may begin a transaction, and with it a snapshot. */
+  Session prepareSnapshot() throws SQLException {
+    Session current = getSession();
+    // In SQLite, an open result keeps its snapshot for the connection's later transactions.
+    boolean keepsSnapshot =
+        current.isInTransaction()
+            || (current.getDialect().getSingleWriter().isPresent()
+                && cursors.stream().anyMatch(Cursor::pinsSession));
+    if (!keepsSnapshot) {
+      snapshot = createSnapshot();
+    }
+    return current;
+  }
+
+  /** Returns an instant before the snapshot that the next statement reads. */
+  Snapshot getSnapshot() {
+    boolean hasStatementSnapshots =
+        isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
+            && !isSessionModified
+            && participant.sessions().getDialect().getSingleWriter().isEmpty();
+    return hasStatementSnapshots ? createSnapshot() : snapshot;
+  }
+
+  private Snapshot createSnapshot() {
+    return new Snapshot(participant.resource().getReadPosition(), System.nanoTime());
   }
 
   public void recordIsolationLevel(int level) {
@@ -190,6 +248,10 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
             || (!cursors.isEmpty() && cursors.stream().anyMatch(Cursor::pinsSession)));
   }
 
+  void prepareReplay() {
+    cursors.forEach(Cursor::prepareReplay);
+  }
+
   /** Rolls back, and gives up the connection if that fails. */
   void rollBackForRetry() throws SQLException {
     Session current = session;
@@ -243,6 +305,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       hasRunStatement = false;
       namespace = defaultNamespace;
       isSessionModified = false;
+      hasSetReadUncommitted = false;
     }
   }
 }

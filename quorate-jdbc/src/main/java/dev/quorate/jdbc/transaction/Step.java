@@ -1,7 +1,10 @@
 package dev.quorate.jdbc.transaction;
 
 import dev.quorate.jdbc.capture.Capture;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One call of the application within a local transaction, which can be repeated. */
 public interface Step {
@@ -16,6 +19,24 @@ public interface Step {
   }
 
   Access getAccess();
+
+  /** Returns what each run of the step records of its reads; null if it reads no rows. */
+  default @Nullable RecordedRead getRead() {
+    return null;
+  }
+
+  default WaitLimit getWaitLimit() {
+    return WaitLimit.NONE;
+  }
+
+  /**
+   * For SKIP LOCKED: leaves the last run's rows with {@code lockedKeys} out of further runs.
+   *
+   * @return false if one of the keys belongs to another step
+   */
+  default boolean skipRows(Set<LockKey> lockedKeys) {
+    return false;
+  }
 
   /** See {@link dev.quorate.jdbc.capture.Plan.Write#predictLocks}. */
   default void predictLocks(Capture capture, boolean mayRead) throws SQLException {}

@@ -1,79 +1,66 @@
 package dev.quorate.jdbc.transaction;
 
-import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.catalog.Schema;
+import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.StaleSchemaException;
+import dev.quorate.jdbc.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.sql.SqlErrors;
-import dev.quorate.jdbc.transaction.Step.Access;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one step that locks or writes, and never queues for a global lock while it holds database
- * locks, because those could block the holder's undo where no deadlock detector looks. On a
- * conflict it rolls back, waits without a connection, and replays the earlier steps.
+ * Runs one step that locks or writes, and never waits for another global transaction while it holds
+ * database locks, because those could block that one's undo where no deadlock detector looks. If a
+ * {@link CommitConditions condition} is not met, it rolls back, waits without a connection, and
+ * replays the earlier steps.
  */
 final class StepRunner {
   static final int MAX_FAILED_ATTEMPT_COUNT = 3;
 
-  /** The current step of {@link #replayTransaction}, which only repeats the earlier ones. */
-  private static final Step EMPTY_STEP =
-      new Step() {
-        @Override
-        public Access getAccess() {
-          return Access.WRITE;
-        }
-
-        @Override
-        public void execute(Capture capture) {}
-
-        @Override
-        public boolean replay(Capture capture) {
-          return true;
-        }
-      };
-
   private final Participant participant;
+  private final Dialect dialect;
   private final SessionHolder holder;
   private final ReplayLog log;
-  private final GlobalLocks locks;
+  private final CommitConditions conditions;
+  private final ReadTracker reads;
   private final @Nullable BranchLocks branch;
   private final Step step;
-  private final long deadlineNanos;
+  private final boolean precedesCommit;
+  private final GlobalWait wait;
   private Capture capture;
   private boolean isReplayPending;
   private int failedAttemptCount;
 
-  StepRunner(
-      Participant participant, SessionHolder holder, ReplayLog log, GlobalLocks locks, Step step) {
-    this.participant = participant;
-    this.holder = holder;
-    this.log = log;
-    this.locks = locks;
-    this.step = step;
-    branch = locks instanceof BranchLocks branchLocks ? branchLocks : null;
-    deadlineNanos = System.nanoTime() + participant.lockWaitTimeout().toNanos();
-    capture = new Capture(holder, participant.catalog().getSchema(), branch);
-  }
+  /** The step's previous attempt, if that failed. */
+  private @Nullable FailedStep failedAttempt;
 
-  /** Rolls back, and runs the steps of {@code log} again with fresh definitions. */
-  static void replayTransaction(
+  /** Whether the step must not wait and would have to. It fails after the replay. */
+  private boolean isBlocked;
+
+  StepRunner(
       Participant participant,
       SessionHolder holder,
       ReplayLog log,
-      GlobalLocks locks,
-      StaleSchemaException cause)
-      throws SQLException {
-    participant.catalog().invalidateSchema();
-    StepRunner runner = new StepRunner(participant, holder, log, locks, EMPTY_STEP);
-    runner.rollBackForReplay(cause);
-    runner.runStep();
+      CommitConditions conditions,
+      Step step,
+      boolean precedesCommit) {
+    this.participant = participant;
+    this.holder = holder;
+    this.log = log;
+    this.conditions = conditions;
+    this.step = step;
+    this.precedesCommit = precedesCommit;
+    dialect = participant.sessions().getDialect();
+    reads = conditions.getReads();
+    branch = conditions.getLocks() instanceof BranchLocks branchLocks ? branchLocks : null;
+    wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
+    capture = new Capture(holder, participant.catalog().getSchema(), branch);
   }
 
   /** After a failure: whether the earlier steps were rolled back and are not restored. */
@@ -84,6 +71,25 @@ final class StepRunner {
   /** After a failure: whether a part of the step is applied. */
   boolean hasPartialEffects() {
     return capture.hasWritten();
+  }
+
+  /** After a failure: whether it is that of NOWAIT, and the database has not run the step. */
+  boolean isBlocked() {
+    return isBlocked;
+  }
+
+  /** Returns once the transaction may commit. */
+  void confirmConditions() throws SQLException {
+    if (!confirmOrWait(conditions.getUnconfirmedLocks(true))) {
+      runStep();
+    }
+  }
+
+  /** Rolls back, and runs the steps of the log again with fresh definitions. */
+  void replayTransaction(StaleSchemaException cause) throws SQLException {
+    participant.catalog().invalidateSchema();
+    rollBackForReplay(cause);
+    runStep();
   }
 
   void runStep() throws SQLException {
@@ -108,16 +114,23 @@ final class StepRunner {
       participant.sessions().checkAvailable();
     }
     predictLocks(session);
-    LockSet missing = branchLocks.findMissingLocks(capture.getLocks());
-    if (missing.isEmpty()) {
+    // A later request for the marks would hold the only write lock of a single-writer database.
+    boolean includesMarks = precedesCommit || dialect.getSingleWriter().isPresent();
+    LockSet missing =
+        branchLocks.findMissingLocks(
+            includesMarks ? capture.getLocks() : capture.getLocks().withoutMarks());
+    if (CommitConditions.isEmpty(missing)) {
       return;
     }
-    if (session != null && session.isInTransaction()) {
-      if (!locks.confirmLocks(missing)) {
-        resolveConflict(missing);
-      }
-    } else if (!holder.isInUse() || !locks.confirmLocks(missing)) {
-      awaitLocks(missing);
+    if (holder.isInUse() || holder.isInTransaction() || !mayWait()) {
+      confirmOrWait(missing);
+      return;
+    }
+    isReplayPending = true;
+    if (wait.awaitConditions(missing)) {
+      isReplayPending = false;
+    } else {
+      rollBackForReplay(null);
     }
   }
 
@@ -136,113 +149,148 @@ final class StepRunner {
 
   /** Returns false if the database transaction was rolled back and another attempt is due. */
   private boolean attemptStep() throws SQLException {
-    Session session = holder.getSession();
-    TransactionContext context = branch == null ? null : TransactionContext.getCurrent();
-    session.setIdleTimeout(context == null ? null : context.getRemainingTime());
-    if (!session.isInTransaction() && !isReplayPending) {
-      step.prepareSession(capture);
-    }
-    boolean wasWriting = session.isWriting();
-    if (!session.beginWrite(participant.lockWaitTimeout())) {
+    Schema schema = beginTransaction();
+    if (schema == null) {
       rollBackForReplay(null);
       return false;
     }
-    Schema schema =
-        wasWriting
-            ? participant.catalog().getSchema()
-            : participant.catalog().getVerifiedSchema(session);
     if (isReplayPending) {
-      capture = new Capture(holder, schema, branch);
-      replayEarlierSteps();
-      if (!confirmCapturedLocks()) {
-        return false;
-      }
+      replayEarlierSteps(schema);
       isReplayPending = false;
     }
     capture = new Capture(holder, schema, branch);
-    step.execute(capture);
-    return confirmCapturedLocks();
+    if (isBlocked) {
+      throw dialect.createNowaitFailure(
+          "An undecided global transaction holds or has changed rows of a query with NOWAIT");
+    }
+    try {
+      step.execute(capture);
+    } catch (SQLException failure) {
+      if (confirmFailure(failure)) {
+        throw failure;
+      }
+      return false;
+    }
+    failedAttempt = null;
+    reads.addRead(step);
+    conditions.addLocks(capture.getLocks());
+    LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
+    return (!precedesCommit && missing.isEmpty() && !needsValidation()) || confirmOrWait(missing);
   }
 
-  private void replayEarlierSteps() throws SQLException {
-    try {
-      holder.recordReplay();
-      log.replaySteps(capture);
-    } catch (SQLException failure) {
-      FailureKind kind = participant.sessions().getDialect().classifyFailure(failure);
-      if (kind == FailureKind.DUPLICATE_KEY
-          || kind == FailureKind.CONSTRAINT
-          || "23514".equals(failure.getSQLState())) {
-        throw SqlErrors.createSerializationFailure(
-            "it was replayed after a conflict, and an earlier statement violated a constraint",
-            failure);
+  /** Returns the definitions to use, or null if the open transaction cannot write. */
+  private @Nullable Schema beginTransaction() throws SQLException {
+    Session session = holder.prepareSnapshot();
+    session.setIdleTimeout(branch == null ? null : branch.getContext().getRemainingTime());
+    if (!session.isInTransaction() && !isReplayPending) {
+      step.prepareSession(capture);
+    }
+    boolean isVerified = session.isWriting() || step.getAccess() == Step.Access.READ;
+    if (step.getAccess() == Step.Access.READ) {
+      session.beginRead();
+    } else if (!session.beginWrite(participant.lockWaitTimeout())) {
+      return null;
+    }
+    return isVerified
+        ? participant.catalog().getSchema()
+        : participant.catalog().getVerifiedSchema(session);
+  }
+
+  private void replayEarlierSteps(Schema schema) throws SQLException {
+    reads.checkComparable(step.getRead());
+    holder.recordReplay();
+    reads.repeatEndedReads();
+    List<Step> steps = log.getSteps();
+    for (int index = 0; index < steps.size(); index++) {
+      Step earlier = steps.get(index);
+      capture = new Capture(holder, schema, branch);
+      SQLException violation = null;
+      boolean isSame = false;
+      try {
+        isSame = earlier.replay(capture);
+      } catch (SQLException failure) {
+        if (!FailedStep.dependsOnRows(failure, dialect)) {
+          throw failure;
+        }
+        violation = failure;
       }
-      throw failure;
+      if (!isSame) {
+        throw SqlErrors.createSerializationFailure(
+            "it was replayed after a conflict, and call " + (index + 1) + " had another result",
+            violation);
+      }
+      reads.addRead(earlier);
+      if (!(earlier instanceof FailedStep)) {
+        conditions.addLocks(capture.getLocks());
+      }
     }
   }
 
-  private boolean confirmCapturedLocks() throws SQLException {
-    if (locks.confirmLocks(capture.getLocks())) {
+  /** Returns whether the application gets {@code failure}, which no undone write has caused. */
+  private boolean confirmFailure(SQLException failure) throws SQLException {
+    FailedStep previous = failedAttempt;
+    failedAttempt = new FailedStep(step, failure);
+    if (!FailedStep.dependsOnRows(failure, dialect)) {
       return true;
     }
-    resolveConflict(capture.getLocks());
+    failedAttempt.recordRead(capture, previous);
+    reads.addRead(step);
+    return !needsValidation() || confirmOrWait(conditions.getUnconfirmedLocks(false));
+  }
+
+  private boolean needsValidation() throws SQLException {
+    RecordedRead read = step.getRead();
+    return read != null
+        && step.getWaitLimit().policy() != WaitPolicy.SKIP_LOCKED
+        && conditions.needsValidation(read);
+  }
+
+  /** Returns false if the database transaction was rolled back and another attempt is due. */
+  private boolean confirmOrWait(LockSet missing) throws SQLException {
+    RecordedRead read = step.getRead();
+    // Only the step's own rows decide whether it fails or skips.
+    List<RecordedRead> dueReads =
+        mayWait()
+            ? reads.listReads()
+            : read != null && needsValidation() ? List.of(read) : List.of();
+    if (conditions.tryConfirm(missing, dueReads)) {
+      return true;
+    }
+    reads.logImprecision(dueReads);
+    rollBackForReplay(null);
+    wait.checkDeadline();
+    isBlocked = step.getWaitLimit().policy() == WaitPolicy.NOWAIT;
+    if (isBlocked && read != null) {
+      read.discardKeys();
+    } else if (mayWait()
+        || !step.skipRows(conditions.getLocks().findLockedKeys(missing.getWriteKeys()))) {
+      wait.awaitConditions(missing.withoutMarks());
+    }
     return false;
   }
 
-  private void resolveConflict(LockSet conflicting) throws SQLException {
-    rollBackForReplay(null);
-    awaitLocks(conflicting);
+  private boolean mayWait() {
+    return step.getWaitLimit().policy() == WaitPolicy.WAIT;
   }
 
   private void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
+    holder.prepareReplay();
     holder.rollBackForRetry();
-    if (branch != null) {
-      branch.getUndoRecord().truncateStatements(0);
-    }
+    conditions.discardWrites();
     log.checkReplayable(cause);
-  }
-
-  private void awaitLocks(LockSet missing) throws SQLException {
-    long remainingMs = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
-    if (remainingMs < 0) {
-      throw SqlErrors.createSerializationFailure(
-          "its global locks were not free within "
-              + participant.lockWaitTimeout().toMillis()
-              + " ms",
-          null);
-    }
-    Duration timeout = Duration.ofMillis(remainingMs + 1);
-    if (!holder.isPinned()) {
-      holder.releaseSession();
-      locks.awaitLocks(missing, timeout);
-      return;
-    }
-    if (!participant.waiterPermits().tryAcquire()) {
-      isReplayPending = true;
-      throw SqlErrors.createSerializationFailure(
-          "too many connections with open results or session settings wait for global locks", null);
-    }
-    try {
-      locks.awaitLocks(missing, timeout);
-    } finally {
-      participant.waiterPermits().release();
-    }
   }
 
   /** Returns whether another attempt may succeed, and discards definitions that may be stale. */
   private boolean prepareRetry(SQLException failure) {
     boolean isStale =
         failure instanceof StaleSchemaException
-            || (failedAttemptCount == 0
-                && participant.sessions().getDialect().classifyFailure(failure)
-                    == FailureKind.SCHEMA);
+            || (failedAttemptCount == 0 && dialect.classifyFailure(failure) == FailureKind.SCHEMA);
     if (isStale) {
       participant.catalog().invalidateSchema();
     }
     // A locking scan can deadlock with another transaction's undo, which the caller cannot avoid.
-    boolean isDeadlock = participant.sessions().getDialect().isDeadlock(failure);
-    return (isStale || isDeadlock || failure instanceof ConcurrentInsertException)
+    return (isStale || dialect.isDeadlock(failure) || failure instanceof ConcurrentInsertException)
         && ++failedAttemptCount < MAX_FAILED_ATTEMPT_COUNT;
   }
 }

@@ -5,44 +5,67 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.Plan;
-import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
+import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.dialect.TableMetadata;
+import dev.quorate.jdbc.reads.ReadPlan;
+import dev.quorate.jdbc.reads.StatementRead;
 import dev.quorate.jdbc.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.undo.Change;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A captured write, or a batch of them, whose locks are requested together. */
 public final class WriteStep implements Step {
   /** One execution of a statement. */
   public record Command(String sql, Parameters parameters) {}
 
-  private final Planner planner;
+  /**
+   * What a run has done. The changes are left out if the locked rows determine them, because those
+   * rows hold no undecided write.
+   */
+  private record Effect(
+      Set<LockKey> writeKeys, Set<LockKey> reservationKeys, List<Change> changes) {}
+
+  private final Participant participant;
+  private final SessionHolder holder;
+  private final ReadTracker tracker;
+  private final RecordedRead read = new RecordedRead();
   private final String namespace;
   private final List<Command> commands;
   private final KeyRequest keyRequest;
   private final int queryTimeoutSeconds;
   private List<WriteResult> results = List.of();
+  private @Nullable Effect effect;
   private boolean mayDeferWrite;
   private boolean isAtomic;
 
   public WriteStep(
-      Planner planner,
-      String namespace,
+      Participant participant,
+      SessionHolder holder,
+      ReadTracker tracker,
       List<Command> commands,
       KeyRequest keyRequest,
       int queryTimeoutSeconds) {
-    this.planner = planner;
-    this.namespace = namespace;
+    this.participant = participant;
+    this.holder = holder;
+    this.tracker = tracker;
+    this.namespace = holder.getNamespace();
     this.commands = commands;
     this.keyRequest = keyRequest;
     this.queryTimeoutSeconds = queryTimeoutSeconds;
@@ -64,10 +87,26 @@ public final class WriteStep implements Step {
   }
 
   @Override
+  public RecordedRead getRead() {
+    return read;
+  }
+
+  @Override
+  public WaitLimit getWaitLimit() {
+    return new WaitLimit(WaitPolicy.WAIT, queryTimeoutSeconds);
+  }
+
+  @Override
   public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
+    boolean isOverwrite = false;
     for (Command command : commands) {
-      getPlan(capture, planCommand(capture, command))
-          .predictLocks(capture, command.parameters, mayRead);
+      PlannedStatement planned = planCommand(capture, command);
+      getPlan(capture, planned).predictLocks(capture, command.parameters, mayRead);
+      tracker.recordCounterAssignment(planReads(capture, command).getAssignedCounterTables());
+      isOverwrite |= isOverwrite(planned);
+    }
+    if (isOverwrite) {
+      tracker.recordOverwrite(capture.getLocks().getWriteKeys());
     }
   }
 
@@ -101,7 +140,10 @@ public final class WriteStep implements Step {
 
   @Override
   public boolean replay(Capture capture) throws SQLException {
-    List<WriteResult> replayed = runCommands(capture, true);
+    return hasSameResults(runCommands(capture, true));
+  }
+
+  private boolean hasSameResults(List<WriteResult> replayed) {
     return IntStream.range(0, results.size())
         .allMatch(index -> results.get(index).hasSameValues(replayed.get(index)));
   }
@@ -112,6 +154,12 @@ public final class WriteStep implements Step {
   }
 
   private List<WriteResult> runCommands(Capture capture, boolean isReplay) throws SQLException {
+    read.beginRun(holder);
+    Effect previousEffect = effect;
+    effect = null;
+    boolean isOverwrite = false;
+    boolean readsOtherRows = false;
+    boolean isCaptured = true;
     Session session = capture.getSession();
     List<WriteResult> newResults = new ArrayList<>(commands.size());
     session.setQueryTimeout(queryTimeoutSeconds);
@@ -119,6 +167,12 @@ public final class WriteStep implements Step {
       for (Command command : commands) {
         PlannedStatement planned = planCommand(capture, command);
         Plan.Write plan = getPlan(capture, planned);
+        ReadPlan readPlan = planReads(capture, command);
+        StatementRead statementRead = read.addStatement(readPlan, command.parameters);
+        tracker.recordCounterAssignment(readPlan.getAssignedCounterTables());
+        isOverwrite |= isOverwrite(planned);
+        readsOtherRows |= !readPlan.readsOnlyLockedRows();
+        isCaptured &= !readPlan.hasUncapturedWrites();
         if (planned.statement() instanceof Insert insert) {
           isAtomic = commands.size() == 1 && insert.conflictAction() != ConflictAction.UPDATE;
           if (insert.conflictAction() != ConflictAction.FAIL) {
@@ -134,17 +188,45 @@ public final class WriteStep implements Step {
           session.getDefinitionLocks().setTarget(table, new Spelling(namespace, name));
         }
         capture.prepareWrite(plan.getTable());
-        newResults.add(plan.execute(capture, command.parameters, keyRequest));
+        WriteResult result = plan.execute(capture, command.parameters, keyRequest);
+        statementRead.recordUpdateCount(result.updateCount());
+        newResults.add(result);
       }
     } finally {
       session.getDefinitionLocks().endStatement();
       session.setQueryTimeout(0);
     }
+    LockSet locks = capture.getLocks();
+    if (isOverwrite) {
+      tracker.recordOverwrite(locks.getWriteKeys());
+    }
+    effect =
+        new Effect(
+            locks.getWriteKeys(),
+            locks.getReservationKeys(),
+            readsOtherRows ? capture.getChanges() : List.of());
+    if (isCaptured && effect.equals(previousEffect) && hasSameResults(newResults)) {
+      read.keepValidation();
+    }
     return newResults;
   }
 
+  /** Returns whether the statement is an UPDATE that adds to no column. */
+  private static boolean isOverwrite(PlannedStatement planned) {
+    return planned.statement() instanceof Modification modification
+        && !modification.assignments().isEmpty()
+        && modification.assignments().stream()
+            .noneMatch(assignment -> assignment.value() instanceof Operand.Delta);
+  }
+
+  private ReadPlan planReads(Capture capture, Command command) throws SQLException {
+    return participant.readAnalyzer().planReads(capture, namespace, command.sql);
+  }
+
   private PlannedStatement planCommand(Capture capture, Command command) throws SQLException {
-    return planner.planStatement(capture, capture.getSchema(), namespace, command.sql);
+    return participant
+        .planner()
+        .planStatement(capture, capture.getSchema(), namespace, command.sql);
   }
 
   private static Plan.Write getPlan(Capture capture, PlannedStatement planned) throws SQLException {

@@ -135,7 +135,7 @@ final class ConcurrentCallChangeTest extends EngineTest {
   /** MariaDB and MySQL lock a called function until the commit; PostgreSQL does not. */
   @Test
   void functionRevertedBeforeCommitIsDetected() throws Exception {
-    runAndRollBack(connection -> executeSql(connection, "SELECT 1"));
+    runAndRollBack(connection -> executeSql(connection, "SELECT get_number()"));
     database.execute(chooseSql("SET lock_timeout = 1000", "SET lock_wait_timeout = 1"));
     GlobalTransaction transaction = wrapped.beginTransaction();
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();

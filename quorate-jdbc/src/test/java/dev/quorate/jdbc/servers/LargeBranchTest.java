@@ -29,7 +29,8 @@ class LargeBranchTest extends EngineTest {
         "CREATE TABLE stock (depot INT, id INT, quantity INT, PRIMARY KEY (depot, id))",
         "CREATE TABLE item (id INT PRIMARY KEY, quantity INT)");
     Map<Integer, Long> bytesPerRow = new HashMap<>();
-    for (int rowCount : List.of(1_000, 1, 10, 100, 1_000, 10_000)) {
+    // The warm-up has its own row count, so that both compared runs analyze their INSERT.
+    for (int rowCount : List.of(999, 1, 10, 100, 1_000, 10_000)) {
       bytesPerRow.put(rowCount, runBranchAndUndo(rowCount) / rowCount);
     }
     assertThat(bytesPerRow.get(10_000)).isLessThan(2 * bytesPerRow.get(1_000));

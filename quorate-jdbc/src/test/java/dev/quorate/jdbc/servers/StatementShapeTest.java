@@ -218,7 +218,7 @@ class StatementShapeTest extends EngineTest {
             "UPDATE stock SET depot = 0 WHERE id = (SELECT id FROM stock ORDER BY id DESC LIMIT 1)",
             "UPDATE stock SET depot = 0 ORDER BY id DESC LIMIT 1");
     wrapped.assertUndone("stock", update);
-    wrapped.assertDoesNotWait(update, "UPDATE stock SET quantity = 0 WHERE id < 3");
+    wrapped.assertDoesNotWait(update, "UPDATE stock SET quantity = 0 WHERE id IN (1, 2)");
     wrapped.assertWaits(update, "UPDATE stock SET quantity = 0 WHERE id = 3");
   }
 
