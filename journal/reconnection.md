@@ -66,3 +66,12 @@ the leaders to the third node would have needed agreement on whose link is at fa
 | One connection per node for all groups | A third of the handshakes at best, but every request would cross between a node's loops |
 | Faster repeated elections | The last group's election often ends 0.3 to 0.7 s after the first. I suspect split votes between two nodes, and did not confirm it |
 | An ahead-of-time cache | A node needs 2 to 5 s to listen, much of it for class loading. That is now most of the outage |
+
+## Standby connections
+
+When the isolated node changed every 1.2 to 1.6 s, elections took at most 0.51 s, yet begins took up to 3.22 s: after each search the client
+closed its probes, and so paid for cold handshakes again at the next one. It now keeps them, and opens the missing ones 8 to 16 s after it finds
+a leader. Opening them at once would triple the handshakes just after a restart of all nodes. A ping at the same interval finds a half-open one.
+
+A standby's Hello is old, and it carries the client's evidence against a lost log. So the client sends its current position before its first
+request. `independent-check.md` has the measured result.

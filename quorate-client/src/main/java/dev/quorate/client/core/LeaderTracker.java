@@ -9,6 +9,7 @@ import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Redirect;
 import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Welcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * the leader connection. A leader that leaves a ping unanswered is suspected. It keeps its
  * connection while the other replicas are probed, so a leader that is merely slow loses nothing.
  *
- * <p>A redirected probe stays open and pings again in later rounds, so a search costs one TLS
- * handshake per replica however long the election takes. See journal/restart-time.md.
+ * <p>A redirected probe stays open as a standby, also after the search, so a failover costs no TLS
+ * handshake at the moment when all clients would need one.
  */
 final class LeaderTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
@@ -49,6 +50,9 @@ final class LeaderTracker {
   private static final long PARALLEL_CONNECTION_DELAY_NANOS = SECONDS.toNanos(1);
 
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** The longest time between pings of the standbys. It also spreads their handshakes. */
+  private static final long STANDBY_INTERVAL_NANOS = SECONDS.toNanos(16);
 
   /** A search whose next round is overdue by this much has no caller, and its results are stale. */
   private static final long ABANDONED_SEARCH_NANOS = SECONDS.toNanos(5);
@@ -78,6 +82,7 @@ final class LeaderTracker {
   private int roundCount;
   private long searchStartNanos;
   private long nextRoundNanos;
+  private long nextStandbyRoundNanos;
   private boolean hasProbeFailed;
   private String lastFailure = "no reply";
 
@@ -155,18 +160,15 @@ final class LeaderTracker {
     if (leader != null && !isAvailable()) {
       view.suspectAddress(leader.address, nowNanos);
     }
-    for (Link probe : probes) {
-      if (!probe.isRedirected && nowNanos - probe.activeNanos >= SLOW_SEARCH_NANOS) {
-        view.suspectAddress(probe.address, nowNanos);
-      }
+    for (int index = probes.size() - 1; index >= 0; index--) {
+      probes.get(index).checkTimeouts(nowNanos);
     }
     if (roundCount > 0 && nowNanos - nextRoundNanos >= ABANDONED_SEARCH_NANOS) {
       disconnect();
       presumedLeaderNodeId = ClusterView.NO_NODE;
     }
-    // Probes are in order of age.
-    while (!probes.isEmpty() && nowNanos - probes.get(0).activeNanos >= PROBE_TIMEOUT_NANOS) {
-      probes.get(0).handleClosed("no reply");
+    if (leader != null && isAvailable() && nowNanos >= nextStandbyRoundNanos) {
+      pingStandbys(leader.address, nowNanos);
     }
   }
 
@@ -193,13 +195,28 @@ final class LeaderTracker {
 
   /** Closes all connections. The next {@link #searchForLeader} starts without a backoff. */
   void disconnect() {
-    endSearch();
     closeLeader();
+    endSearch();
   }
 
   /** A ping is a batch without requests, whose encoding is empty. */
   private static ByteBuffer createPing() {
     return ByteBuffer.allocate(0);
+  }
+
+  /** Keeps exactly one connection to each replica other than the leader. */
+  private void pingStandbys(ServerAddress leaderAddress, long nowNanos) {
+    nextStandbyRoundNanos = nowNanos + addJitter(STANDBY_INTERVAL_NANOS);
+    List<ServerAddress> followers = new ArrayList<>(view.listReplicaAddresses(groupId));
+    followers.remove(leaderAddress);
+    for (Link probe : List.copyOf(probes)) {
+      if (!followers.remove(probe.address)) {
+        probe.closeProbe();
+      } else if (probe.isRedirected) {
+        probe.repeatPing(nowNanos);
+      }
+    }
+    followers.forEach(address -> probes.add(new Link(address, nowNanos)));
   }
 
   private boolean isAwaitingPresumedLeader(long nowNanos) {
@@ -227,6 +244,10 @@ final class LeaderTracker {
         roundCount > ELECTION_ROUND_COUNT && probes.stream().noneMatch(probe -> probe.isRedirected)
             ? OUTAGE_BACKOFF_NANOS
             : Math.min(FIRST_BACKOFF_NANOS * roundCount, ELECTION_BACKOFF_NANOS);
+    return addJitter(limitNanos);
+  }
+
+  private long addJitter(long limitNanos) {
     return limitNanos - Math.floorMod(environment.nextRandomLong(), limitNanos / 2);
   }
 
@@ -248,9 +269,13 @@ final class LeaderTracker {
     }
   }
 
+  /** Keeps only the probes that can be standbys of a connected leader. */
   private void endSearch() {
-    probes.forEach(probe -> probe.connection.close());
-    probes.clear();
+    for (Link probe : List.copyOf(probes)) {
+      if (leader == null || probe.address.equals(leader.address)) {
+        probe.closeProbe();
+      }
+    }
     addressesOfRound.clear();
     roundCount = 0;
     nextRoundNanos = 0;
@@ -271,6 +296,7 @@ final class LeaderTracker {
   private final class Link implements Connection.Listener {
     private final ServerAddress address;
     private final Connection connection;
+    private final LogPosition helloPosition = witnessedPosition;
     private int nodeId;
 
     /** Whether the probe's last ping was answered with a redirect. */
@@ -298,9 +324,29 @@ final class LeaderTracker {
     void repeatPing(long nowNanos) {
       isRedirected = false;
       activeNanos = nowNanos;
-      probes.remove(this);
-      probes.add(this);
       connection.send(createPing());
+    }
+
+    void checkTimeouts(long nowNanos) {
+      if (!isRedirected && nowNanos - activeNanos >= SLOW_SEARCH_NANOS) {
+        view.suspectAddress(address, nowNanos);
+        if (nowNanos - activeNanos >= PROBE_TIMEOUT_NANOS) {
+          handleClosed("no reply");
+        }
+      }
+    }
+
+    void closeProbe() {
+      probes.remove(this);
+      connection.close();
+    }
+
+    /** A leader must see the evidence of a lost log before it serves, and the Hello may be old. */
+    private void updateWitnessedPosition() {
+      if (!witnessedPosition.equals(helloPosition)) {
+        var update = RequestBatch.newBuilder().setWitnessedPosition(witnessedPosition).build();
+        connection.send(ByteBuffer.wrap(update.toByteArray()));
+      }
     }
 
     @Override
@@ -326,18 +372,25 @@ final class LeaderTracker {
       }
       LogPosition position = replies.getPosition();
       if (!equals(leader)) {
+        if (isAvailable() && position.getTerm() == leaderTerm) {
+          closeProbe();
+          return;
+        }
         if (leader != null && position.getTerm() < leaderTerm) {
           handleClosed("leader of the earlier term " + position.getTerm());
           return;
         }
         probes.remove(this);
         closeLeader();
+        updateWitnessedPosition();
         leader = this;
+        endSearch();
         leaderTerm = position.getTerm();
         presumedLeaderNodeId = nodeId;
+        nextStandbyRoundNanos = environment.getTimeNanos() + addJitter(STANDBY_INTERVAL_NANOS);
         LOGGER.debug("Group {} is led by {} in term {}", groupId, address, leaderTerm);
       }
-      if (roundCount > 0 || !probes.isEmpty()) {
+      if (roundCount > 0) {
         endSearch();
       }
       activeNanos = environment.getTimeNanos();
@@ -351,15 +404,14 @@ final class LeaderTracker {
     public void handleClosed(String reason) {
       lastFailure = address + ": " + reason;
       LOGGER.debug("Connection for group {} ended: {}", groupId, lastFailure);
-      hasProbeFailed |= !equals(leader);
+      hasProbeFailed |= roundCount > 0 && !equals(leader);
       if (nodeId == ClusterView.NO_NODE) {
         view.suspectAddress(address, environment.getTimeNanos());
       }
       if (equals(leader)) {
         closeLeader();
       } else {
-        probes.remove(this);
-        connection.close();
+        closeProbe();
       }
     }
 
@@ -369,6 +421,9 @@ final class LeaderTracker {
         closeLeader();
       } else {
         isRedirected = true;
+        if (roundCount == 0) {
+          return; // No search is under way.
+        }
       }
       ServerAddress target = view.findAddress(redirect.getLeaderNodeId());
       if (target == null) {

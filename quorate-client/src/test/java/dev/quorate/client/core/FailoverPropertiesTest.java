@@ -63,7 +63,42 @@ class FailoverPropertiesTest {
     assertThat(cluster.connections.stream().map(connection -> connection.nodeId))
         .filteredOn(nodeId -> nodeId != 1)
         .containsExactlyInAnyOrder(2, 3);
-    assertThat(cluster.listOpenConnections()).hasSize(1);
+    assertThat(cluster.listOpenConnections()).filteredOn(open -> open.nodeId != 1).hasSize(2);
+  }
+
+  @Property(tries = 10, seed = "9")
+  void standbyLearnsTheWitnessedPositionBeforeItServes(@ForAll long seed) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    long id = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join().getId();
+    cluster.runFor(20_000);
+
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      cluster.leaderFrames.clear();
+      cluster.setLeader(0, nodeId);
+      assertThat(cluster.runUntilDone(client.queryOutcomeAsync(id))).isCompleted();
+    }
+
+    assertThat(cluster.leaderFrames.stream().filter(frame -> frame.getSerializedSize() > 0))
+        .first()
+        .matches(frame -> frame.getWitnessedPosition().getTerm() == 2);
+  }
+
+  @Property(tries = 50, seed = "8")
+  void failoverOfABusyClientNeedsNoHandshake(@ForAll long seed, @ForAll boolean isCrash) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    GlobalTransaction transaction = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join();
+    cluster.runFor(20_000);
+    int connectionCount = cluster.connections.size();
+
+    failFirstNode(isCrash);
+    cluster.setLeader(0, 3);
+
+    assertThat(cluster.runUntilDone(transaction.commitAsync())).isCompleted();
+    assertThat(cluster.connections.stream().skip(connectionCount))
+        .allMatch(link -> link.nodeId == 1);
+    assertThat(cluster.listOpenConnections().stream().filter(link -> link.nodeId == 3)).hasSize(1);
   }
 
   @Property(tries = 50, seed = "5")
@@ -114,11 +149,15 @@ class FailoverPropertiesTest {
     client = cluster.connectClient(MockCluster.createConfig(), 0);
     GlobalTransaction transaction = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join();
     cluster.runFor(Math.floorMod(seed, 200));
+    failFirstNode(isCrash);
+    return transaction;
+  }
+
+  private void failFirstNode(boolean isCrash) {
     if (isCrash) {
       cluster.crashNode(1);
     } else {
       cluster.pauseNode(1);
     }
-    return transaction;
   }
 }

@@ -69,7 +69,9 @@ class RoutingTest extends ClientFixture {
     cluster.resumeNodes();
     getResult(commit);
 
-    assertThat(cluster.listOpenConnections()).containsExactly(leaderConnection);
+    assertThat(cluster.listOpenConnections())
+        .filteredOn(open -> open.nodeId == 1)
+        .containsExactly(leaderConnection);
     assertThat(cluster.listRequests(RequestBatch::getDecidesList)).hasSize(1);
   }
 
