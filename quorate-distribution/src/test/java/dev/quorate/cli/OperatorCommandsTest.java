@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import static dev.quorate.cli.InProcessCommands.runCommand;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -24,8 +25,6 @@ import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfigFile;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -313,17 +312,5 @@ class OperatorCommandsTest {
 
   private static Object[] appendArguments(Object[] arguments, Object... more) {
     return Stream.concat(Stream.of(arguments), Stream.of(more)).toArray();
-  }
-
-  /** Returns standard output and standard error. */
-  private static String runCommand(int expectedExitCode, Object... arguments) {
-    StringWriter output = new StringWriter();
-    int exitCode =
-        QuorateCommand.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(output))
-            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
-    assertThat(exitCode).as("exit code after: %s", output).isEqualTo(expectedExitCode);
-    return output.toString();
   }
 }

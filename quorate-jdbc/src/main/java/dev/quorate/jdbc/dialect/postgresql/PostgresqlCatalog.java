@@ -44,6 +44,9 @@ final class PostgresqlCatalog {
         WHEN row_security_active(c.oid) THEN 'row-level security applies to it'
         WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisexclusion)
           THEN 'it has an exclusion constraint'
+        WHEN (SELECT NOT indimmediate FROM pg_index WHERE indrelid = c.oid AND indisunique
+            ORDER BY indisprimary DESC, indimmediate LIMIT 1)
+          THEN 'its key is deferrable, and so does not always identify a row'
         END
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE n.nspname = ? AND c.relname = ? AND c.relkind IN ('r', 'p', 'v', 'm', 'f')

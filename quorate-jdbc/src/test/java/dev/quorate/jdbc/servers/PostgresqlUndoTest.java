@@ -11,9 +11,28 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** PostgreSQL's large objects. */
+/** PostgreSQL's large objects and deferrable unique keys. */
 @EnumSource(value = Engine.class, names = "POSTGRESQL")
-final class LargeObjectTest extends EngineTest {
+final class PostgresqlUndoTest extends EngineTest {
+  @Test
+  void swapAcrossStatementsIsUndoneButDeferrableRowKeyIsRefused() throws Exception {
+    createStock();
+    database.execute(
+        "ALTER TABLE stock ADD UNIQUE (quantity) DEFERRABLE",
+        "CREATE TABLE seat (id INT PRIMARY KEY DEFERRABLE)");
+
+    wrapped.assertUndone(
+        List.of("stock"),
+        connection -> {
+          connection.setAutoCommit(false);
+          executeSql(connection, "SET CONSTRAINTS ALL DEFERRED");
+          executeSql(connection, "UPDATE stock SET quantity = 20 WHERE id = 1");
+          executeSql(connection, "UPDATE stock SET quantity = 10 WHERE id = 2");
+          connection.commit();
+        });
+    wrapped.assertRefused("seat", "INSERT INTO seat VALUES (1)", "its key is deferrable");
+  }
+
   @Test
   void undoDeletesOnlyLargeObjectsThatBranchCreated() throws Exception {
     database.execute("CREATE TABLE document (id INT PRIMARY KEY, content OID)");
