@@ -1,8 +1,11 @@
 package dev.quorate.cli;
 
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.MembershipAdmin;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
 import dev.quorate.server.security.Identity;
+import dev.quorate.server.security.SerialNumbers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,17 +15,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "certificates",
-    description = "Issue or renew certificates with the cluster's own authority.",
+    description = "Issue, renew or revoke certificates.",
     subcommands = {
       CertificatesCommand.IssueService.class,
       CertificatesCommand.IssueOperator.class,
       CertificatesCommand.IssueMonitor.class,
       CertificatesCommand.IssueNode.class,
+      CertificatesCommand.Revoke.class,
       CertificatesCommand.CreateAuthority.class
     })
 final class CertificatesCommand {
@@ -121,6 +126,25 @@ final class CertificatesCommand {
     @Override
     public Integer call() throws IOException {
       return issueCertificate("node-" + nodeId, new Identity.Node(nodeId), hosts);
+    }
+  }
+
+  @Command(name = "revoke", description = "Make every node refuse a certificate, for good.")
+  static final class Revoke extends ReportingSubcommand {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Parameters(paramLabel = "NAME.pem", description = "The certificate.")
+    private Path certificateFile = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+      String serialNumber = SerialNumbers.readNumber(certificateFile);
+      new MembershipAdmin(cluster.createAdminClient(), AdminClient.DEFAULT_TIMEOUT, _ -> {})
+          .revokeCertificate(serialNumber);
+      printResult(
+          Map.of("serial_number", serialNumber),
+          () -> getOutput().println("Certificate " + serialNumber + " is revoked."));
+      return ExitCode.OK;
     }
   }
 

@@ -22,12 +22,14 @@ import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.AdminException;
+import dev.quorate.server.admin.MembershipAdmin;
 import dev.quorate.server.admin.TransactionAdmin;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
 import dev.quorate.server.security.Identity;
+import dev.quorate.server.security.SerialNumbers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +99,36 @@ class TlsTest {
       driver.commitTransactions(10);
       driver.assertAllSettledAsCommitted();
     }
+  }
+
+  @Test
+  void revokedCertificateLosesItsConnectionsAtEveryNode() throws IOException {
+    TlsConfig leaked = authority.issueServiceCertificate("leaked", List.of("*"));
+    try (RawConnection open = RawConnection.open(address, leaked, TLS_1_3)) {
+      assertThat(open.sendHello(createHello(Purpose.CLIENT)).getRefusal()).isEmpty();
+
+      new MembershipAdmin(AdminClient.create(List.of(address), operator, TIMEOUT), TIMEOUT, _ -> {})
+          .revokeCertificate(SerialNumbers.readNumber(leaked.certificateFile()));
+
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        Address node = cluster.getConfig(nodeId).getAdvertisedAddress();
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(
+                () ->
+                    assertThatIOException()
+                        .isThrownBy(
+                            () -> {
+                              try (RawConnection connection =
+                                  RawConnection.open(node, leaked, TLS_1_3)) {
+                                connection.sendHello(createHello(Purpose.CLIENT));
+                              }
+                            }));
+      }
+      open.sendFrame(new byte[0]);
+      assertThatIOException().isThrownBy(open::readFrame);
+    }
+    assertThat(readRefusal(service, createHello(Purpose.CLIENT))).isEmpty();
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = AdminRequest.GetStatus.class, name = "get_status"),
   @JsonSubTypes.Type(value = AdminRequest.DescribeCluster.class, name = "describe_cluster"),
   @JsonSubTypes.Type(value = AdminRequest.ForgetNode.class, name = "forget_node"),
+  @JsonSubTypes.Type(value = AdminRequest.RevokeCertificate.class, name = "revoke_certificate"),
   @JsonSubTypes.Type(value = AdminRequest.AddReplica.class, name = "add_replica"),
   @JsonSubTypes.Type(value = AdminRequest.RemoveReplica.class, name = "remove_replica"),
   @JsonSubTypes.Type(value = AdminRequest.ListTransactions.class, name = "list_transactions"),
@@ -46,6 +47,15 @@ public sealed interface AdminRequest {
   record ForgetNode(int nodeId) implements Change {
     public ForgetNode {
       requireNodeId(nodeId);
+    }
+  }
+
+  /** Makes every node refuse a certificate, for good. Answered with true. */
+  record RevokeCertificate(String serialNumber) implements Change {
+    public RevokeCertificate {
+      if (!serialNumber.matches("[0-9a-f]{1,40}")) {
+        throw new IllegalArgumentException("serialNumber must be 1 to 40 hexadecimal digits");
+      }
     }
   }
 

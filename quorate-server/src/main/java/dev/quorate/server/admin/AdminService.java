@@ -35,6 +35,7 @@ public final class AdminService {
           case AdminRequest.GetStatus _ -> getNodeStatus();
           case AdminRequest.DescribeCluster _ -> loops.callOnLoop(0, this::describeCluster);
           case AdminRequest.ForgetNode forget -> forgetNode(forget.nodeId());
+          case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
         };
     return result.orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
@@ -63,6 +64,15 @@ public final class AdminService {
         cluster.groupCount(),
         cluster.replicasPerGroup(),
         core.listNodes());
+  }
+
+  private CompletableFuture<Boolean> revokeCertificate(String serialNumber) {
+    return loops.callOnLoop(
+        0,
+        core -> {
+          core.revokeCertificate(serialNumber);
+          return true;
+        });
   }
 
   private CompletableFuture<Boolean> forgetNode(int nodeId) {

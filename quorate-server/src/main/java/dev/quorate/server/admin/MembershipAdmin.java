@@ -39,6 +39,12 @@ public final class MembershipAdmin {
         0, new AdminRequest.DescribeCluster(), ClusterDescription.class, result -> true);
   }
 
+  /** Tells a leader, which reaches a majority. Other nodes learn it from their peers. */
+  public void revokeCertificate(String serialNumber) throws IOException {
+    var request = new AdminRequest.RevokeCertificate(serialNumber);
+    var _ = leaders.callLeader(0, request, Boolean.class, result -> true);
+  }
+
   /** Gives the running node {@code nodeId} its share of the replicas. */
   public void addNode(int nodeId) throws IOException {
     waitForNode(nodeId);

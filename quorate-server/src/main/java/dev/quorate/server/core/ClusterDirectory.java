@@ -15,7 +15,9 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ final class ClusterDirectory {
   private final int nodeId;
   private final RouteRecord[] routes;
   private final SortedMap<Integer, NodeRecord> nodes = new TreeMap<>();
+  private final SortedSet<String> revokedSerialNumbers = new TreeSet<>();
 
   /** The nodes that are not removed, in the form that every outgoing message needs. */
   private final Int2ObjectMap<NodeEndpoint> endpoints = new Int2ObjectOpenHashMap<>();
@@ -98,6 +101,10 @@ final class ClusterDirectory {
     return true;
   }
 
+  void mergeRevocations(List<String> serialNumbers) {
+    revokedSerialNumbers.addAll(serialNumbers);
+  }
+
   void mergeNode(NodeRecord received) {
     NodeRecord known = nodes.get(received.getNodeId());
     if (known == null) {
@@ -126,7 +133,10 @@ final class ClusterDirectory {
   }
 
   Directory.Builder listAllRecords() {
-    return Directory.newBuilder().addAllNodes(nodes.values()).addAllRoutes(listRoutes());
+    return Directory.newBuilder()
+        .addAllNodes(nodes.values())
+        .addAllRoutes(listRoutes())
+        .addAllRevokedSerialNumbers(revokedSerialNumbers);
   }
 
   Topology getTopology() {

@@ -11,6 +11,7 @@ import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.Zones;
+import dev.quorate.server.wire.DirectoryOrBuilder;
 import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.wire.NodeRecord;
 import java.io.Closeable;
@@ -125,11 +126,22 @@ public final class DataDirectory implements Closeable {
     return metadata.getNodesList();
   }
 
-  /** Stores {@code nodes} in the background if they have changed. Only one loop may call it. */
-  void saveNodes(List<NodeRecord> nodes) {
-    NodeMetadata current = metadata;
-    if (!nodes.equals(current.getNodesList())) {
-      metadata = current.toBuilder().clearNodes().addAllNodes(nodes).build();
+  /** Returns the stored serial numbers of revoked certificates. Any thread may call it. */
+  public List<String> listRevokedSerialNumbers() {
+    return metadata.getRevokedSerialNumbersList();
+  }
+
+  /** Stores changed nodes and revocations in the background. Only one loop may call it. */
+  void saveRecords(DirectoryOrBuilder records) {
+    NodeMetadata updated =
+        metadata.toBuilder()
+            .clearNodes()
+            .addAllNodes(records.getNodesList())
+            .clearRevokedSerialNumbers()
+            .addAllRevokedSerialNumbers(records.getRevokedSerialNumbersList())
+            .build();
+    if (!updated.equals(metadata)) {
+      metadata = updated;
       background.execute(this::writeLatestMetadata);
     }
   }

@@ -74,6 +74,7 @@ public final class LoopCore {
     this.random = random;
     log = dataDirectory.getStorage().createChannel(runtime);
     directory = new ClusterDirectory(config, dataDirectory.listStoredNodes());
+    directory.mergeRevocations(dataDirectory.listRevokedSerialNumbers());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();
     lastFlushMs = nextMaintenanceMs;
@@ -230,6 +231,11 @@ public final class LoopCore {
     return false;
   }
 
+  /** Tells the cluster to refuse the certificate with {@code serialNumber}. */
+  public void revokeCertificate(String serialNumber) {
+    router.broadcast(Directory.newBuilder().addRevokedSerialNumbers(serialNumber).build());
+  }
+
   /** Returns the nodes that are part of the cluster, by id. */
   public List<NodeEndpoint> listNodes() {
     return directory.listEndpoints();
@@ -333,7 +339,7 @@ public final class LoopCore {
   private void runMaintenance(long nowMs) {
     if (loopIndex == 0) {
       router.runGossipRound();
-      dataDirectory.saveNodes(directory.listNodes());
+      dataDirectory.saveRecords(directory.listAllRecords());
     }
     if (config.runtime().balanceLeaders() && !isHandingOver && !groups.isEmpty()) {
       balancer.balanceLeaders(groups, directory.listRoutes(), nowMs);

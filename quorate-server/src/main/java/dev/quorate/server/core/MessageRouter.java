@@ -137,6 +137,7 @@ final class MessageRouter {
     Directory received =
         gossip.senderNodeId() == nodeId ? gossip.directory() : confirmSenderAddress(gossip);
     received.getNodesList().forEach(directory::mergeNode);
+    directory.mergeRevocations(received.getRevokedSerialNumbersList());
     for (RouteRecord route : received.getRoutesList()) {
       if (directory.mergeRoute(route)) {
         leaderChangeHandler.accept(route.getGroupId());

@@ -71,6 +71,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
 
   /** Opens the groups of {@code dataDirectory}, which start to load their state. */
   public void openGroups(DataDirectory dataDirectory) {
+    context.sockets().setRevocationSource(dataDirectory::listRevokedSerialNumbers);
     // Every loop has its first task queued before any loop can send it another.
     groupLoops.forEach(loop -> loop.execute(() -> loop.openCore(dataDirectory)));
     groupLoops.forEach(loop -> loop.getEventLoop().start());

@@ -14,6 +14,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and configures a node's sockets, with epoll where it is available. */
@@ -28,6 +30,7 @@ final class SocketProvider {
   private final ByteBufAllocator allocator;
   private final ChannelCustomizer customizer;
   private final @Nullable ReloadingCredentials credentials;
+  private volatile Supplier<List<String>> revokedSerialNumbers = List::of;
 
   SocketProvider(
       int loopCount, ChannelCustomizer customizer, @Nullable ReloadingCredentials credentials) {
@@ -57,6 +60,11 @@ final class SocketProvider {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
+  /** Call it before the first connection. */
+  void setRevocationSource(Supplier<List<String>> source) {
+    revokedSerialNumbers = source;
+  }
+
   /** Sets the options of an unregistered channel, and adds the handlers below the framing. */
   void prepareChannel(Channel channel, boolean isOutgoing) {
     channel.config().setAllocator(allocator);
@@ -68,7 +76,7 @@ final class SocketProvider {
       if (isOutgoing) {
         HandshakeQueue.markAsPeer(tls.engine());
       }
-      channel.pipeline().addLast(tls);
+      channel.pipeline().addLast(tls, new RevocationFilter(tls.engine(), revokedSerialNumbers));
     }
   }
 }
