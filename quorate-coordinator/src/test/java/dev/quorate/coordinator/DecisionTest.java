@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a home group decides, and what it remembers. */
 class DecisionTest {
@@ -183,17 +185,32 @@ class DecisionTest {
     assertThat(client.begin(-1).getStatus()).isEqualTo(Status.LIMIT_EXCEEDED);
     assertThat(client.begin(1_000).getStatus()).isEqualTo(Status.OK);
     assertThat(client.begin(1_000).getStatus()).isEqualTo(Status.OVERLOADED);
+    assertThat(client.begin(1_000).getReply().getDetail()).contains("1 undecided transactions");
   }
 
-  @Test
-  void branchPastTheLimitRollsBack() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void branchPastTheLimitRollsBack(int groupId) {
     long transactionId = cluster.begin();
     for (int branchId = 0; branchId < Limits.MAX_BRANCH_COUNT; branchId++) {
       stock.acquire(stock.createAcquire(transactionId).setBranchId(branchId));
     }
 
-    assertThat(stock.lock(transactionId, 1).getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
+    TestInstance instance = cluster.connectInstance(groupId);
+    Call refused = instance.lock(transactionId, 1);
+
+    assertThat(refused.getStatus()).isEqualTo(Status.LIMIT_EXCEEDED);
+    assertThat(refused.getReply().getDetail()).contains("1000 branches");
+    assertThat(instance.checkLock(1).getStatus()).isEqualTo(Status.OK);
     assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.ROLLED_BACK);
+  }
+
+  @Test
+  void refusalNamesTheLimitOnKeys() {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, IntStream.range(0, Limits.MAX_KEY_COUNT).toArray());
+
+    assertThat(stock.lock(transactionId, -1).getReply().getDetail()).contains("100000 keys");
   }
 
   @Test

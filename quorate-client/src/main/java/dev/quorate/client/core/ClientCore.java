@@ -2,6 +2,7 @@ package dev.quorate.client.core;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.DatabaseIdentity;
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.PhaseTwoHandler;
@@ -9,6 +10,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -162,6 +164,11 @@ public final class ClientCore implements QuorateClient {
   }
 
   private BeginCall createBeginCall(Duration timeout) {
+    if (timeout.compareTo(Duration.ofMillis(Limits.MAX_TIMEOUT_MS)) > 0) {
+      throw new QuorateException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "timeout must be 1 to " + Limits.MAX_TIMEOUT_MS + " ms, but is " + timeout);
+    }
     return new BeginCall(dispatcher, ClientConfig.convertTimeoutToMs("timeout", timeout));
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -8,6 +9,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.DecideRequest;
@@ -88,8 +90,12 @@ class TransactionTest extends ClientFixture {
 
   @Test
   void timeoutOutOfRangeIsRefused() {
-    assertThatIllegalArgumentException()
+    assertThatExceptionOfType(QuorateException.class)
         .isThrownBy(() -> client.begin(Duration.ofDays(1)))
+        .withMessageContaining("timeout must be 1 to 3600000 ms")
+        .returns(ErrorCode.LIMIT_EXCEEDED, QuorateException::getCode);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.begin(Duration.ZERO))
         .withMessageContaining("timeout must be 1 to 3600000 ms");
   }
 

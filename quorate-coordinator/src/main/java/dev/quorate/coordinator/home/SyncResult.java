@@ -7,5 +7,7 @@ public enum SyncResult {
   /** The branch may not proceed. The resource has a member, so the outcome will reach it. */
   REFUSED,
   /** No outcome will reach the resource any more, so it discards what is still open (R5). */
-  NOT_MEMBER
+  NOT_MEMBER,
+  /** The branch is one too many, so this sync rolled back. A repeated one gets another result. */
+  OVER_LIMIT
 }

@@ -102,6 +102,7 @@ public final class TransactionTable {
         return SyncResult.ACCEPTED;
       }
       rollBack(transaction, RollbackCause.BRANCH_FAILED);
+      return SyncResult.OVER_LIMIT;
     }
     if (transaction.findFirstMemberIn(resourceId) < 0) {
       return SyncResult.NOT_MEMBER;

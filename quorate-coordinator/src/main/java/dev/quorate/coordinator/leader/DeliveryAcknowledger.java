@@ -18,6 +18,8 @@ final class DeliveryAcknowledger implements DeliveryObserver {
   public void onSyncNotAccepted(int syncIndex, SyncResult result) {
     if (result == SyncResult.NOT_MEMBER) {
       acknowledgement.addNonMemberSyncIndexes(syncIndex);
+    } else if (result == SyncResult.OVER_LIMIT) {
+      acknowledgement.addOverLimitSyncIndexes(syncIndex);
     } else {
       acknowledgement.addRefusedSyncIndexes(syncIndex);
     }

@@ -226,6 +226,9 @@ final class GroupChannel {
     for (int index : acknowledgement.getNonMemberSyncIndexesList()) {
       syncResults[index] = SyncResult.NOT_MEMBER;
     }
+    for (int index : acknowledgement.getOverLimitSyncIndexesList()) {
+      syncResults[index] = SyncResult.OVER_LIMIT;
+    }
     boolean[] isVoteLate = new boolean[batch.voteCallbacks.size()];
     for (int index : acknowledgement.getLateVoteIndexesList()) {
       isVoteLate[index] = true;

@@ -167,6 +167,13 @@ final class LockService {
       waitMonitor.startProbe(pending);
       return;
     }
+    if (result == SyncResult.OVER_LIMIT) {
+      pending.refuse(
+          Status.LIMIT_EXCEEDED,
+          "A transaction has at most " + Limits.MAX_BRANCH_COUNT + " branches");
+      sendSync(pending); // Its result says whether the branch must be discarded (R5).
+      return;
+    }
     pending.refuse(Status.TRANSACTION_CLOSED);
     if (result == SyncResult.NOT_MEMBER) {
       context.proposals.add().addDiscardedBranches(sync.toBranch());
