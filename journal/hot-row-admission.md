@@ -43,3 +43,10 @@ keeps a few threads that share a slow row from refusing each other.
 
 One coupling between rows is left: a resource queues 50,000 requests at most. At the default lock wait a row needs a hold time
 under 0.02 ms to fill that with writers. Reservations behind a writer are not predicted, and need 25,000 arrivals per second.
+
+## Real runs
+
+Memory participants, `--scale 0.05`, phases of 8 to 20 s, fsync, loopback, 10 cores of a shared machine. The deadlock storm exited with 0 in
+its one run. The flash sale did so in two of three; in the third, at a load average of 28, the row sold 115 per second and unrelated
+checkouts had a p99 of 68 ms. Release 0.1 failed three of three under similar load, at 86 to 165 sales per second. The figure that admission
+decides, the p99 of all outcomes of sales, was 121 to 122 ms for both versions.

@@ -9,6 +9,7 @@ import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.Counters;
 import dev.quorate.coordinator.leader.Leader;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.coordinator.state.SnapshotReader;
 import dev.quorate.coordinator.state.SnapshotWriter;
@@ -58,10 +59,11 @@ public final class GroupCoordinator {
   /** Applies the next committed entry. {@code payload} is empty for Raft's own entries. */
   public void apply(long index, long term, long timeMs, byte[] payload) {
     appliedIndex = index;
-    CommandBatch ownCommands =
-        leader == null || payload.length == 0 ? null : leader.takeCommands(index, term);
-    state.apply(
-        index, term, timeMs, ownCommands != null ? ownCommands : parseCommands(index, payload));
+    if (leader != null && payload.length > 0) {
+      leader.applyOwnEntry(index, term, timeMs);
+    } else {
+      state.apply(index, term, timeMs, parseCommands(index, payload), CommandCallbacks.NONE);
+    }
   }
 
   /** Captures the state as of the last applied entry. */

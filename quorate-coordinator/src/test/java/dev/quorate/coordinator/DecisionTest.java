@@ -201,7 +201,7 @@ class DecisionTest {
 
     assertThat(refused.getStatus()).isEqualTo(Status.LIMIT_EXCEEDED);
     assertThat(refused.getReply().getDetail()).contains("1000 branches");
-    assertThat(instance.checkLock(1).getStatus()).isEqualTo(Status.OK);
+    assertThat(instance.getStatistics().openCount()).isZero();
     assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.ROLLED_BACK);
   }
 

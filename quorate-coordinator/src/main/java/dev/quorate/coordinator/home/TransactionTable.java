@@ -71,7 +71,7 @@ public final class TransactionTable {
     }
   }
 
-  public void begin(int timeoutMs, long initiatorToken) {
+  public Transaction begin(int timeoutMs, long initiatorToken) {
     long sequence = nextSequence++;
     Transaction transaction =
         new Transaction(
@@ -84,7 +84,7 @@ public final class TransactionTable {
     addTransaction(transaction);
     undecidedCount++;
     outcomes.recordBegin(sequence, timeMs, transaction.getDeadlineMs());
-    observer.onBegin(transaction);
+    return transaction;
   }
 
   /** Makes a branch of the group {@code resourceGroupId} a member, if it still can be one. */
@@ -142,8 +142,11 @@ public final class TransactionTable {
     return false;
   }
 
-  /** Applies a request to roll back for {@code rollbackCause}, or to commit if that is null. */
-  public void decide(long transactionId, @Nullable RollbackCause rollbackCause) {
+  /**
+   * Applies a request to roll back for {@code rollbackCause}, or to commit if that is null, and
+   * returns the outcome. That is UNDECIDED while a commit awaits votes.
+   */
+  public Status decide(long transactionId, @Nullable RollbackCause rollbackCause) {
     Transaction transaction = enforceDeadline(transactionId);
     if (transaction != null && !transaction.isDecided()) {
       if (rollbackCause != null) {
@@ -154,7 +157,7 @@ public final class TransactionTable {
         transaction.markClosing(timeMs + VOTE_TIMEOUT_MS);
       }
     }
-    observer.onDecideCommand(transactionId);
+    return getOutcome(transactionId);
   }
 
   /**

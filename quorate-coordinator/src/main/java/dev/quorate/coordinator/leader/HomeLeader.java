@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.format.Decide;
 import dev.quorate.coordinator.home.HomeObserver;
@@ -15,7 +17,6 @@ import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,12 +31,11 @@ final class HomeLeader implements HomeObserver {
   private final TransactionTable table;
   private final OutcomeSender outcomeSender;
   private final BeginAdmission admission;
-  private final ArrayDeque<Request> unappliedBegins = new ArrayDeque<>();
-  private final ArrayDeque<Request> unappliedDecides = new ArrayDeque<>();
   private final Long2ObjectMap<List<Request>> commitsAwaitingVotes =
       new Long2ObjectOpenHashMap<>(256);
   private final DeadlineQueue deadlines = new DeadlineQueue();
   private final SliceBudget expiryBudget = new SliceBudget();
+  private int unappliedBeginCount;
   private long nextRetentionCheckMs;
 
   HomeLeader(LeaderContext context) {
@@ -55,7 +55,7 @@ final class HomeLeader implements HomeObserver {
 
   void handleBegin(ClientSession session, BeginRequest begin) {
     Request request = new Request(session, begin.getRequestId());
-    int openCount = table.getUndecidedCount() + unappliedBegins.size();
+    int openCount = table.getUndecidedCount() + unappliedBeginCount;
     if (begin.getTimeoutMs() < 1 || begin.getTimeoutMs() > Limits.MAX_TIMEOUT_MS) {
       request.refuse(
           Status.LIMIT_EXCEEDED,
@@ -102,8 +102,7 @@ final class HomeLeader implements HomeObserver {
       command.setRollbackCause(
           isKnownCause ? decide.getRollbackCauseValue() : RollbackCause.REQUESTED_VALUE);
     }
-    context.proposals.add().addDecides(command);
-    unappliedDecides.add(request);
+    proposeDecide(request, command.build());
   }
 
   void handleOutcomeQuery(ClientSession session, OutcomeRequest query) {
@@ -127,26 +126,6 @@ final class HomeLeader implements HomeObserver {
   }
 
   @Override
-  public void onBegin(Transaction transaction) {
-    context.counters.increment(Counter.TRANSACTIONS_BEGUN);
-    unappliedBegins.remove().reply(Reply.newBuilder().setTransactionId(transaction.getId()));
-    deadlines.add(
-        transaction.getId(),
-        Math.min(transaction.getDeadlineMs(), transaction.getBeginMs() + FIRST_CHECK_DELAY_MS));
-  }
-
-  @Override
-  public void onDecideCommand(long transactionId) {
-    Request request = unappliedDecides.remove();
-    if (table.find(transactionId) instanceof Transaction closing && !closing.isDecided()) {
-      commitsAwaitingVotes.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(request);
-      deadlines.add(transactionId, closing.getDeadlineMs());
-    } else {
-      replyWithOutcome(request, transactionId);
-    }
-  }
-
-  @Override
   public void onDecision(Transaction transaction) {
     countDecision(transaction);
     admission.recordDecision(transaction);
@@ -163,12 +142,34 @@ final class HomeLeader implements HomeObserver {
 
   /** The timeout counts from the request, so {@code waitMs} does not extend it. */
   private void proposeBegin(BeginAdmission.PendingBegin begin, long waitMs) {
-    context
-        .proposals
-        .add()
-        .addBeginTimeoutsMs((int) Math.max(1, begin.message().getTimeoutMs() - waitMs))
-        .addBeginInitiatorTokens(begin.message().getInitiatorToken());
-    unappliedBegins.add(begin.request());
+    unappliedBeginCount++;
+    context.proposals.addBegin(
+        (int) Math.max(1, begin.message().getTimeoutMs() - waitMs),
+        begin.message().getInitiatorToken(),
+        transaction -> finishBegin(begin.request(), transaction));
+  }
+
+  private void finishBegin(Request request, Transaction transaction) {
+    unappliedBeginCount--;
+    context.counters.increment(Counter.TRANSACTIONS_BEGUN);
+    request.reply(Reply.newBuilder().setTransactionId(transaction.getId()));
+    deadlines.add(
+        transaction.getId(),
+        Math.min(transaction.getDeadlineMs(), transaction.getBeginMs() + FIRST_CHECK_DELAY_MS));
+  }
+
+  private void proposeDecide(Request request, Decide command) {
+    context.proposals.addDecide(
+        command, outcome -> finishDecide(request, command.getTransactionId(), outcome));
+  }
+
+  private void finishDecide(Request request, long transactionId, Status outcome) {
+    if (outcome == Status.UNDECIDED) {
+      commitsAwaitingVotes.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(request);
+      deadlines.add(transactionId, requireNonNull(table.find(transactionId)).getDeadlineMs());
+    } else {
+      replyWithOutcome(request, transactionId);
+    }
   }
 
   /** A query can overtake the expiry of a transaction, so an overdue one is decided first. */
@@ -177,14 +178,12 @@ final class HomeLeader implements HomeObserver {
     if (table.find(transactionId) instanceof Transaction open
         && !open.isDecided()
         && open.getDeadlineMs() <= context.nowMs) {
-      context
-          .proposals
-          .add()
-          .addDecides(
-              Decide.newBuilder()
-                  .setTransactionId(transactionId)
-                  .setRollbackCause(RollbackCause.TIMED_OUT_VALUE));
-      unappliedDecides.add(request);
+      proposeDecide(
+          request,
+          Decide.newBuilder()
+              .setTransactionId(transactionId)
+              .setRollbackCause(RollbackCause.TIMED_OUT_VALUE)
+              .build());
     } else {
       replyWithOutcome(request, transactionId);
     }

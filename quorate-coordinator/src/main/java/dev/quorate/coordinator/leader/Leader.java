@@ -6,7 +6,6 @@ import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Acknowledgement;
-import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.HomeObserver;
@@ -52,15 +51,16 @@ public final class Leader {
     context.state.setObservers(HomeObserver.NONE, ResourceObserver.NONE, DeliveryObserver.NONE);
   }
 
-  /** Returns the commands that this leader appended at {@code index}, for the caller to apply. */
-  public CommandBatch takeCommands(long index, long term) {
+  /** Applies the entry that this leader appended at {@code index}. */
+  public void applyOwnEntry(long index, long term, long timeMs) {
     if (term != context.term) {
       throw new IllegalStateException(
           "Entry %d of term %d reached the leader of term %d".formatted(index, term, context.term));
     }
     context.updateTime();
     sessions.setAppliedIndex(index);
-    return context.proposals.take(index, context.nowMs);
+    Proposals.Entry entry = context.proposals.take(index, context.nowMs);
+    context.state.apply(index, term, timeMs, entry.commands(), entry.callbacks());
   }
 
   public void handleRequests(ClientConnection connection, RequestBatch batch, long queueDelayMs) {

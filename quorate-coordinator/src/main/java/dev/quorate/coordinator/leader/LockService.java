@@ -6,6 +6,7 @@ import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.leader.QueueAdmission.HotKey;
+import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.coordinator.resource.Participation;
@@ -16,14 +17,12 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayDeque;
 
 /** Serves lock requests: admits or refuses them, appends them, and matches the results to them. */
 final class LockService {
   private final LeaderContext context;
   private final WaitMonitor waitMonitor;
   private final PriorityQueries priorityQueries;
-  private final ArrayDeque<PendingAcquire> unapplied = new ArrayDeque<>();
   private long nextAcquireId;
 
   LockService(LeaderContext context, WaitMonitor waitMonitor, PriorityQueries priorityQueries) {
@@ -101,8 +100,8 @@ final class LockService {
                 ? LongArraySets.copyElements(acquire.getMarksCount(), acquire::getMarks)
                 : Acquire.UNDECLARED_MARKS,
             acquire.getWaitMs() != 0,
-            pending.priority));
-    unapplied.add(pending);
+            pending.priority),
+        outcome -> handleOutcome(pending, outcome));
     // The sync leaves after the append and does not wait for the commit. Any outcome that follows
     // its acceptance therefore comes later in this log than the branch does (R1).
     sendSync(pending);
@@ -117,8 +116,14 @@ final class LockService {
         .sendSync(sync, result -> handleSyncResult(pending, sync, result));
   }
 
-  void onAcquireAnswered(Status status) {
-    PendingAcquire pending = unapplied.remove();
+  private void handleOutcome(PendingAcquire pending, AcquireOutcome outcome) {
+    switch (outcome) {
+      case AcquireOutcome.Answer(Status status) -> handleAnswer(pending, status);
+      case Waiter waiter -> handleQueued(pending, waiter);
+    }
+  }
+
+  private static void handleAnswer(PendingAcquire pending, Status status) {
     switch (status) {
       case OK, LOCK_CONFLICT -> pending.setLockStatus(status);
       case LOCK_QUEUE_FULL -> pending.refuse(status, RequestLimits.WAITER_LIMIT_DETAIL);
@@ -128,8 +133,7 @@ final class LockService {
     }
   }
 
-  void onAcquireQueued(Waiter waiter) {
-    PendingAcquire pending = unapplied.remove();
+  private void handleQueued(PendingAcquire pending, Waiter waiter) {
     if (pending.isAnswered()) {
       return; // The branch has failed, so a resolve or a discard removes the waiter.
     }
@@ -146,7 +150,8 @@ final class LockService {
   }
 
   void onWaitEnded(AttachedResource resource, Waiter waiter, WaitResult result) {
-    // A waiter of an earlier leader, or one that was answered already, has no request here.
+    // A waiter of an earlier leader, an answered one, or one that its own command grants is not
+    // listed.
     PendingAcquire pending = resource.waiting.get(waiter.id());
     if (pending == null) {
       return;

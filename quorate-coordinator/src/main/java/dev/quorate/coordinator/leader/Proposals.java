@@ -3,16 +3,24 @@ package dev.quorate.coordinator.leader;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.WordWriter;
+import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CommandBatch;
+import dev.quorate.coordinator.format.ConflictResolution;
+import dev.quorate.coordinator.format.Decide;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.resource.AcquireOutcome;
+import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /**
  * Gathers the commands of one turn into one log entry, and keeps each entry until it is applied.
  *
- * <p>Commands of one kind are applied in the order in which they were added. The parts of a leader
- * rely on that to match events to requests with a queue.
+ * <p>A command with a result is added by its own method, together with the recipient of that
+ * result.
  */
 final class Proposals {
   /** An upper bound for a command without lists. */
@@ -28,11 +36,17 @@ final class Proposals {
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final WordWriter acquires = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
+  private CommandCallbacks callbacks = new CommandCallbacks();
   private int estimatedBytes;
   private long unappliedBytes;
   private double commitTimeUs;
 
-  private record Entry(long index, CommandBatch commands, int sizeBytes, long appendMs) {}
+  record Entry(
+      long index,
+      CommandBatch commands,
+      CommandCallbacks callbacks,
+      int sizeBytes,
+      long appendMs) {}
 
   Proposals(GroupRuntime runtime) {
     this.runtime = runtime;
@@ -49,11 +63,33 @@ final class Proposals {
     return commands;
   }
 
-  void addAcquire(Acquire acquire) {
+  void addBegin(int timeoutMs, long initiatorToken, Consumer<Transaction> onResult) {
+    add().addBeginTimeoutsMs(timeoutMs).addBeginInitiatorTokens(initiatorToken);
+    callbacks.begins().add(onResult);
+  }
+
+  void addDecide(Decide decide, Consumer<Status> onResult) {
+    add().addDecides(decide);
+    callbacks.decides().add(onResult);
+  }
+
+  /** {@code onResult} receives whether the transaction was parked. */
+  void addConflictResolution(ConflictResolution resolution, Consumer<Boolean> onResult) {
+    add(resolution.getSerializedSize()).addConflictResolutions(resolution);
+    callbacks.conflictResolutions().add(onResult);
+  }
+
+  void addEndedBranch(Branch branch, Runnable onApplied) {
+    add().addEndedBranches(branch);
+    callbacks.completions().add(onApplied);
+  }
+
+  void addAcquire(Acquire acquire, Consumer<AcquireOutcome> onResult) {
     int keyCount =
         acquire.writeKeys().length + acquire.reservationKeys().length + acquire.marks().length;
     reserveBytes(SMALL_COMMAND_BYTES + keyCount * Long.BYTES);
     acquire.writeTo(acquires);
+    callbacks.acquires().add(onResult);
   }
 
   boolean isEmpty() {
@@ -71,14 +107,16 @@ final class Proposals {
             .setAcquires(acquires.takeWords())
             .build();
     byte[] payload = batch.toByteArray();
-    unapplied.add(new Entry(runtime.append(payload), batch, payload.length, runtime.getTimeMs()));
+    unapplied.add(
+        new Entry(runtime.append(payload), batch, callbacks, payload.length, runtime.getTimeMs()));
     unappliedBytes += payload.length;
     commands = CommandBatch.newBuilder();
+    callbacks = new CommandCallbacks();
     estimatedBytes = 0;
   }
 
-  /** Returns the commands of the entry at {@code index}, which saves the leader parsing them. */
-  CommandBatch take(long index, long nowMs) {
+  /** Returns the entry at {@code index}, which saves the leader parsing its commands. */
+  Entry take(long index, long nowMs) {
     Entry entry = unapplied.poll();
     if (entry == null || entry.index() != index) {
       throw new IllegalStateException("This leader did not append entry " + index + " next");
@@ -86,7 +124,7 @@ final class Proposals {
     unappliedBytes -= entry.sizeBytes();
     long sampleUs = Math.min(1_000 * (nowMs - entry.appendMs()), Batching.MAX_COMMIT_TIME_US);
     commitTimeUs += (sampleUs - commitTimeUs) / COMMIT_TIME_SAMPLE_COUNT;
-    return entry.commands();
+    return entry;
   }
 
   int getCommitTimeUs() {

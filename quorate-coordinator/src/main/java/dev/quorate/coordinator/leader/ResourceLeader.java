@@ -10,7 +10,6 @@ import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PollRequest;
 import dev.quorate.protocol.wire.Status;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /** The leader in its resource role. It routes requests and events to the part that owns them. */
@@ -25,7 +24,6 @@ final class ResourceLeader implements ResourceObserver {
   private final WaitMonitor waitMonitor;
   private final PriorityQueries priorityQueries;
   private final OrphanSweep orphanSweep;
-  private final ArrayDeque<Consumer<Boolean>> unappliedResolutions = new ArrayDeque<>();
 
   ResourceLeader(LeaderContext context) {
     this.context = context;
@@ -60,8 +58,7 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   void resolveConflict(ConflictResolution resolution, Consumer<Boolean> onResult) {
-    context.proposals.add(resolution.getSerializedSize()).addConflictResolutions(resolution);
-    unappliedResolutions.add(onResult);
+    context.proposals.addConflictResolution(resolution, onResult);
   }
 
   void flush() {
@@ -72,16 +69,6 @@ final class ResourceLeader implements ResourceObserver {
     for (AttachedResource resource : resources.getAll()) {
       resource.dispatcher.flush();
     }
-  }
-
-  @Override
-  public void onAcquireAnswered(Status status) {
-    locks.onAcquireAnswered(status);
-  }
-
-  @Override
-  public void onAcquireQueued(Waiter waiter) {
-    locks.onAcquireQueued(waiter);
   }
 
   @Override
@@ -114,11 +101,6 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   @Override
-  public void onBranchEnded() {
-    votes.onBranchEnded();
-  }
-
-  @Override
   public void onOrderPending(Resource state, long transactionId, boolean isFirstDelivery) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dispatcher.onOrderPending(transactionId, isFirstDelivery);
@@ -130,10 +112,5 @@ final class ResourceLeader implements ResourceObserver {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dispatcher.onApplied(result);
     }
-  }
-
-  @Override
-  public void onConflictResolution(boolean wasParked) {
-    unappliedResolutions.remove().accept(wasParked);
   }
 }

@@ -5,7 +5,6 @@ import dev.quorate.coordinator.format.Branch;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
-import java.util.ArrayDeque;
 
 /**
  * Passes votes on to their home groups. Only the home group logs a vote; the outcome tells this
@@ -14,7 +13,6 @@ import java.util.ArrayDeque;
  */
 final class VoteRelay {
   private final LeaderContext context;
-  private final ArrayDeque<Request> unappliedLateVotes = new ArrayDeque<>();
 
   VoteRelay(LeaderContext context) {
     this.context = context;
@@ -47,21 +45,14 @@ final class VoteRelay {
         });
   }
 
-  void onBranchEnded() {
-    Request request = unappliedLateVotes.remove();
-    request.session().addDeferredSuccess(request.id());
-  }
-
   /** The rollback did not know this vote, so it may leave a barrier that is now needless (R3). */
   private void endBranch(Request request, VoteRequest vote) {
-    context
-        .proposals
-        .add()
-        .addEndedBranches(
-            Branch.newBuilder()
-                .setResourceId(vote.getResourceId())
-                .setTransactionId(vote.getTransactionId())
-                .setBranchId(vote.getBranchId()));
-    unappliedLateVotes.add(request);
+    context.proposals.addEndedBranch(
+        Branch.newBuilder()
+            .setResourceId(vote.getResourceId())
+            .setTransactionId(vote.getTransactionId())
+            .setBranchId(vote.getBranchId())
+            .build(),
+        () -> request.session().addDeferredSuccess(request.id()));
   }
 }

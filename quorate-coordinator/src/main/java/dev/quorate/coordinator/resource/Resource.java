@@ -8,6 +8,7 @@ import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.DatabaseBinding;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.QueueProgress;
+import dev.quorate.coordinator.resource.AcquireOutcome.Answer;
 import dev.quorate.coordinator.resource.Participation.Open;
 import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
@@ -98,40 +99,36 @@ public final class Resource {
   }
 
   /** Registers the branch, and grants, queues or refuses {@code request}. */
-  public void acquire(Acquire request) {
+  public AcquireOutcome acquire(Acquire request) {
     long transactionId = request.transactionId();
     if (pending.containsKey(transactionId)) {
-      observer.onAcquireAnswered(Status.TRANSACTION_CLOSED);
-      return;
+      return new Answer(Status.TRANSACTION_CLOSED);
     }
     Open holder = open.get(transactionId);
     if (holder == null) {
       holder = Open.register(transactionId, request.branchId());
     } else if (holder.writeKeys().length + holder.reservationKeys().length
         >= Limits.MAX_KEY_COUNT) {
-      observer.onAcquireAnswered(Status.LIMIT_EXCEEDED);
-      return;
+      return new Answer(Status.LIMIT_EXCEEDED);
     }
     if (locks.isGrantable(request, WaitQueues.LAST_POSITION)) {
       grant(holder, request);
-      observer.onAcquireAnswered(Status.OK);
       grantWaitersOf(transactionId);
       advanceQueues();
-      return;
+      return new Answer(Status.OK);
     }
     open.put(transactionId, holder);
-    if (request.mayWait() && queues.getWaiterCount() < MAX_WAITER_COUNT) {
-      Waiter waiter = new Waiter(nextWaiterId++, request);
-      queues.add(waiter);
-      observer.onAcquireQueued(waiter);
-      if (request.priority() > 0) {
-        // It may have passed the only waiters that blocked it.
-        markChanged(request);
-        advanceQueues();
-      }
-    } else {
-      observer.onAcquireAnswered(request.mayWait() ? Status.LOCK_QUEUE_FULL : Status.LOCK_CONFLICT);
+    if (!request.mayWait() || queues.getWaiterCount() >= MAX_WAITER_COUNT) {
+      return new Answer(request.mayWait() ? Status.LOCK_QUEUE_FULL : Status.LOCK_CONFLICT);
     }
+    Waiter waiter = new Waiter(nextWaiterId++, request);
+    queues.add(waiter);
+    if (request.priority() > 0) {
+      // It may have passed the only waiters that blocked it.
+      markChanged(request);
+      advanceQueues();
+    }
+    return queues.find(waiter.id()) == null ? new Answer(Status.OK) : waiter;
   }
 
   public void cancelWait(long waiterId) {
@@ -181,7 +178,6 @@ public final class Resource {
       case Pending holder -> putPending(holder.withEndedBranch(branchId));
       case null -> addBarrierCleanup(transactionId, branchId);
     }
-    observer.onBranchEnded();
   }
 
   public void completePhaseTwo(PhaseTwoDone result) {
@@ -209,7 +205,6 @@ public final class Resource {
       putPending(requireNonNull(pending.get(transactionId)).toResumed(mode));
       observer.onOrderPending(this, transactionId, /* isFirstDelivery= */ false);
     }
-    observer.onConflictResolution(wasParked);
     return wasParked;
   }
 

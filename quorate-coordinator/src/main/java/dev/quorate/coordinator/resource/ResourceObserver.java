@@ -1,16 +1,10 @@
 package dev.quorate.coordinator.resource;
 
 import dev.quorate.coordinator.format.PhaseTwoDone;
-import dev.quorate.protocol.wire.Status;
 
 /** Receives the events of every {@link Resource}. It may read the state but not change it. */
 public interface ResourceObserver {
   ResourceObserver NONE = new ResourceObserver() {};
-
-  /** Either this or {@link #onAcquireQueued} is called once per acquire command, in log order. */
-  default void onAcquireAnswered(Status status) {}
-
-  default void onAcquireQueued(Waiter waiter) {}
 
   default void onWaitEnded(Resource resource, Waiter waiter, WaitResult result) {}
 
@@ -30,16 +24,10 @@ public interface ResourceObserver {
    */
   default void onKeysReleased(Resource resource, Participation holder, boolean isUndone) {}
 
-  /** Called once for each command that ends a branch, in log order. */
-  default void onBranchEnded() {}
-
   /** An undo or a confirm awaits delivery. */
   default void onOrderPending(Resource resource, long transactionId, boolean isFirstDelivery) {}
 
   default void onPhaseTwoDone(Resource resource, PhaseTwoDone result) {}
-
-  /** Called once for each conflict resolution, in log order. */
-  default void onConflictResolution(boolean wasParked) {}
 
   enum WaitResult {
     GRANTED,

@@ -3,7 +3,7 @@ package dev.quorate.coordinator.resource;
 import dev.quorate.coordinator.command.Acquire;
 
 /** A queued request. Ids increase within a resource, in the order of arrival. */
-public record Waiter(long id, Acquire request) {
+public record Waiter(long id, Acquire request) implements AcquireOutcome {
   private static final int ID_BITS = 56;
 
   public long getTransactionId() {

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.state;
 
+import static dev.quorate.coordinator.state.CommandCallbacks.reportResult;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +19,7 @@ import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.home.SyncResult;
+import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.resource.EntryClock;
 import dev.quorate.coordinator.resource.Resource;
@@ -25,6 +27,7 @@ import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.UndoHistory;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -76,7 +79,8 @@ public final class GroupState {
   }
 
   /** Applies the commands of the committed entry at {@code index}. */
-  public void apply(long index, long term, long timeMs, CommandBatch commands) {
+  public void apply(
+      long index, long term, long timeMs, CommandBatch commands, CommandCallbacks callbacks) {
     checkFormatVersion("log entry", commands.getFormatVersion());
     if (clock.getIndex() == 0) {
       snapshotIndex = index - 1;
@@ -92,8 +96,9 @@ public final class GroupState {
     for (Delivery delivery : commands.getDeliveriesList()) {
       applyDelivery(delivery);
     }
-    applyHomeCommands(commands);
-    applyResourceCommands(commands);
+    applyHomeCommands(commands, callbacks);
+    applyResourceCommands(commands, callbacks);
+    callbacks.completions().forEach(Runnable::run);
   }
 
   public long getAppliedIndex() {
@@ -188,19 +193,24 @@ public final class GroupState {
     deliveryObserver.onDeliveryApplied(delivery);
   }
 
-  private void applyHomeCommands(CommandBatch commands) {
+  private void applyHomeCommands(CommandBatch commands, CommandCallbacks callbacks) {
     for (int index = 0; index < commands.getBeginTimeoutsMsCount(); index++) {
       boolean hasToken = index < commands.getBeginInitiatorTokensCount();
-      transactions.begin(
-          commands.getBeginTimeoutsMs(index),
-          hasToken ? commands.getBeginInitiatorTokens(index) : 0);
+      Transaction transaction =
+          transactions.begin(
+              commands.getBeginTimeoutsMs(index),
+              hasToken ? commands.getBeginInitiatorTokens(index) : 0);
+      reportResult(callbacks.begins(), index, transaction);
     }
-    for (Decide decide : commands.getDecidesList()) {
-      transactions.decide(
-          decide.getTransactionId(),
-          decide.hasRollbackCause()
-              ? requireNonNull(RollbackCause.forNumber(decide.getRollbackCause()))
-              : null);
+    for (int index = 0; index < commands.getDecidesCount(); index++) {
+      Decide decide = commands.getDecides(index);
+      Status outcome =
+          transactions.decide(
+              decide.getTransactionId(),
+              decide.hasRollbackCause()
+                  ? requireNonNull(RollbackCause.forNumber(decide.getRollbackCause()))
+                  : null);
+      reportResult(callbacks.decides(), index, outcome);
     }
     for (int index = 0; index < commands.getExpiredTransactionIdsCount(); index++) {
       transactions.enforceDeadline(commands.getExpiredTransactionIds(index));
@@ -213,19 +223,22 @@ public final class GroupState {
     }
   }
 
-  private void applyResourceCommands(CommandBatch commands) {
+  private void applyResourceCommands(CommandBatch commands, CommandCallbacks callbacks) {
     for (DatabaseBinding binding : commands.getDatabaseBindingsList()) {
       getResource(binding.getResourceId()).setBinding(binding);
     }
     for (PhaseTwoDone result : commands.getPhaseTwoResultsList()) {
       completePhaseTwo(result);
     }
-    for (ConflictResolution resolution : commands.getConflictResolutionsList()) {
+    for (int index = 0; index < commands.getConflictResolutionsCount(); index++) {
+      ConflictResolution resolution = commands.getConflictResolutions(index);
       UndoOrder.Mode mode = requireNonNull(UndoOrder.Mode.forNumber(resolution.getMode()));
-      if (getResource(resolution.getResourceId())
-          .resumeParked(resolution.getTransactionId(), mode)) {
+      boolean wasParked =
+          getResource(resolution.getResourceId()).resumeParked(resolution.getTransactionId(), mode);
+      if (wasParked) {
         addConflictResolution(resolution);
       }
+      reportResult(callbacks.conflictResolutions(), index, wasParked);
     }
     for (Branch branch : commands.getDiscardedBranchesList()) {
       getResource(branch.getResourceId()).discard(branch.getTransactionId());
@@ -238,9 +251,9 @@ public final class GroupState {
       getResource(cancel.getResourceId()).cancelWait(cancel.getWaiterId());
     }
     WordReader acquires = new WordReader(commands.getAcquires());
-    while (acquires.hasNext()) {
+    for (int index = 0; acquires.hasNext(); index++) {
       Acquire acquire = Acquire.readFrom(acquires);
-      getResource(acquire.resourceId()).acquire(acquire);
+      reportResult(callbacks.acquires(), index, getResource(acquire.resourceId()).acquire(acquire));
     }
   }
 

@@ -78,7 +78,7 @@ class GroupStateTest {
   void entryOfALaterFormatIsRefused() {
     CommandBatch entry = CommandBatch.newBuilder().setFormatVersion(3).build();
 
-    assertThatThrownBy(() -> new GroupState(0).apply(1, 1, 1, entry))
+    assertThatThrownBy(() -> new GroupState(0).apply(1, 1, 1, entry, CommandCallbacks.NONE))
         .hasMessageContaining("format version 3");
   }
 

@@ -57,7 +57,7 @@ final class RandomLog {
 
   /** Applies one entry of {@code log}. Entries are 100 ms apart. */
   static void apply(GroupState state, List<CommandBatch> log, int index) {
-    state.apply(index + 1, 1, 100L * index, log.get(index));
+    state.apply(index + 1, 1, 100L * index, log.get(index), CommandCallbacks.NONE);
   }
 
   private CommandBatch.Builder addCommand(CommandBatch.Builder entry) {
