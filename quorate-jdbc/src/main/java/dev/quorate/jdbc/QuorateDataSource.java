@@ -14,6 +14,7 @@ import dev.quorate.jdbc.reads.ReadAnalyzer;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
+import dev.quorate.jdbc.transaction.PoolQueue;
 import dev.quorate.jdbc.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
 import java.io.PrintWriter;
@@ -89,6 +90,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               client,
               resource,
               setup.sessions(),
+              new PoolQueue(setup.sessions()::openSession),
               catalog,
               new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
               new Planner(dialect, catalog),

@@ -21,6 +21,7 @@ public record Participant(
     QuorateClient client,
     Resource resource,
     SessionSource sessions,
+    PoolQueue poolQueue,
     Catalog catalog,
     CatalogReader outsideReader,
     Planner planner,

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
@@ -68,10 +69,14 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   public Session getSession() throws SQLException {
     Session current = session;
     if (current == null) {
-      current = participant.sessions().openSession();
+      TransactionContext context = TransactionContext.getCurrent();
+      current = participant.poolQueue().borrowSession(context);
       session = current;
       for (Setting setting : settings.values()) {
         setting.applyTo(current.getConnectionForSettings());
+      }
+      if (context != null) {
+        PoolQueue.checkDeadline(context);
       }
     }
     return current;
@@ -289,6 +294,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       return;
     }
     String defaultNamespace = participant.poolDefaults().namespace();
+    participant.poolQueue().recordReturn();
     try (current) {
       while (!cursors.isEmpty()) {
         cursors.remove(cursors.size() - 1).closeCursor();

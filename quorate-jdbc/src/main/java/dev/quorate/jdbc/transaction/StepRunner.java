@@ -110,8 +110,10 @@ final class StepRunner {
 
   private void acquirePredictedLocks(BranchLocks branchLocks) throws SQLException {
     Session session = holder.findSession();
+    PoolQueue.checkDeadline(branchLocks.getContext());
     if (session == null) {
       participant.sessions().checkAvailable();
+      participant.poolQueue().checkAdmission(branchLocks.getContext());
     }
     predictLocks(session);
     // A later request for the marks would hold the only write lock of a single-writer database.
