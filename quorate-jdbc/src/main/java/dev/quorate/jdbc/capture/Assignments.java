@@ -9,7 +9,6 @@ import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.Operand.ColumnReference;
 import dev.quorate.jdbc.sql.Operand.Delta;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
-import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.undo.Counters;
 import java.math.BigDecimal;
 import java.sql.SQLException;
@@ -28,7 +27,6 @@ final class Assignments {
   /** By column index. A {@link Delta} here refers to its own column; a no-op is omitted. */
   private final Map<Integer, Operand> values = new LinkedHashMap<>();
 
-  private final List<Integer> immutableColumns = new ArrayList<>();
   private final boolean hasImplicitChanges;
 
   /** {@code isJoin} is true if a column reference may belong to another table. */
@@ -54,11 +52,7 @@ final class Assignments {
         values.put(columnIndex, value);
       }
     }
-    for (int columnIndex : values.keySet()) {
-      if (table.getPolicy().immutableColumns().contains(table.getColumn(columnIndex).name())) {
-        immutableColumns.add(columnIndex);
-      }
-    }
+
     hasImplicitChanges =
         table.hasTriggers()
             || table.getMetadata().columns().stream()
@@ -120,30 +114,5 @@ final class Assignments {
       afterImages.add(after);
     }
     return afterImages;
-  }
-
-  /**
-   * Refuses the statement unless it certainly leaves the immutable columns of {@code before} as
-   * they are.
-   *
-   * @param proposed in an upsert, the row that the insert proposed
-   */
-  void checkImmutableColumns(Tuple before, Parameters parameters, @Nullable Tuple proposed)
-      throws SQLException {
-    for (int columnIndex : immutableColumns) {
-      Tuple after =
-          proposed != null
-                  && values.get(columnIndex) instanceof Operand.Proposed source
-                  && table.findColumn(source.name()) == columnIndex
-              ? proposed
-              : applyTo(before, parameters);
-      if (!before.hasSameValue(after, columnIndex)) {
-        String name = table + "." + table.getColumn(columnIndex).name();
-        throw SqlErrors.createRefusal(
-            table.getKey().contains(columnIndex)
-                ? "an update of the primary key column " + name
-                : "an update of " + name + ", which cascades to a foreign key");
-      }
-    }
   }
 }

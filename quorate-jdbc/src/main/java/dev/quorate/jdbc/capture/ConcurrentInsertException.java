@@ -3,16 +3,15 @@ package dev.quorate.jdbc.capture;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 
-/** An upsert met a row that its preceding read did not find. Repeating it reads that row. */
+/**
+ * A write has met, or may have changed, a row that the reads around it did not find. Another
+ * attempt usually succeeds, because the cause is a concurrent commit.
+ */
 public final class ConcurrentInsertException extends SQLTransientException {
   private static final long serialVersionUID = 1;
 
-  ConcurrentInsertException(SQLException duplicateKey) {
-    super(
-        "An upsert conflicts with a row that a lookup by its inserted values does not find: "
-            + duplicateKey.getMessage(),
-        duplicateKey.getSQLState(),
-        duplicateKey.getErrorCode(),
-        duplicateKey);
+  /** {@code failure} describes the case that no attempt succeeds. */
+  ConcurrentInsertException(SQLException failure) {
+    super(failure.getMessage(), failure.getSQLState(), failure);
   }
 }

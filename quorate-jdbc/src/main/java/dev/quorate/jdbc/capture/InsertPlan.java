@@ -1,12 +1,8 @@
 package dev.quorate.jdbc.capture;
 
-import dev.quorate.jdbc.capture.InsertRows.Source;
 import dev.quorate.jdbc.capture.WriteExecutor.Outcome;
-import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
-import dev.quorate.jdbc.dialect.Column;
-import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.BufferedRows;
@@ -15,6 +11,7 @@ import dev.quorate.jdbc.session.BufferedRows.ColumnDescription;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
+import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.ParsedStatement.InsertRow;
@@ -25,30 +22,39 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs an insert that changes no existing row. The inserted rows come from RETURNING. Without it,
- * rows whose keys are not all known are inserted one at a time, so that the database reports each.
+ * Runs an insert that changes no existing row, as one statement. The inserted rows come from
+ * RETURNING, or else from a query whose result must have as many rows as the insert has counted.
  */
 final class InsertPlan implements Plan.Write {
   private final Insert statement;
   private final Table table;
   private final Dialect dialect;
   private final InsertRows rows;
+  private final ConflictFinder conflicts;
+  private volatile @Nullable Map<String, String> defaults;
 
   InsertPlan(Insert statement, Table table, Dialect dialect) throws SQLException {
     this.statement = statement;
     this.table = table;
     this.dialect = dialect;
     rows = new InsertRows(statement, table, dialect);
-    if (statement.rows().isEmpty() && !dialect.supportsReturning(WriteKind.INSERT)) {
-      throw SqlErrors.createRefusal("INSERT ... SELECT on a database without RETURNING");
-    }
+    conflicts = new ConflictFinder(table, dialect);
   }
 
   InsertRows getRows() {
     return rows;
+  }
+
+  ConflictFinder getConflictFinder() {
+    return conflicts;
+  }
+
+  InsertRewriter createRewriter() {
+    return new InsertRewriter(statement, table, rows, dialect);
   }
 
   @Override
@@ -60,18 +66,16 @@ final class InsertPlan implements Plan.Write {
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     for (InsertRow row : statement.rows()) {
-      table
-          .getLockKeyFormat()
-          .addLocks(null, rows.computeImage(row, parameters), capture.getLocks());
+      Tuple image = rows.computeImage(row, parameters);
+      table.getLockKeyFormat().addLocks(null, image, capture.getLocks());
+      table.getMarkFormat().predictMarks(null, image, capture.getLocks());
     }
   }
 
   @Override
   public Plan.Write createReplayPlan(WriteResult result) throws SQLException {
     Insert repeated =
-        result.rows() == null
-            ? null
-            : RepeatedInsert.assignGeneratedKey(statement, table, dialect, result.rows());
+        result.rows() == null ? null : createRewriter().assignGeneratedKey(result.rows());
     return repeated == null ? this : new InsertPlan(repeated, table, dialect);
   }
 
@@ -83,60 +87,53 @@ final class InsertPlan implements Plan.Write {
       // A skipped row must not be one that is yet to be undone.
       predictLocks(capture, parameters, false);
     }
-    if (dialect.supportsReturning(WriteKind.INSERT)) {
-      SqlBuilder sql = rows.composeInsert(null, parameters);
-      Tuple image = capture.mayDeferWrite(table) ? computeOnlyImage(parameters) : null;
-      if (image != null) {
-        return recordInserts(
-            capture, new Outcome(capture.deferWrite(sql), List.of(image)), keyRequest);
-      }
-      return recordInserts(
-          capture, executeReturning(capture, sql, parameters, keyRequest), keyRequest);
+    SqlBuilder sql =
+        rows.composeHead(parameters).appendFragment(" ", statement.conflictClause(), parameters);
+    if (!dialect.supportsReturning(WriteKind.INSERT) || needsDriverKeys(keyRequest)) {
+      return executeAndFind(capture, sql, parameters, keyRequest);
     }
-    List<Tuple> keys = computeKeys(parameters);
-    if (keys.size() == statement.rows().size()
-        && statement.conflictAction() == ConflictAction.FAIL) {
-      long updateCount = capture.getSession().executeUpdate(rows.composeInsert(null, parameters));
-      capture.markWritten();
-      List<Tuple> images = checkFound(table.lockRows(capture.getSession(), keys), keys.size());
-      return recordInserts(
-          capture, new Outcome(new WriteResult(updateCount, null), images), keyRequest);
-    }
-    for (InsertRow row : statement.rows()) {
-      checkKeyIsTraceable(row, parameters);
-    }
-    List<WriteResult> results = new ArrayList<>();
-    for (InsertRow row : statement.rows()) {
-      Outcome outcome =
-          executeAndFind(capture, rows.composeInsert(row, parameters), row, parameters);
-      results.add(recordInserts(capture, outcome, keyRequest));
-    }
-    return WriteResult.combineResults(results);
+    Tuple image = capture.mayDeferWrite(table) ? computeOnlyImage(parameters) : null;
+    Outcome outcome =
+        image != null
+            ? new Outcome(capture.deferWrite(sql), List.of(image))
+            : executeReturning(capture, sql, parameters, keyRequest);
+    recordInserts(capture, outcome.images());
+    return addGeneratedKeys(outcome, keyRequest);
   }
 
-  /** Runs {@code sql}, which inserts {@code row} or nothing, and returns the inserted image. */
-  Outcome insertRow(
-      Capture capture, SqlBuilder sql, InsertRow row, Parameters parameters, KeyRequest keyRequest)
+  List<ProposedRow> listProposedRows(Session session, Parameters parameters) throws SQLException {
+    return statement.rows().isEmpty()
+        ? new SourceQuery(statement, table, rows, conflicts).readProposedRows(session, parameters)
+        : rows.listProposedRows(parameters);
+  }
+
+  /**
+   * Returns the statement with a known key in each row, or null if it lacks a value that has no
+   * default, so that the database will reject it.
+   */
+  InsertRewriter.@Nullable BoundInsert evaluateKeys(Session session, Parameters parameters)
       throws SQLException {
-    if (dialect.supportsReturning(WriteKind.INSERT)) {
-      return executeReturning(capture, sql, parameters, keyRequest);
+    if (statement.rows().isEmpty()) {
+      throw SqlErrors.createRefusal(
+          "INSERT ... SELECT with a default in the key of "
+              + table
+              + ", on a database without RETURNING");
     }
-    return executeAndFind(capture, sql, row, parameters);
-  }
-
-  /** Refuses {@code row} if nothing would reveal its key after the insert. */
-  void checkKeyIsTraceable(InsertRow row, Parameters parameters) throws SQLException {
-    ColumnList key = table.getKey();
-    for (int position = 0; position < key.size(); position++) {
-      Source source = rows.findSource(row, key.getIndex(position), parameters);
-      if (source != Source.CONSTANT && source != Source.AUTO_INCREMENT) {
-        throw SqlErrors.createRefusal(
-            String.format(
-                "an insert whose key column %s.%s is a default or a computed expression, on a"
-                    + " database without RETURNING",
-                table, key.getColumn(position).name()));
+    Map<String, String> currentDefaults = defaults;
+    if (currentDefaults == null) {
+      currentDefaults = dialect.readDefaults(session.getConnection(), table.getName());
+      defaults = currentDefaults;
+    }
+    for (InsertRow row : statement.rows()) {
+      for (int columnIndex : table.getKey().streamIndexes().toArray()) {
+        String sql = currentDefaults.get(table.getColumn(columnIndex).name());
+        if (row.values().size() != statement.rows().get(0).values().size()
+            || (sql == null && rows.getOperand(row, columnIndex) instanceof Operand.Default)) {
+          return null;
+        }
       }
     }
+    return createRewriter().evaluateKeys(session, parameters, currentDefaults);
   }
 
   Outcome executeReturning(
@@ -150,16 +147,16 @@ final class InsertPlan implements Plan.Write {
       return outcome;
     }
     // RETURNING omits the changes of AFTER triggers.
-    List<Tuple> images = table.lockRows(capture.getSession(), table.selectKeys(outcome.images()));
-    return new Outcome(outcome.result(), checkFound(images, outcome.images().size()));
+    List<Tuple> keys = table.selectKeys(outcome.images()).stream().distinct().toList();
+    List<Tuple> images = table.lockRows(capture.getSession(), keys);
+    checkRowCount(images.size(), keys.size());
+    return new Outcome(outcome.result(), images);
   }
 
-  WriteResult recordInserts(Capture capture, Outcome outcome, KeyRequest keyRequest)
-      throws SQLException {
-    for (Tuple image : outcome.images()) {
+  void recordInserts(Capture capture, List<Tuple> images) throws SQLException {
+    for (Tuple image : images) {
       capture.recordRow(table, null, image);
     }
-    return addGeneratedKeys(outcome, keyRequest);
   }
 
   /** Answers a request for generated keys from the images, unless RETURNING has. */
@@ -167,22 +164,45 @@ final class InsertPlan implements Plan.Write {
     if (!keyRequest.isRequested() || outcome.result().rows() != null) {
       return outcome.result();
     }
-    for (int columnIndex = 0; columnIndex < table.getColumnCount(); columnIndex++) {
-      Column column = table.getColumn(columnIndex);
-      if (column.hasTrait(Trait.AUTO_INCREMENT)) {
-        List<List<Cell>> keys = new ArrayList<>();
-        for (Tuple image : outcome.images()) {
-          Object value = image.getValue(columnIndex);
-          keys.add(List.of(new Cell(value, String.valueOf(value))));
-        }
-        ColumnDescription description =
-            new ColumnDescription(
-                dialect.getGeneratedKeyLabel(column), Types.BIGINT, "BIGINT", 20, 0);
-        return new WriteResult(
-            outcome.result().updateCount(), new BufferedRows(List.of(description), keys));
-      }
+    int columnIndex = InsertedRowFinder.findCounterColumn(table);
+    if (columnIndex < 0) {
+      return outcome.result();
     }
-    return outcome.result();
+    List<List<Cell>> keys = new ArrayList<>();
+    for (Tuple image : outcome.images()) {
+      Object value = image.getValue(columnIndex);
+      keys.add(List.of(new Cell(value, String.valueOf(value))));
+    }
+    String label = dialect.getGeneratedKeyLabel(table.getColumn(columnIndex));
+    ColumnDescription description = new ColumnDescription(label, Types.BIGINT, "BIGINT", 20, 0);
+    return new WriteResult(
+        outcome.result().updateCount(), new BufferedRows(List.of(description), keys));
+  }
+
+  /** Fails unless the queries after the write have found exactly the rows that it inserted. */
+  void checkRowCount(long foundCount, long expectedCount) throws SQLException {
+    if (foundCount > expectedCount) {
+      throw new ConcurrentInsertException(
+          SqlErrors.createSerializationFailure(
+              "other rows were inserted into " + table + " among its own", null));
+    } else if (foundCount < expectedCount) {
+      throw createMissingRowFailure();
+    }
+  }
+
+  /** Another attempt helps if the date, or the result of the statement's query, has changed. */
+  SQLException createMissingRowFailure() {
+    return new ConcurrentInsertException(
+        SqlErrors.createRefusal(
+            "an insert into " + table + " whose key the database or a trigger changes"));
+  }
+
+  /** Which keys of several rows a driver returns depends on its settings. */
+  private boolean needsDriverKeys(KeyRequest keyRequest) {
+    return keyRequest.isRequested()
+        && statement.rows().size() > 1
+        && statement.returningList().isEmpty()
+        && !dialect.supportsReturning(WriteKind.UPSERT);
   }
 
   /** Returns the one row that the statement inserts, or null if only the database knows it. */
@@ -197,58 +217,38 @@ final class InsertPlan implements Plan.Write {
     return Arrays.asList(image.copyValues()).contains(Parameters.UNKNOWN_VALUE) ? null : image;
   }
 
-  /** Returns the keys that the parameters determine. */
-  private List<Tuple> computeKeys(Parameters parameters) throws SQLException {
-    List<Tuple> keys = new ArrayList<>();
-    for (InsertRow row : statement.rows()) {
-      Tuple image = rows.computeImage(row, parameters);
-      if (!table.hasTriggers() && table.getLockKeyFormat().createRowKey(image) != null) {
-        keys.add(table.getKey().selectValues(image));
-      }
-    }
-    return keys;
-  }
-
-  private Outcome executeAndFind(
-      Capture capture, SqlBuilder sql, InsertRow row, Parameters parameters) throws SQLException {
+  private WriteResult executeAndFind(
+      Capture capture, SqlBuilder sql, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
     Session session = capture.getSession();
-    WriteResult inserted =
-        session.executeWithGeneratedKeys(
-            sql,
-            (insert, updateCount) -> {
-              capture.markWritten();
-              return new WriteResult(updateCount, BufferedRows.readAll(insert.getGeneratedKeys()));
-            });
-    WriteResult result = new WriteResult(inserted.updateCount(), null);
-    if (inserted.updateCount() == 0) {
-      return new Outcome(result, List.of());
+    Tuple image = computeOnlyImage(parameters);
+    InsertedRowFinder finder =
+        new InsertedRowFinder(statement, table, conflicts, listProposedRows(session, parameters));
+    InsertRewriter.BoundInsert evaluated =
+        finder.canFindAllRows() ? null : evaluateKeys(session, parameters);
+    if (evaluated != null) {
+      return new InsertPlan(evaluated.statement(), table, dialect)
+          .execute(capture, evaluated.parameters(), keyRequest);
     }
-    ColumnList key = table.getKey();
-    SqlBuilder query = new SqlBuilder(table.getImageQueryPrefix());
-    for (int position = 0; position < key.size(); position++) {
-      query.appendText(position == 0 ? "" : " AND ");
-      if (rows.findSource(row, key.getIndex(position), parameters) == Source.CONSTANT) {
-        rows.appendComparison(query, row, key, position, parameters);
-      } else {
-        BufferedRows generated = inserted.rows();
-        Object value =
-            generated == null || generated.rows().isEmpty()
-                ? null
-                : generated.rows().get(0).get(0).value();
-        query.appendText(key.getColumnSql(position) + " = ?");
-        query.addBinding((select, index) -> select.setObject(index, value));
-      }
+    boolean insertsAllOrNone =
+        statement.rows().size() == 1
+            || (!statement.rows().isEmpty() && statement.conflictAction() == ConflictAction.FAIL);
+    List<Tuple> existing = insertsAllOrNone ? List.of() : finder.findKnownRows(session);
+    finder.excludeLaterInserts(session);
+    sql.appendFragment(
+        " RETURNING ", statement.returningList(), parameters); // For the server's error.
+    WriteResult result = WriteExecutor.executeWithGeneratedKeys(capture, sql, table);
+    List<Tuple> images = new ArrayList<>();
+    if (image != null) {
+      images.add(image);
+    } else if (result.updateCount() > 0) {
+      images.addAll(RowSets.subtractRows(table, finder.findKnownRows(session), existing));
+      List<Tuple> generated =
+          finder.findGeneratedRows(session, result.rows(), result.updateCount());
+      images.addAll(RowSets.subtractRows(table, generated, images));
     }
-    query.appendText(dialect.getLockingClause(null));
-    return new Outcome(
-        result, checkFound(session.executeQuery(query, table.getImageFormat()::readImages), 1));
-  }
-
-  private List<Tuple> checkFound(List<Tuple> images, int expectedCount) throws SQLException {
-    if (images.size() != expectedCount) {
-      throw SqlErrors.createRefusal(
-          "an insert into " + table + " whose key the database or a trigger changes");
-    }
-    return images;
+    checkRowCount(images.size(), result.updateCount());
+    recordInserts(capture, images);
+    return result.selectKeys(keyRequest);
   }
 }

@@ -13,6 +13,7 @@ import dev.quorate.jdbc.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.SqlFragment;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,14 @@ final class ModificationPlan implements Plan.Write {
   private final RowSelector selector;
   private final Table table;
   private final Assignments assignments;
+  private final boolean assignsKey;
 
   ModificationPlan(Modification statement, RowSelector selector, Assignments assignments) {
     this.statement = statement;
     this.selector = selector;
     this.table = selector.getTable();
     this.assignments = assignments;
+    assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
   }
 
   @Override
@@ -71,8 +74,8 @@ final class ModificationPlan implements Plan.Write {
     SqlFragment returningList =
         WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
     return statement.kind() == WriteKind.DELETE
-        ? executeDelete(capture, sql, images, returningList, parameters)
-        : executeUpdate(capture, sql, images, returningList, parameters);
+        ? executeDelete(capture, sql, images, returningList, parameters, keyRequest)
+        : executeUpdate(capture, sql, images, returningList, parameters, keyRequest);
   }
 
   private void predictRowLocks(Capture capture, Tuple before, Parameters parameters)
@@ -139,18 +142,22 @@ final class ModificationPlan implements Plan.Write {
       SqlBuilder sql,
       List<Tuple> images,
       SqlFragment returningList,
-      Parameters parameters)
+      Parameters parameters,
+      KeyRequest keyRequest)
       throws SQLException {
-    for (Tuple before : images) {
-      assignments.checkImmutableColumns(before, parameters, null);
-    }
     List<Tuple> computed = assignments.computeAfterImages(images, parameters);
+    if (computed != null
+        && assignsKey
+        && !table.selectKeys(computed).equals(table.selectKeys(images))) {
+      computed = null;
+    }
     if (computed != null
         && images.size() == 1
         && !computed.equals(images)
         && returningList.isEmpty()
+        && !keyRequest.isRequested()
         && capture.mayDeferWrite(table)) {
-      capture.recordRow(table, images.get(0), computed.get(0));
+      recordUpdate(capture, images.get(0), computed.get(0));
       return capture.deferWrite(sql);
     }
     // RETURNING omits the changes of AFTER triggers, and in a join its star covers other tables.
@@ -160,30 +167,64 @@ final class ModificationPlan implements Plan.Write {
             && !table.hasTriggers()
             && !statement.selection().isJoin();
     Outcome outcome =
-        WriteExecutor.executeWrite(capture, sql, table, returnsImages, returningList, parameters);
+        executeWrite(capture, sql, returnsImages, returningList, parameters, keyRequest);
     long updateCount = outcome.result().updateCount();
     if (computed != null && (updateCount == 0 || updateCount == images.size())) {
       for (int index = 0; index < images.size(); index++) {
         Tuple before = images.get(index);
-        capture.recordRow(table, before, updateCount == 0 ? before : computed.get(index));
+        recordUpdate(capture, before, updateCount == 0 ? before : computed.get(index));
       }
       return outcome.result();
     }
+    List<Tuple> appeared = RowSets.subtractRows(table, outcome.images(), images);
+    boolean hasAllChanges = returnsImages && appeared.isEmpty();
     Map<Tuple, Tuple> afterImages =
         table.indexImages(
-            returnsImages
+            hasAllChanges
                 ? outcome.images()
                 : table.lockRows(capture.getSession(), table.selectKeys(images)));
-    int unmatchedCount = returnsImages ? afterImages.size() : images.size();
+    List<Tuple> vanished = new ArrayList<>(0);
     for (Tuple before : images) {
       Tuple after = afterImages.get(table.getKey().selectValues(before));
-      unmatchedCount -= after == null ? 0 : 1;
-      capture.recordRow(table, before, after == null ? before : after);
+      if (after != null || hasAllChanges) {
+        recordUpdate(capture, before, after == null ? before : after);
+      } else {
+        vanished.add(before);
+      }
     }
-    if (unmatchedCount != 0) {
-      throw SqlErrors.createRefusal("an UPDATE of " + table + " that changes a key indirectly");
+    if (!vanished.isEmpty() || !appeared.isEmpty()) {
+      KeyUpdate keyUpdate = new KeyUpdate(table, assignments);
+      if (!returnsImages) {
+        appeared =
+            RowSets.subtractRows(
+                table, keyUpdate.readNewKeys(capture.getSession(), images, parameters), images);
+      }
+      keyUpdate.recordChanges(capture, vanished, appeared);
     }
     return outcome.result();
+  }
+
+  private void recordUpdate(Capture capture, Tuple before, Tuple after) throws SQLException {
+    RowSets.checkCascadingColumns(table, before, after);
+    capture.recordRow(table, before, after);
+  }
+
+  /** MariaDB and MySQL report the argument of {@code LAST_INSERT_ID} as a generated key. */
+  private Outcome executeWrite(
+      Capture capture,
+      SqlBuilder sql,
+      boolean returnsImages,
+      SqlFragment returningList,
+      Parameters parameters,
+      KeyRequest keyRequest)
+      throws SQLException {
+    boolean needsDriverKeys =
+        keyRequest.isRequested()
+            && returningList.isEmpty()
+            && !capture.getSession().getDialect().supportsReturning(WriteKind.UPDATE);
+    return needsDriverKeys
+        ? new Outcome(WriteExecutor.executeWithGeneratedKeys(capture, sql, table), List.of())
+        : WriteExecutor.executeWrite(capture, sql, table, returnsImages, returningList, parameters);
   }
 
   private WriteResult executeDelete(
@@ -191,11 +232,12 @@ final class ModificationPlan implements Plan.Write {
       SqlBuilder sql,
       List<Tuple> images,
       SqlFragment returningList,
-      Parameters parameters)
+      Parameters parameters,
+      KeyRequest keyRequest)
       throws SQLException {
     Deletion deletion = Deletion.prepareDeletion(capture, table, images);
     WriteResult result =
-        WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters).result();
+        executeWrite(capture, sql, false, returningList, parameters, keyRequest).result();
     if (result.updateCount() != images.size() || deletion.hasCascades() || table.hasTriggers()) {
       deletion.recordChanges();
     } else {

@@ -23,6 +23,7 @@ import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.sql.StatementCaches;
 import dev.quorate.jdbc.sql.StatementParser;
+import dev.quorate.jdbc.sql.Subqueries;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
@@ -177,7 +178,11 @@ public final class Planner {
       Modification modification = (Modification) statement;
       return ReservationPlan.createPlan(
           modification,
-          new RowSelector(table, target, modification.selection(), SqlFragment.EMPTY));
+          new RowSelector(
+              table,
+              target,
+              Subqueries.addLocks(modification.selection(), dialect),
+              SqlFragment.EMPTY));
     }
 
     private Plan planLockingRead(LockingRead read) throws SQLException {

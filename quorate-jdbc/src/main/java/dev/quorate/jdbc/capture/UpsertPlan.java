@@ -1,65 +1,55 @@
 package dev.quorate.jdbc.capture;
 
-import dev.quorate.jdbc.capture.InsertRows.Source;
 import dev.quorate.jdbc.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
-import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
+import dev.quorate.jdbc.sql.ConflictGuard;
+import dev.quorate.jdbc.sql.Operand;
 import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.ParsedStatement.InsertRow;
 import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.sql.SqlFragment;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs an upsert or a REPLACE, one row at a time. It looks up and locks the rows that conflict on
- * any unique key. If there are none it sends a plain insert, which fails rather than overwrite a
- * row that was inserted meanwhile and has no before image.
+ * Runs an upsert or a REPLACE. It locks and reads the rows that conflict on any unique key, and
+ * then sends the statement once. A guard in the conflict clause fails rather than update a row that
+ * was inserted meanwhile and has no before image.
  */
 final class UpsertPlan implements Plan.Write {
-  private static final String SAVEPOINT = "SAVEPOINT quorate_upsert";
-
-  /**
-   * The rows that a proposed row may conflict with; {@code isExact} if it does with all of them.
-   */
-  private record Conflicts(List<Tuple> images, boolean isExact) {}
-
   private final Insert statement;
   private final Table table;
   private final Dialect dialect;
   private final InsertPlan insertPlan;
-  private final InsertRows rows;
-  private final Assignments assignments;
-  private final List<ColumnList> uniqueKeys = new ArrayList<>();
-
-  /** Whether RETURNING reveals the one existing row that the statement changes. */
-  private final boolean isVerifiable;
+  private final ConflictFinder conflicts;
+  private final List<SqlFragment> clauseParts;
+  private final boolean isReplace;
+  private final boolean returnsImages;
 
   UpsertPlan(Insert statement, Table table, Dialect dialect) throws SQLException {
-    if (statement.rows().isEmpty()) {
-      throw SqlErrors.createRefusal("an upsert whose rows come from a query");
-    }
     this.statement = statement;
     this.table = table;
     this.dialect = dialect;
     insertPlan = new InsertPlan(statement, table, dialect);
-    rows = insertPlan.getRows();
-    assignments = new Assignments(table, statement.conflictAssignments(), false);
-    uniqueKeys.add(table.getKey());
-    table.getMetadata().uniqueKeys().forEach(key -> uniqueKeys.add(table.createColumnList(key)));
-    isVerifiable =
-        statement.conflictAction() == ConflictAction.UPDATE
-            && dialect.supportsReturning(WriteKind.UPSERT);
+    conflicts = insertPlan.getConflictFinder();
+    clauseParts = ConflictGuard.splitClause(statement, dialect.getSyntax());
+    returnsImages =
+        dialect.supportsReturning(WriteKind.UPSERT) || !statement.returningList().isEmpty();
+    isReplace = statement.conflictAction() == ConflictAction.REPLACE;
   }
 
   @Override
@@ -71,13 +61,16 @@ final class UpsertPlan implements Plan.Write {
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     insertPlan.predictLocks(capture, parameters, mayRead);
+    boolean areKeysKnown = true;
     for (InsertRow row : statement.rows()) {
-      Tuple proposed = rows.computeImage(row, parameters);
-      if (mayRead && table.getLockKeyFormat().createRowKey(proposed) == null) {
-        for (Tuple image :
-            findConflicts(capture.beginWritePreview(table), row, parameters, "").images) {
-          table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
-        }
+      Tuple proposed = insertPlan.getRows().computeImage(row, parameters);
+      areKeysKnown &= table.getLockKeyFormat().createRowKey(proposed) != null;
+    }
+    if (mayRead && !areKeysKnown) {
+      Session session = capture.beginWritePreview(table);
+      for (Tuple image :
+          conflicts.findConflicts(session, insertPlan.listProposedRows(session, parameters), "")) {
+        table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
       }
     }
   }
@@ -85,157 +78,233 @@ final class UpsertPlan implements Plan.Write {
   @Override
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
+    Session session = capture.getSession();
+    capture.beginStatement();
+    List<ProposedRow> rows = insertPlan.listProposedRows(session, parameters);
+
+    InsertedRowFinder finder = new InsertedRowFinder(statement, table, conflicts, rows);
+    InsertRewriter.BoundInsert evaluated =
+        returnsImages || finder.canFindAllRows()
+            ? null
+            : insertPlan.evaluateKeys(session, parameters);
+    if (evaluated != null) {
+      return new UpsertPlan(evaluated.statement(), table, dialect)
+          .execute(capture, evaluated.parameters(), keyRequest);
+    }
+    List<Tuple> before = conflicts.findConflicts(session, rows, dialect.getLockingClause(null));
+    if (capture.getPendingCredits().applyCredits(table, before)) {
+      return execute(capture, parameters, keyRequest);
+    }
+    Deletion deletion = null;
+    if (isReplace) {
+      // REPLACE has no clause for a guard.
+      ColumnList key = findUnknownKey(rows);
+      if (key != null) {
+        throw SqlErrors.createRefusal(
+            "a REPLACE into %s whose unique key %s is not given as literals or parameters"
+                .formatted(table, key.getNames()));
+      }
+      if ((rows.size() > 1 || before.isEmpty()) && !locksMissingRows(session)) {
+        return executeRowByRow(capture, parameters, keyRequest);
+      }
+      deletion = Deletion.prepareDeletion(capture, table, before);
+    }
+    Outcome outcome;
+    try {
+      outcome =
+          executeWrite(capture, composeGuardedSql(before, parameters), parameters, keyRequest);
+    } catch (SQLException failure) {
+      if (!dialect.getAssertion().isFailure(failure)) {
+        throw failure;
+      } else if (rows.size() == 1 || !dialect.canUpsertRowTwice()) {
+        throw createUnknownConflictFailure(failure);
+      }
+      // The guard also fails for a row that this statement has inserted.
+      if (!locksMissingRows(session) || findUnknownKey(rows) != null || usesCurrentDate()) {
+        return executeRowByRow(capture, parameters, keyRequest);
+      }
+      SqlBuilder sql =
+          insertPlan
+              .getRows()
+              .composeHead(parameters)
+              .appendFragment(" ", statement.conflictClause(), parameters);
+      outcome = executeWrite(capture, sql, parameters, keyRequest);
+    }
+    List<Tuple> inserted;
+    if (deletion != null) {
+      deletion.recordChanges();
+    }
+    if (returnsImages) {
+      // SQLite returns a row once for each change.
+      Map<Tuple, Tuple> after = new LinkedHashMap<>();
+      outcome.images().forEach(image -> after.put(table.getKey().selectValues(image), image));
+      inserted = RowSets.subtractRows(table, List.copyOf(after.values()), before);
+      if (!isReplace) {
+        // A new key is that of an inserted row only if no old one has vanished.
+        boolean mayHaveChangedKey =
+            !inserted.isEmpty() && after.size() - inserted.size() < before.size();
+        before.forEach(image -> after.putIfAbsent(table.getKey().selectValues(image), image));
+        recordUpdates(capture, before, mayHaveChangedKey ? readAgain(session, before) : after);
+      }
+    } else {
+      long changedCount =
+          isReplace ? 0 : recordUpdates(capture, before, readAgain(session, before));
+      long unexplainedCount = outcome.result().updateCount() - 2 * changedCount;
+      inserted =
+          unexplainedCount == 0
+              ? List.of()
+              : findInsertedRows(session, finder, before, outcome.result());
+      if (unexplainedCount != inserted.size()) {
+        checkCompleteness(session, finder, parameters, before, inserted);
+      }
+    }
+    insertPlan.recordInserts(capture, inserted);
+    return returnsImages
+        ? insertPlan.addGeneratedKeys(outcome, keyRequest)
+        : outcome.result().selectKeys(keyRequest);
+  }
+
+  private SqlBuilder composeGuardedSql(List<Tuple> before, Parameters parameters)
+      throws SQLException {
+    SqlBuilder sql =
+        insertPlan
+            .getRows()
+            .composeHead(parameters)
+            .appendFragment(" ", clauseParts.get(0), parameters);
+    for (SqlFragment part : clauseParts.subList(1, clauseParts.size())) {
+      sql.appendSql(
+              WriteExecutor.composeGuard(dialect, table, statement.table().labelSql(), before))
+          .appendFragment("", part, parameters);
+    }
+    return sql;
+  }
+
+  private Outcome executeWrite(
+      Capture capture, SqlBuilder sql, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    return returnsImages
+        ? insertPlan.executeReturning(capture, sql, parameters, keyRequest)
+        : new Outcome(WriteExecutor.executeWithGeneratedKeys(capture, sql, table), List.of());
+  }
+
+  private boolean usesCurrentDate() {
+    return statement.rows().stream()
+        .anyMatch(row -> row.values().contains(new Operand.CurrentDate()));
+  }
+
+  private Map<Tuple, Tuple> readAgain(Session session, List<Tuple> images) throws SQLException {
+    return table.indexImages(table.lockRows(session, table.selectKeys(images)));
+  }
+
+  /** Returns the number of rows that have changed. */
+  private long recordUpdates(Capture capture, List<Tuple> images, Map<Tuple, Tuple> afterImages)
+      throws SQLException {
+    long changedCount = 0;
+    for (Tuple before : images) {
+      Tuple after = afterImages.get(table.getKey().selectValues(before));
+      if (after == null) {
+        throw SqlErrors.createRefusal("an upsert that changes the primary key of " + table);
+      }
+      RowSets.checkCascadingColumns(table, before, after);
+      capture.recordRow(table, before, after);
+      changedCount += before.equals(after) ? 0 : 1;
+    }
+    return changedCount;
+  }
+
+  private List<Tuple> findInsertedRows(
+      Session session, InsertedRowFinder finder, List<Tuple> before, WriteResult result)
+      throws SQLException {
+    List<Tuple> inserted =
+        new ArrayList<>(RowSets.subtractRows(table, finder.findKnownRows(session), before));
+    int insertCount = inserted.size() + finder.getGeneratedRowCount();
+    List<Tuple> generated = finder.findGeneratedRows(session, result.rows(), insertCount);
+    inserted.addAll(
+        RowSets.subtractRows(table, RowSets.subtractRows(table, generated, before), inserted));
+    if (!finder.hasConsecutiveKeys()) {
+      insertPlan.checkRowCount(inserted.size(), insertCount);
+    }
+    return inserted;
+  }
+
+  /**
+   * The update count includes a row that the statement left unchanged or changed twice, so it does
+   * not prove that all inserted rows were found.
+   */
+  private void checkCompleteness(
+      Session session,
+      InsertedRowFinder finder,
+      Parameters parameters,
+      List<Tuple> before,
+      List<Tuple> inserted)
+      throws SQLException {
+    boolean isComplete = conflicts.areAllPresent(session, finder.getKnownRows());
+    if (statement.rows().isEmpty() && !locksMissingRows(session)) {
+      List<Tuple> current =
+          conflicts.findConflicts(
+              session,
+              insertPlan.listProposedRows(session, parameters),
+              dialect.getLockingClause(null));
+      isComplete &=
+          RowSets.subtractRows(table, RowSets.subtractRows(table, current, before), inserted)
+              .isEmpty();
+    }
+    if (!isComplete) {
+      throw insertPlan.createMissingRowFailure();
+    }
+  }
+
+  private @Nullable ColumnList findUnknownKey(List<ProposedRow> rows) throws SQLException {
+    for (ProposedRow row : rows) {
+      ColumnList key = conflicts.findUnknownKey(row);
+      if (key != null) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a locking read keeps others from inserting rows that it would have found. */
+  private boolean locksMissingRows(Session session) throws SQLException {
+    return dialect.getSingleWriter().isPresent()
+        || session.getConnection().getTransactionIsolation()
+            > Connection.TRANSACTION_READ_COMMITTED;
+  }
+
+  /**
+   * Sends a REPLACE of one row without a conflict as a plain insert, which fails if one has
+   * appeared since.
+   */
+  private WriteResult executeRowByRow(Capture capture, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    if (statement.rows().isEmpty()) {
+      throw SqlErrors.createRefusal(
+          (isReplace ? "REPLACE ... SELECT" : "an upsert from a query that repeats a key")
+              + " under READ COMMITTED, or with a default in a unique key");
+    }
     List<WriteResult> results = new ArrayList<>();
     for (InsertRow row : statement.rows()) {
-      if (!dialect.supportsReturning(WriteKind.INSERT)) {
-        insertPlan.checkKeyIsTraceable(row, parameters);
+      boolean isPlain = statement.rows().size() == 1;
+      Insert part = insertPlan.createRewriter().selectRow(row, isPlain);
+      Plan.Write plan =
+          isPlain ? new InsertPlan(part, table, dialect) : new UpsertPlan(part, table, dialect);
+      try {
+        results.add(plan.execute(capture, parameters, keyRequest));
+      } catch (SQLException failure) {
+        throw isPlain && dialect.classifyFailure(failure) == FailureKind.DUPLICATE_KEY
+            ? createUnknownConflictFailure(failure)
+            : failure;
       }
-      results.add(executeRow(capture, row, parameters, keyRequest));
     }
     return WriteResult.combineResults(results);
   }
 
-  private WriteResult executeRow(
-      Capture capture, InsertRow row, Parameters parameters, KeyRequest keyRequest)
-      throws SQLException {
-    capture.beginStatement();
-    Conflicts conflicts =
-        findConflicts(capture.getSession(), row, parameters, dialect.getLockingClause(null));
-    if (conflicts.images.isEmpty()) {
-      return insertRow(capture, row, parameters, keyRequest);
-    } else if (capture.getPendingCredits().applyCredits(table, conflicts.images)) {
-      return executeRow(capture, row, parameters, keyRequest);
-    }
-    return statement.conflictAction() == ConflictAction.REPLACE
-        ? replaceRows(capture, row, conflicts.images, parameters, keyRequest)
-        : updateRow(capture, row, conflicts, parameters, keyRequest);
-  }
-
-  private WriteResult insertRow(
-      Capture capture, InsertRow row, Parameters parameters, KeyRequest keyRequest)
-      throws SQLException {
-    try {
-      SqlBuilder sql = rows.composePlainInsert(row, parameters);
-      Outcome outcome = insertPlan.insertRow(capture, sql, row, parameters, keyRequest);
-      return insertPlan.recordInserts(capture, outcome, keyRequest);
-    } catch (SQLException failure) {
-      throw dialect.classifyFailure(failure) == FailureKind.DUPLICATE_KEY
-          ? new ConcurrentInsertException(failure)
-          : failure;
-    }
-  }
-
-  private WriteResult replaceRows(
-      Capture capture,
-      InsertRow row,
-      List<Tuple> images,
-      Parameters parameters,
-      KeyRequest keyRequest)
-      throws SQLException {
-    Deletion deletion = Deletion.prepareDeletion(capture, table, images);
-    Outcome outcome =
-        insertPlan.insertRow(
-            capture, rows.composeInsert(row, parameters), row, parameters, keyRequest);
-    Map<Tuple, Tuple> replaced = table.indexImages(images);
-    deletion.recordChanges();
-    for (Tuple image : outcome.images()) {
-      if (!replaced.containsKey(table.getKey().selectValues(image))) {
-        capture.recordRow(table, null, image);
-      }
-    }
-    WriteResult result = insertPlan.addGeneratedKeys(outcome, keyRequest);
-    // RETURNING yields only the inserted row.
-    return dialect.countsReplacedRows() && dialect.supportsReturning(WriteKind.INSERT)
-        ? new WriteResult(result.updateCount() + images.size(), result.rows())
-        : result;
-  }
-
-  private WriteResult updateRow(
-      Capture capture,
-      InsertRow row,
-      Conflicts conflicts,
-      Parameters parameters,
-      KeyRequest keyRequest)
-      throws SQLException {
-    Session session = capture.getSession();
-    Tuple proposed = rows.computeImage(row, parameters);
-    for (Tuple before : conflicts.images) {
-      assignments.checkImmutableColumns(before, parameters, proposed);
-    }
-    if (!conflicts.isExact) {
-      session.executeUpdate(new SqlBuilder(SAVEPOINT));
-    }
-    SqlBuilder sql = rows.composeInsert(row, parameters);
-    Outcome outcome =
-        isVerifiable
-            ? insertPlan.executeReturning(capture, sql, parameters, keyRequest)
-            : WriteExecutor.executeWrite(
-                capture, sql, table, false, statement.returningList(), parameters);
-    List<Tuple> afterImages =
-        isVerifiable
-            ? outcome.images()
-            : table.lockRows(session, table.selectKeys(conflicts.images));
-    boolean hasBeforeImages =
-        table.indexImages(conflicts.images).keySet().containsAll(table.selectKeys(afterImages))
-            && (isVerifiable || afterImages.size() == conflicts.images.size());
-    // If no locked row changed, the statement may have written another: the lookup may have
-    // compared
-    // loosely, or the date may have changed since.
-    if (!isVerifiable && conflicts.images.containsAll(afterImages)) {
-      String lockingClause = dialect.getLockingClause(null);
-      hasBeforeImages &=
-          conflicts.images.containsAll(
-              findConflicts(session, row, parameters, lockingClause).images);
-    }
-    if (!conflicts.isExact && !hasBeforeImages) {
-      session.executeUpdate(new SqlBuilder("ROLLBACK TO " + SAVEPOINT));
-    }
-    if (!conflicts.isExact) {
-      session.executeUpdate(new SqlBuilder("RELEASE " + SAVEPOINT));
-    }
-    if (!hasBeforeImages && conflicts.isExact) {
-      throw SqlErrors.createRefusal("an upsert into " + table + " that changes a key indirectly");
-    } else if (!hasBeforeImages) {
-      return insertRow(capture, row, parameters, keyRequest);
-    }
-    Map<Tuple, Tuple> afterByKey = table.indexImages(afterImages);
-    for (Tuple before : conflicts.images) {
-      capture.recordRow(
-          table, before, afterByKey.getOrDefault(table.getKey().selectValues(before), before));
-    }
-    return insertPlan.addGeneratedKeys(new Outcome(outcome.result(), afterImages), keyRequest);
-  }
-
-  private Conflicts findConflicts(
-      Session session, InsertRow row, Parameters parameters, String lockingClause)
-      throws SQLException {
-    SqlBuilder query = new SqlBuilder(table.getImageQueryPrefix()).appendText("1 = 0");
-    boolean isExact = true;
-    for (ColumnList key : uniqueKeys) {
-      List<Source> sources = new ArrayList<>();
-      for (int position = 0; position < key.size(); position++) {
-        Source source = rows.findSource(row, key.getIndex(position), parameters);
-        boolean isNullEqual = key.getColumn(position).hasTrait(Trait.NULLS_NOT_DISTINCT);
-        sources.add(source == Source.NULL && isNullEqual ? Source.UNKNOWN : source);
-      }
-      if (sources.contains(Source.NULL) || sources.contains(Source.AUTO_INCREMENT)) {
-        continue;
-      } else if (sources.contains(Source.UNKNOWN) && !isVerifiable) {
-        throw SqlErrors.createRefusal(
-            String.format(
-                "an upsert into %s whose unique key %s is not given as literals or parameters",
-                table, key.getNames()));
-      }
-      isExact &= !sources.contains(Source.UNKNOWN);
-      String separator = " OR ";
-      for (int position = 0; position < key.size(); position++) {
-        if (sources.get(position) == Source.CONSTANT) {
-          rows.appendComparison(query.appendText(separator), row, key, position, parameters);
-          separator = " AND ";
-        }
-      }
-    }
-    query.appendText(lockingClause);
-    return new Conflicts(session.executeSelect(query, table.getImageFormat()::readImages), isExact);
+  private SQLException createUnknownConflictFailure(SQLException cause) {
+    return new ConcurrentInsertException(
+        SqlErrors.createSerializationFailure(
+            "an upsert conflicts with a row of "
+                + table
+                + " that a lookup by its inserted values does not find",
+            cause));
   }
 }

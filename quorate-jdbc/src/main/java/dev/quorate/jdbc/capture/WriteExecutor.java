@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.capture;
 
+import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.ImageFormat;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
@@ -86,6 +87,35 @@ final class WriteExecutor {
       capture.markWritten();
     }
     return outcome;
+  }
+
+  /** Executes {@code sql} without RETURNING, and returns the driver's own generated keys. */
+  static WriteResult executeWithGeneratedKeys(Capture capture, SqlBuilder sql, Table table)
+      throws SQLException {
+    return capture
+        .getSession()
+        .executeWithGeneratedKeys(
+            sql,
+            (write, updateCount) -> {
+              if (updateCount > 0 || table.hasTriggers()) {
+                capture.markWritten();
+              }
+              return new WriteResult(updateCount, BufferedRows.readAll(write.getGeneratedKeys()));
+            });
+  }
+
+  /** Returns a condition that fails unless the row of {@code labelSql} is one of {@code images}. */
+  static SqlBuilder composeGuard(
+      Dialect dialect, Table table, String labelSql, List<Tuple> images) {
+    ColumnList key = table.getKey();
+    // The server would evaluate a constant before it meets any row.
+    String condition =
+        images.isEmpty()
+            ? "%1$s.%2$s <> %1$s.%2$s".formatted(labelSql, key.getColumnSql(0))
+            : key.formatPredicate(dialect, labelSql + ".", key, images.size());
+    SqlBuilder guard = new SqlBuilder(dialect.getAssertion().template().formatSql(condition));
+    images.forEach(image -> key.bindValues(guard, key.selectValues(image)));
+    return guard;
   }
 
   private static Outcome readOutcome(

@@ -23,6 +23,11 @@ public record WriteResult(long updateCount, @Nullable BufferedRows rows) {
         rows.isEmpty() ? null : BufferedRows.concatenate(rows));
   }
 
+  /** Omits the generated keys unless the application has requested them. */
+  WriteResult selectKeys(KeyRequest keyRequest) {
+    return keyRequest.isRequested() ? this : new WriteResult(updateCount, null);
+  }
+
   public boolean hasSameValues(WriteResult other) {
     return updateCount == other.updateCount
         && (rows == null

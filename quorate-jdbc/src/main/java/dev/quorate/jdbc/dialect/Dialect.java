@@ -7,6 +7,7 @@ import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -88,9 +89,25 @@ public interface Dialect {
   /** Returns whether {@code kind} accepts RETURNING and returns one row per counted row. */
   boolean supportsReturning(WriteKind kind);
 
-  /** Returns whether the update count of REPLACE includes the rows that it deleted. */
-  default boolean countsReplacedRows() {
+  /** Returns whether a write locks the rows that its subqueries read, although a query does not. */
+  default boolean locksSubqueriesOfWrites() {
     return false;
+  }
+
+  /**
+   * Returns a condition that lets an index find the rows for which the indexed {@code expression}
+   * of one column is the same as for a value; null if a comparison of the expressions does.
+   */
+  default @Nullable SqlTemplate findIndexFilter(String expression) {
+    return null;
+  }
+
+  /**
+   * Returns the SQL of each column's default by name; needed only without RETURNING for upserts.
+   */
+  default Map<String, String> readDefaults(Connection connection, TableName table)
+      throws SQLException {
+    return Map.of();
   }
 
   /**
@@ -129,6 +146,13 @@ public interface Dialect {
   }
 
   int getMaxParameterCount();
+
+  Assertion getAssertion();
+
+  /** Returns whether an upsert may update a row that it has inserted, and fails atomically. */
+  default boolean canUpsertRowTwice() {
+    return true;
+  }
 
   /** Returns the size of the largest undo payload that one statement can insert. */
   long getMaxUndoPayloadBytes();

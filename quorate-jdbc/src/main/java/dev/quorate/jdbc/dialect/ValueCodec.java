@@ -4,6 +4,7 @@ import dev.quorate.protocol.LockKey;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,16 @@ public interface ValueCodec {
   /** Returns the expression, with one parameter, that turns an image value into a column value. */
   default String getPlaceholder() {
     return "?";
+  }
+
+  /** Like {@link #getPlaceholder}, for a write that must restore exactly {@code value}. */
+  default String formatPlaceholder(@Nullable Object value) {
+    return getPlaceholder();
+  }
+
+  /** Returns whether a column whose image value is {@code current} is as an undo record has it. */
+  default boolean matchesRecordedValue(@Nullable Object current, @Nullable Object recorded) {
+    return Objects.deepEquals(current, recorded);
   }
 
   /**

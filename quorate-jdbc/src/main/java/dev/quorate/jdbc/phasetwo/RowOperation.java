@@ -47,7 +47,7 @@ sealed interface RowOperation {
           (columnIndex, value) -> {
             ValueCodec codec = table.getColumn(columnIndex).codec();
             columns.add(table.getImageFormat().getColumnSql(columnIndex));
-            placeholders.add(codec.getPlaceholder());
+            placeholders.add(codec.formatPlaceholder(value));
             sql.addImageValue(codec, value);
           });
       return sql.appendText(columns + dialect.getIdentityOverrideClause() + placeholders);
@@ -76,7 +76,7 @@ sealed interface RowOperation {
               assignments.add(
                   table.getImageFormat().getColumnSql(columnIndex)
                       + " = "
-                      + codec.getPlaceholder());
+                      + codec.formatPlaceholder(value));
               sql.addImageValue(codec, value);
             }
           });

@@ -52,6 +52,10 @@ public final class SqlBuilder {
     return this;
   }
 
+  public SqlBuilder appendSql(SqlBuilder part) {
+    return appendText(part.getText()).addBindings(part);
+  }
+
   public SqlBuilder addLong(long value) {
     return addBinding((statement, index) -> statement.setLong(index, value));
   }

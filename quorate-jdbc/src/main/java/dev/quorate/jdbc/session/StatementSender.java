@@ -167,9 +167,9 @@ final class StatementSender {
   private SqlBuilder prependLeadingStatements(SqlBuilder sql) {
     SqlBuilder script = new SqlBuilder("");
     for (SqlBuilder leading : leadingStatements) {
-      script.appendText(leading.getText()).addBindings(leading).appendText("; ");
+      script.appendSql(leading).appendText("; ");
     }
     leadingStatements.clear();
-    return script.appendText(sql.getText()).addBindings(sql);
+    return script.appendSql(sql);
   }
 }

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.sql;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -23,5 +24,23 @@ public record SqlFragment(String text, List<Integer> parameterIndexes) {
         : new SqlFragment(
             text + separator + other.text,
             Stream.concat(parameterIndexes.stream(), other.parameterIndexes.stream()).toList());
+  }
+
+  public static SqlFragment joinFragments(String separator, List<SqlFragment> fragments) {
+    return new SqlFragment(
+        fragments.stream().map(SqlFragment::text).collect(Collectors.joining(separator)),
+        fragments.stream().flatMap(fragment -> fragment.parameterIndexes.stream()).toList());
+  }
+
+  /** Returns this fragment between two texts without parameters. */
+  public SqlFragment enclose(String prefix, String suffix) {
+    return new SqlFragment(prefix + text + suffix, parameterIndexes);
+  }
+
+  /** Gives {@code part}, which was parsed from this fragment's text, the application's indexes. */
+  SqlFragment selectPart(SqlFragment part) {
+    return new SqlFragment(
+        part.text,
+        part.parameterIndexes.stream().map(index -> parameterIndexes.get(index - 1)).toList());
   }
 }

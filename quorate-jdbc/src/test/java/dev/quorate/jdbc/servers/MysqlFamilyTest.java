@@ -159,7 +159,7 @@ class MysqlFamilyTest extends EngineTest {
         "SET sql_mode = ''",
         "CREATE TABLE item (id INT PRIMARY KEY, size ENUM('s'), name TEXT CHARSET cp1250, tags JSON)",
         "INSERT INTO item VALUES (1, 'invalid', 'a', '{}'), (2, 's', _cp1250 x'81', '{}'),"
-            + " (3, 's', 'a', JSON_OBJECT('day', DATE '2024-01-01'))");
+            + " (3, 's', 'a', JSON_OBJECT('bytes', x'41'))");
     wrapped.assertRefused("item", "DELETE FROM item WHERE id = 1", "ENUM");
     wrapped.assertRefused("item", "DELETE FROM item WHERE id = 2", "Unicode");
     if (engine.isMysql()) {

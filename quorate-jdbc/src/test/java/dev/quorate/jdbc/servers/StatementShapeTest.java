@@ -64,11 +64,7 @@ class StatementShapeTest extends EngineTest {
     String insert =
         "INSERT INTO voucher (code) VALUES (%1$s), (%1$s)"
             .formatted(chooseSql("hex(randomblob(16))", "gen_random_uuid()", "uuid()"));
-    if (engine.isMysql()) {
-      wrapped.assertRefused("voucher", insert, "computed expression");
-    } else {
-      wrapped.assertUndone("voucher", insert);
-    }
+    wrapped.assertUndone("voucher", insert);
   }
 
   @Test
@@ -117,11 +113,7 @@ class StatementShapeTest extends EngineTest {
         "INSERT INTO daily VALUES (CURRENT_DATE, 1) "
             + chooseSql("ON CONFLICT (day) DO UPDATE SET", "ON DUPLICATE KEY UPDATE")
             + " hits = daily.hits + 1";
-    if (engine.isMysql()) {
-      wrapped.assertRefused("daily", upsert, "literals or parameters");
-    } else {
-      wrapped.assertUndone("daily", upsert, upsert);
-    }
+    wrapped.assertUndone("daily", upsert, upsert);
   }
 
   @Test
@@ -138,11 +130,7 @@ class StatementShapeTest extends EngineTest {
   void insertFromQuery() throws Exception {
     createStock();
     String insert = "INSERT INTO stock SELECT id + 10, quantity, depot FROM stock WHERE depot = 2";
-    if (engine.isMysql()) {
-      wrapped.assertRefused("stock", insert, "SELECT");
-    } else {
-      wrapped.assertUndone("stock", insert);
-    }
+    wrapped.assertUndone("stock", insert);
   }
 
   @Test
@@ -181,9 +169,9 @@ class StatementShapeTest extends EngineTest {
   }
 
   @Test
-  void primaryKeyUpdateIsRefusedUnlessUnchanged() throws Exception {
+  void primaryKeyUpdate() throws Exception {
     createStock();
-    wrapped.assertRefused("stock", "UPDATE stock SET id = 9 WHERE id = 1", "primary key");
+    wrapped.assertUndone("stock", "UPDATE stock SET id = 9 WHERE id = 1");
     wrapped.assertUndone("stock", "UPDATE stock SET id = id, quantity = 0 WHERE id = 1");
   }
 

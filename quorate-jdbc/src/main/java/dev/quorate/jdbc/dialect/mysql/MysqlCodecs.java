@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * depend on options and time zones.
  */
 final class MysqlCodecs {
-  private static final String UTF8_PARAMETER = "CONVERT(CAST(? AS BINARY) USING utf8mb4)";
+  static final String UTF8_PARAMETER = "CONVERT(CAST(? AS BINARY) USING utf8mb4)";
   private static final SqlTemplate CAST_TO_UNSIGNED = new SqlTemplate("CAST({} AS UNSIGNED)");
 
   /** Dates, times, UUIDs and addresses, whose text is ASCII and canonical. */
@@ -28,18 +28,7 @@ final class MysqlCodecs {
           "a value whose text is not ASCII",
           null);
 
-  /** MySQL's binary JSON can hold dates and long decimals, which its text form does not keep. */
-  private static final ValueCodec JSON_CODEC =
-      new MysqlTextCodec(
-          new SqlTemplate(
-              "IF({} IS NULL, NULL, IF({} = CAST(CAST({} AS CHAR CHARACTER SET utf8mb4) AS JSON),"
-                  + " CAST(CAST(CAST({} AS CHAR CHARACTER SET utf8mb4) AS JSON) AS BINARY), "
-                  + UNRESTORABLE_SQL
-                  + "))"),
-          "CAST(" + UTF8_PARAMETER + " AS JSON)",
-          ParameterConverter.NONE,
-          "a JSON document that differs from its own text, as one with a DATE or a BLOB does",
-          null);
+  private static final ValueCodec JSON_CODEC = new JsonCodec();
 
   private final SqlTemplate weight;
   private final ValueCodec weightCodec;

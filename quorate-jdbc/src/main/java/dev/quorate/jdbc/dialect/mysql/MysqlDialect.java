@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.mysql;
 
+import dev.quorate.jdbc.dialect.Assertion;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.DefinitionProbes;
@@ -10,6 +11,7 @@ import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.dialect.SqlTemplate;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.dialect.TableName;
@@ -21,13 +23,18 @@ import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL fragments and session settings of MariaDB and MySQL. */
 final class MysqlDialect implements Dialect {
   private static final int MAX_PARAMETER_COUNT = 65_535;
 
+  private static final Pattern INDEX_PREFIX = Pattern.compile("LEFT\\((`.+`), (\\d+)\\)");
   private static final String ROW_COUNT_CHECK =
       MysqlProbes.formatCheck("ROW_COUNT() <> 1", "The write did not count one row");
 
@@ -143,13 +150,50 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
-  public boolean countsReplacedRows() {
+  public boolean locksSubqueriesOfWrites() {
     return true;
+  }
+
+  /** A wildcard in the value only widens the range. */
+  @Override
+  public @Nullable SqlTemplate findIndexFilter(String expression) {
+    Matcher prefix = INDEX_PREFIX.matcher(expression);
+    return prefix.matches()
+        ? new SqlTemplate(
+            prefix.replaceFirst(
+                "$1 LIKE CONCAT(REPLACE(RTRIM(LEFT({}, $2)), '!', '!!'), '%') ESCAPE '!'"))
+        : null;
+  }
+
+  /** MySQL shows a literal without quotes, and escapes an expression once more than SQL needs. */
+  @Override
+  public Map<String, String> readDefaults(Connection connection, TableName table)
+      throws SQLException {
+    String sql =
+        "SELECT column_name, column_default, extra LIKE '%DEFAULT_GENERATED%' FROM information_schema.columns"
+            + MysqlCatalog.TABLE_FILTER
+            + " AND column_default IS NOT NULL";
+    Queries.RowMapper<Map.Entry<String, String>> mapper =
+        row -> {
+          String text = row.getString(2);
+          if (!settings.isMariadb()) {
+            text =
+                row.getBoolean(3) ? text.replaceAll("\\\\(.)", "$1") : settings.quoteString(text);
+          }
+          return Map.entry(row.getString(1), text);
+        };
+    return Queries.queryRows(connection, sql, mapper, table.schema(), table.name()).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   @Override
   public String getGeneratedKeyLabel(Column column) {
     return settings.usesMariadbDriver() ? "insert_id" : "GENERATED_KEY";
+  }
+
+  @Override
+  public Assertion getAssertion() {
+    return Assertion.create("%s + IF({}, 0, 1)", Long.toUnsignedString(-1));
   }
 
   @Override

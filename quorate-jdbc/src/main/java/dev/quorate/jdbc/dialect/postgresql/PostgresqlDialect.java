@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.Assertion;
 import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
@@ -169,6 +170,17 @@ final class PostgresqlDialect implements Dialect {
     return "(%s) IN (VALUES %s)"
         .formatted(
             String.join(", ", columns), String.join(", ", Collections.nCopies(tupleCount, tuple)));
+  }
+
+  @Override
+  public boolean canUpsertRowTwice() {
+    return false;
+  }
+
+  @Override
+  public Assertion getAssertion() {
+    return Assertion.create(
+        "CAST(CASE WHEN {} THEN 'true' ELSE '%s' END AS boolean)", "quorate_assertion_failed");
   }
 
   @Override

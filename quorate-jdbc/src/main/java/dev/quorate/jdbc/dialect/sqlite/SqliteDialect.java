@@ -2,6 +2,7 @@ package dev.quorate.jdbc.dialect.sqlite;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.dialect.Assertion;
 import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.CycleStrategy;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
@@ -168,6 +169,12 @@ final class SqliteDialect implements Dialect {
     return String.format(
         "(%s) IN (SELECT * FROM (VALUES %s))",
         String.join(", ", columns), tuple + (", " + tuple).repeat(tupleCount - 1));
+  }
+
+  @Override
+  public Assertion getAssertion() {
+    return Assertion.create(
+        "json_extract('1', CASE WHEN {} THEN '$' ELSE '%s' END)", "quorate_assertion_failed");
   }
 
   @Override
