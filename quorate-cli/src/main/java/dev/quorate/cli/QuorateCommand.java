@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       CertificatesCommand.class,
       RecoverCommand.class,
       SchemaCommand.class,
+      CheckCommand.class,
       HelpCommand.class,
     })
 public final class QuorateCommand {

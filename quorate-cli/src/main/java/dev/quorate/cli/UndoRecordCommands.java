@@ -17,7 +17,6 @@ import dev.quorate.server.admin.TransactionReport;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,11 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import javax.sql.DataSource;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code quorate recover} that work on a service's database. */
@@ -50,14 +47,10 @@ final class UndoRecordCommands {
     @Parameters(index = "1", paramLabel = "JDBC_URL", description = "The database.")
     private String jdbcUrl = "";
 
-    @Option(
-        names = "--user",
-        paramLabel = "NAME",
-        description = "The database account. Its password is $QUORATE_DATABASE_PASSWORD.")
-    private @Nullable String user;
+    @Mixin private final DatabaseAccount account = new DatabaseAccount();
 
     final List<OrphanedRecord> listOrphans() throws IOException, SQLException {
-      try (Connection database = openConnection()) {
+      try (Connection database = account.openConnection(jdbcUrl)) {
         return findOrphans(
             database,
             new ResourceName(resourceName),
@@ -74,17 +67,9 @@ final class UndoRecordCommands {
                 if (!method.getName().equals("getConnection")) {
                   throw new UnsupportedOperationException(method.getName());
                 }
-                return openConnection();
+                return account.openConnection(jdbcUrl);
               });
       return new RecordRepair((DataSource) database, resourceName);
-    }
-
-    /** MySQL's own driver is not distributed, and MariaDB's speaks its protocol. */
-    private Connection openConnection() throws SQLException {
-      return DriverManager.getConnection(
-          jdbcUrl.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"),
-          user,
-          System.getenv("QUORATE_DATABASE_PASSWORD"));
     }
 
     private static List<OrphanedRecord> findOrphans(

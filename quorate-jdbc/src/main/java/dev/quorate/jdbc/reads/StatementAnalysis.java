@@ -97,10 +97,11 @@ final class StatementAnalysis {
 
   private void analyzeStatement(ParsedStatement statement, SqlSyntax syntax) throws SQLException {
     SqlEffects effects = SqlEffects.findEffects(sql, syntax);
+    QueryStructure structure = QueryStructure.parseStructure(sql, syntax);
     QueryBinder binder =
         new QueryBinder(
             resolver,
-            QueryStructure.parseStructure(sql, syntax),
+            structure,
             indirectAccess,
             statement instanceof Direct || statement instanceof LockingRead);
     isCacheable = !binder.hasMissingTable();
@@ -114,6 +115,7 @@ final class StatementAnalysis {
       analyzeInsert(insert);
     } else if (statement instanceof Modification modification) {
       lockedSources = analyzeModification(modification, binder);
+      skippableRowCount = structure.ignoresViolations() ? Long.MAX_VALUE : 0;
     } else if (statement instanceof LockingRead read && !read.selection().tables().isEmpty()) {
       lockedSources =
           binder.getReads().stream()
@@ -146,7 +148,8 @@ final class StatementAnalysis {
         remaining.removeAll(lockedSources);
       }
     }
-    readsOnlyLockedRows = others.isEmpty() && lockedSources.containsAll(remaining);
+    readsOnlyLockedRows =
+        others.isEmpty() && skippableRowCount == 0 && lockedSources.containsAll(remaining);
     for (SourceRead source : remaining) {
       if (lockedSources.contains(source) && source.scope().getSourceCount() == 1) {
         target = source.read();

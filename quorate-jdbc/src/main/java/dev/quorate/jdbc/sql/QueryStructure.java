@@ -15,12 +15,14 @@ import java.util.Set;
  * @param isSingleBlock whether the one block is the statement itself, or the query of an insert
  * @param otherRelations the relations that it may read, beside the sources of the blocks
  * @param commonTableNames the names that it may define in a WITH clause, in lower case
+ * @param ignoresViolations whether it is a write that skips the rows for which a constraint fails
  */
 public record QueryStructure(
     List<QueryBlock> blocks,
     boolean isSingleBlock,
     List<RelationName> otherRelations,
-    Set<String> commonTableNames) {
+    Set<String> commonTableNames,
+    boolean ignoresViolations) {
 
   public static QueryStructure parseStructure(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
@@ -33,7 +35,8 @@ public record QueryStructure(
         block != null ? List.of(block) : parser.findBlocks(tokens),
         block != null && tokens.isKeyword(0, "SELECT", "UPDATE", "DELETE", "WITH"),
         new RelationScanner(tokens, parser.getNameTokens()).getReadNames(),
-        findCommonTableNames(tokens));
+        findCommonTableNames(tokens),
+        hasIgnoreModifier(tokens));
   }
 
   /** Returns whether {@code sql} has {@code text} in a comment, and not merely in a literal. */
@@ -50,6 +53,13 @@ public record QueryStructure(
       }
     }
     return false;
+  }
+
+  private static boolean hasIgnoreModifier(Tokens tokens) {
+    return tokens.containsMatch(
+        index ->
+            tokens.isKeyword(index, "IGNORE")
+                && tokens.isKeyword(index - 1, "UPDATE", "DELETE", "LOW_PRIORITY", "QUICK", "OR"));
   }
 
   private static Set<String> findCommonTableNames(Tokens tokens) {

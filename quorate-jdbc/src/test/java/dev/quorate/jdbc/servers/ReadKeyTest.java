@@ -155,6 +155,17 @@ class ReadKeyTest {
   }
 
   @Test
+  void skippedRowDependsOnTheRowThatItConflictsWith() throws SQLException {
+    String sql =
+        switch (engine) {
+          case POSTGRESQL -> "insert into product values (1, 'b-2', 0) on conflict do nothing";
+          case SQLITE -> "update or ignore product set sku = 'b-2' where id = 1";
+          default -> "update ignore product set sku = 'b-2' where id = 1";
+        };
+    assertThat(listDependencies(observeCall(sql).keys())).contains("product 2");
+  }
+
+  @Test
   void scanAndViewDependOnTheirTablesAndHaveARemedy() throws SQLException {
     database.execute("CREATE VIEW sale AS SELECT l.id FROM line l JOIN gift g ON g.id = l.id");
     assertThat(listDependencies(observeCall("select * from sale where id = 1").keys()))

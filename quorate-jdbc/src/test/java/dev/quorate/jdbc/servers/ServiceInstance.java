@@ -29,6 +29,8 @@ public final class ServiceInstance implements AutoCloseable {
   private final List<String> conflicts = new CopyOnWriteArrayList<>();
   private final QuorateDataSource dataSource;
   private volatile PhaseTwoHandler handler;
+  private volatile Interceptors.Interceptor coordinatorInterceptor =
+      (method, arguments, invocation) -> invocation.call();
   private volatile long lastBranchId;
   private boolean ignoresCluster;
   private CompletableFuture<?> clusterDelivery = CompletableFuture.completedFuture(null);
@@ -61,6 +63,11 @@ public final class ServiceInstance implements AutoCloseable {
 
   public HikariDataSource getPool() {
     return pool;
+  }
+
+  /** Intercepts the calls of the resource, and of the branches that it opens from now on. */
+  void setCoordinatorInterceptor(Interceptors.Interceptor interceptor) {
+    coordinatorInterceptor = interceptor;
   }
 
   PausePoint getPausePoint() {
@@ -115,9 +122,10 @@ public final class ServiceInstance implements AutoCloseable {
         Resource.class,
         resource,
         (method, arguments, invocation) -> {
-          Object result = invocation.call();
+          Object result = coordinatorInterceptor.interceptCall(method, arguments, invocation);
           if (result instanceof Branch branch) {
             lastBranchId = branch.getBranchId();
+            return Interceptors.createProxy(Branch.class, branch, coordinatorInterceptor);
           }
           return result;
         });

@@ -1,0 +1,71 @@
+package dev.quorate.cli;
+
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.QuorateSchema.Problem;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Tells a new user everything that must change in a database, before any service runs. */
+@Command(
+    name = "check",
+    description = {
+      "List what global transactions would refuse in a database, and the account's missing grants.",
+      "Exits with 1 if there is anything. The options correspond to those of the data source."
+    })
+final class CheckCommand extends ReportingSubcommand {
+  @Parameters(paramLabel = "JDBC_URL", description = "The database. It is only read.")
+  private String jdbcUrl = "";
+
+  @Mixin private final DatabaseAccount account = new DatabaseAccount();
+
+  @Option(
+      names = "--excluded-tables",
+      paramLabel = "TABLE",
+      split = ",",
+      description = "Tables that no global transaction writes.")
+  private List<String> excludedTables = new ArrayList<>();
+
+  @Option(
+      names = "--safe-triggers",
+      paramLabel = "TABLE",
+      split = ",",
+      description = "Tables whose triggers are declared safe.")
+  private List<String> tablesWithSafeTriggers = new ArrayList<>();
+
+  @Option(
+      names = "--safe-functions",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Functions that are declared safe.")
+  private List<String> safeFunctions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws SQLException {
+    DataSourceOptions.Builder options = DataSourceOptions.builder();
+    excludedTables.forEach(options::excludeTable);
+    tablesWithSafeTriggers.forEach(options::declareTriggersSafe);
+    safeFunctions.forEach(options::declareFunctionSafe);
+    try (Connection database = account.openConnection(jdbcUrl)) {
+      List<Problem> problems = QuorateSchema.findProblems(database, options.build());
+      printResult(Map.of("problems", problems), () -> printProblems(problems));
+      return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  private void printProblems(List<Problem> problems) {
+    if (problems.isEmpty()) {
+      getOutput().println("Global transactions can use everything that the account can see.");
+    } else {
+      printTable(problems, each -> List.of(each.subject(), each.reason()), "OBJECT", "PROBLEM");
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.quorate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckCommandTest {
+  @Test
+  void failsUntilEveryProblemIsDeclared(@TempDir Path directory) throws SQLException {
+    String url = "jdbc:sqlite:" + directory.resolve("shop.db") + "?journal_mode=WAL";
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE stock (id INTEGER PRIMARY KEY)");
+      statement.execute("CREATE TABLE tag (name TEXT PRIMARY KEY ON CONFLICT REPLACE)");
+      statement.execute("CREATE TRIGGER clear AFTER DELETE ON stock BEGIN DELETE FROM tag; END");
+    }
+    StringWriter output = new StringWriter();
+
+    assertThat(
+            QuorateCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute("check", url))
+        .isEqualTo(1);
+    assertThat(output.toString())
+        .containsSubsequence("stock", "triggers [clear]", "tag", "ON CONFLICT");
+    assertThat(
+            QuorateCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute("check", url, "--safe-triggers=stock", "--excluded-tables=tag"))
+        .isZero();
+  }
+}
