@@ -5,6 +5,7 @@ import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.catalog.VersionColumn;
 import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.session.StaleSchemaException;
 import dev.quorate.jdbc.undo.Change.CounterChange;
 import dev.quorate.jdbc.undo.Change.Layout;
@@ -33,8 +34,12 @@ public final class PendingCredits {
     this.capture = capture;
   }
 
+  public static void applyCredits(Capture capture, TableName table) throws SQLException {
+    capture.getPendingCredits().applyCredits(getTable(capture, table));
+  }
+
   /** Applies the credits of all rows of {@code table}, and returns whether there were any. */
-  public boolean applyCredits(Table table) throws SQLException {
+  boolean applyCredits(Table table) throws SQLException {
     List<Tuple> keys =
         getAmounts(table).keySet().stream()
             .filter(counter -> counter.layout().table().equals(table.getName()))
@@ -92,11 +97,7 @@ public final class PendingCredits {
   void incrementSharedVersion(Table table, Tuple key) throws SQLException {
     VersionColumn version = table.getPolicy().version();
     if (version != null && Versions.isSecondaryTable(table)) {
-      Table owner =
-          capture
-              .getSchema()
-              .findTable(capture, version.table())
-              .orElseThrow(() -> new StaleSchemaException(version.table()));
+      Table owner = getTable(capture, version.table());
       capture.prepareWrite(owner);
       Versions.incrementVersion(
           capture.getSession(),
@@ -105,6 +106,13 @@ public final class PendingCredits {
           version.selectKey(key));
       capture.countWrittenRows(owner, 1);
     }
+  }
+
+  private static Table getTable(Capture capture, TableName name) throws SQLException {
+    return capture
+        .getSchema()
+        .findTable(capture, name)
+        .orElseThrow(() -> new StaleSchemaException(name));
   }
 
   /** Only a statement on a table with a reservable column reads the other branches' records. */

@@ -75,6 +75,10 @@ public final class Catalog {
     }
   }
 
+  public boolean hasReservableColumns() {
+    return !declarations.counters().isEmpty();
+  }
+
   /** Applies {@code version} to every statement that is planned from now on. */
   public void declareVersion(Declarations.Version version) {
     declarations.versions().add(version);

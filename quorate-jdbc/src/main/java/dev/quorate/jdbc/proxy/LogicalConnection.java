@@ -3,11 +3,13 @@ package dev.quorate.jdbc.proxy;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
+import dev.quorate.jdbc.reads.ReadPlan;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.StatementParser;
 import dev.quorate.jdbc.transaction.DeclarationStep;
 import dev.quorate.jdbc.transaction.LocalTransaction;
+import dev.quorate.jdbc.transaction.OwnCredits;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SavepointStep;
 import dev.quorate.jdbc.transaction.SessionHolder;
@@ -81,6 +83,20 @@ public final class LogicalConnection extends JdbcProxy {
     }
     if (isAutoCommit) {
       commit();
+    }
+  }
+
+  /** Precedes a statement with {@code reads}, so that it sees the credits of {@code context}. */
+  void applyOwnCredits(TransactionContext context, ReadPlan reads) throws SQLException {
+    OwnCredits credits =
+        new OwnCredits(participant, holder, getTransaction(), context.getTransactionId());
+    if (isReadOnly) {
+      credits.applySeparately(reads, isAutoCommit || isReadCommitted());
+      return;
+    }
+    Step step = credits.findStep(reads);
+    if (step != null) {
+      runStep(step);
     }
   }
 

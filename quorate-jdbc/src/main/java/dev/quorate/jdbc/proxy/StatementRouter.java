@@ -71,6 +71,9 @@ record StatementRouter(
     }
     SessionHolder holder = connection.getHolder();
     PlannedStatement first = statements.get(0);
+    for (int index = 0; index < statements.size(); index++) {
+      applyOwnCredits(statements.get(index), commands.get(index));
+    }
     try {
       holder.prepareStatementUse(first.calls().sessionUse());
     } catch (SQLException failure) {
@@ -98,6 +101,17 @@ record StatementRouter(
           advancesSequence || execution.generatedKeys != null || execution.returnedRows != null);
     }
     return execution;
+  }
+
+  /** The plan of a write applies the credits of its own rows. */
+  private void applyOwnCredits(PlannedStatement planned, Command command) throws SQLException {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context != null && connection.getParticipant().catalog().hasReservableColumns()) {
+      ReadPlan reads = planReads(command);
+      if (reads.readsBeyondTarget() || !(planned.plan() instanceof Plan.Write)) {
+        connection.applyOwnCredits(context, reads);
+      }
+    }
   }
 
   private Execution executeSeparately(List<Command> commands) throws SQLException {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.reads;
 
+import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.reads.ValueSource.ResultColumn;
 import dev.quorate.jdbc.session.Parameters;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,26 @@ public final class ReadPlan {
   /** Returns the tables in which it assigns a reservable column, other than by adding to it. */
   public Set<TableName> getAssignedCounterTables() {
     return reads.assignedCounterTables;
+  }
+
+  /** Returns whether it may read a table with a reservable column. */
+  public boolean mayReadCounters() {
+    return mayRead(table -> !table.getPolicy().lowerBounds().isEmpty());
+  }
+
+  public boolean mayReadTable(TableName name) {
+    return mayRead(table -> table.getName().equals(name));
+  }
+
+  /** Returns whether it reads anything but the rows that it selects to write or to lock. */
+  public boolean readsBeyondTarget() {
+    return !reads.others.isEmpty();
+  }
+
+  private boolean mayRead(Predicate<Table> isMatch) {
+    return reads.others.getUnknownCause() != null
+        || (reads.target != null && isMatch.test(reads.target.table()))
+        || reads.others.getReads().stream().map(TableRead::table).anyMatch(isMatch);
   }
 
   /** Starts an execution, without computing anything. */

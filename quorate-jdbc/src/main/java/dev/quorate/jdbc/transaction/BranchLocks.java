@@ -8,9 +8,14 @@ import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.catalog.Schema;
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.undo.UndoRecord;
 import dev.quorate.jdbc.undo.UndoTable;
 import dev.quorate.protocol.LockKey;
@@ -20,6 +25,7 @@ import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +37,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final UndoTable undoTable;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
+  private final Set<TableName> assignedKeyTables = new HashSet<>();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
 
   BranchLocks(Participant participant, TransactionContext context) {
@@ -88,6 +95,21 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       return BranchVote.READ_ONLY;
     }
     return undoRecord.hasDeferredChanges() ? BranchVote.PREPARED_DEFERRED : BranchVote.PREPARED;
+  }
+
+  /** Notes whether {@code insert} may supply the value of an auto-increment column. */
+  void recordInsert(Insert insert, Table table) {
+    if (insert.columns().isEmpty()
+        || insert.columns().stream()
+            .mapToInt(table::findColumn)
+            .anyMatch(
+                index -> index >= 0 && table.getColumn(index).hasTrait(Trait.AUTO_INCREMENT))) {
+      assignedKeyTables.add(table.getName());
+    }
+  }
+
+  void completeUndoRecord(Session session, Schema schema) throws SQLException {
+    undoRecord.completeRecord(session, schema, assignedKeyTables);
   }
 
   void writeUndoRecord(Session session, Checks checks) throws SQLException {

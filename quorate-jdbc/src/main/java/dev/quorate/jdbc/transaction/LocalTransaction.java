@@ -14,6 +14,7 @@ import dev.quorate.jdbc.session.StaleSchemaException;
 import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Step.Access;
+import dev.quorate.jdbc.undo.UndoRecord;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
@@ -276,9 +277,7 @@ public final class LocalTransaction {
       WrittenTables tables = holder.getSession().getWrittenTables();
       try {
         if (locks instanceof BranchLocks branch) {
-          branch
-              .getUndoRecord()
-              .completeRecord(holder.getSession(), participant.catalog().getSchema());
+          branch.completeUndoRecord(holder.getSession(), participant.catalog().getSchema());
         }
         tables.verifyDefinitions(
             tables.isEmpty() ? null : holder.findOutsideReader(),
@@ -376,6 +375,10 @@ public final class LocalTransaction {
       mayHaveCommitted = session.getUndoCommit() != UndoCommit.NONE;
       branch.writeUndoRecord(session, checks);
     }
+  }
+
+  UndoRecord getUndoRecord() {
+    return locks instanceof BranchLocks branch ? branch.getUndoRecord() : UndoRecord.createEmpty();
   }
 
   private BranchVote getCommitVote() {

@@ -174,6 +174,9 @@ public final class WriteStep implements Step {
         readsOtherRows |= !readPlan.readsOnlyLockedRows();
         isCaptured &= !readPlan.hasUncapturedWrites();
         if (planned.statement() instanceof Insert insert) {
+          if (capture.getBranch() instanceof BranchLocks branch) {
+            branch.recordInsert(insert, plan.getTable());
+          }
           isAtomic = commands.size() == 1 && insert.conflictAction() != ConflictAction.UPDATE;
           if (insert.conflictAction() != ConflictAction.FAIL) {
             session.getWrittenTables().recordUpsert();

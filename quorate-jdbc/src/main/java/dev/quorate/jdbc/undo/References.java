@@ -133,9 +133,11 @@ public final class References {
   }
 
   /** Before a branch commits, returns the values that its undo must leave without a parent. */
-  List<Change> findOrphanedValues() throws SQLException {
+  List<Change> findOrphanedValues(Set<TableName> assignedKeyTables) throws SQLException {
     List<Reference> candidates =
-        references.values().stream().filter(References::mayBeOrphaned).toList();
+        references.values().stream()
+            .filter(each -> mayBeOrphaned(each, assignedKeyTables))
+            .toList();
     List<Change> orphans = new ArrayList<>(0);
     for (int start = 0; start < candidates.size(); start += MAX_PROBES_PER_QUERY) {
       for (Reference reference :
@@ -161,14 +163,15 @@ public final class References {
   }
 
   /** Inserts with generated keys are too common to query for, and their keys are new. */
-  private static boolean mayBeOrphaned(Reference reference) {
+  private static boolean mayBeOrphaned(Reference reference, Set<TableName> assignedKeyTables) {
     if (reference.removesEarlierParent) {
       // Children that outlast such a delete have escaped the key's action.
       return reference.createsParent && reference.key.deleteAction() != ForeignKey.Action.RESTRICT;
     }
     return !reference.key.isValidated()
         && (reference.createsParent
-            ? !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT)
+            ? assignedKeyTables.contains(reference.key.parentTable())
+                || !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT)
             : reference.removesEarlierChild);
   }
 

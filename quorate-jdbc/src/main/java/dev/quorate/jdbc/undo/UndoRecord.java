@@ -2,6 +2,7 @@ package dev.quorate.jdbc.undo;
 
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.undo.Change.CounterChange;
 import dev.quorate.jdbc.undo.Change.Layout;
@@ -95,12 +96,15 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
    * Adds what the undo needs beside the row images. It runs after the branch's last statement,
    * where its queries cannot fix a snapshot for the application's reads.
    *
+   * @param assignedKeyTables the tables in which an insert may have supplied an auto-increment
+   *     value
    * @throws java.sql.SQLFeatureNotSupportedException if the account could not apply the undo
    */
-  public void completeRecord(Session session, Schema schema) throws SQLException {
+  public void completeRecord(Session session, Schema schema, Set<TableName> assignedKeyTables)
+      throws SQLException {
     List<WrittenRow> rows = WrittenRow.listRows(session, schema, this);
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
-    additions.addAll(new References(session, schema, rows).findOrphanedValues());
+    additions.addAll(new References(session, schema, rows).findOrphanedValues(assignedKeyTables));
     rows.stream()
         .map(row -> Versions.createChange(row.table(), row.change().getKey()))
         .filter(Objects::nonNull)

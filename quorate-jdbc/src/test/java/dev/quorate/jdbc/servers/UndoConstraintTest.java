@@ -102,7 +102,9 @@ final class UndoConstraintTest extends EngineTest {
             + deleteAction;
     database.execute(
         chooseSql("PRAGMA foreign_keys = OFF", "SELECT 1", "SET foreign_key_checks = 0"),
-        "CREATE TABLE purchase (id INT PRIMARY KEY)",
+        "CREATE TABLE purchase (id "
+            + chooseSql("INTEGER", "SERIAL", "INT AUTO_INCREMENT")
+            + " PRIMARY KEY)",
         "CREATE TABLE line (id INT PRIMARY KEY, purchase_id INT"
             + chooseSql(
                 ", " + foreignKey + " DEFERRABLE INITIALLY DEFERRED)",
