@@ -55,6 +55,9 @@ progress stale. A group keeps 100,000 keys, and halves its largest history when 
 others. A fixed table indexed by hash would need no eviction, but at 3,000 undone keys per second and group, 65,536 slots would make
 about 0.5% of the keys of a 100 ms old read stale.
 
+Retiring a resource drops its history. A review found that a client which was cut off meanwhile could then have had an old read validated
+under the same name, so a new resource's floor is the last retirement in its group.
+
 ## Branches without marks
 
 A branch in a log of 0.1, or of a client that uses the older acquire methods, holds one special mark that every mark pattern matches.

@@ -169,6 +169,31 @@ class ReadValidationTest {
   }
 
   @Test
+  void resourceThatIsRegisteredAgainDoesNotValidateEarlierReads() {
+    Read.Builder read = reads.createRead(VALUE_MARK);
+    reads.undoTransaction(reads.prepareMarks(VALUE_MARK));
+    stock.group.electLeader();
+    assertThat(
+            stock.group.coordinator.getInspector().retireResource(stock.resource, false).refusal())
+        .isNullOrEmpty();
+    cluster.runUntilIdle();
+    assertThat(stock.group.coordinator.getStatistics().resources()).isEmpty();
+
+    TestReads successor = new TestReads(cluster.connectInstance(1));
+
+    assertThat(successor.validateRead(read)).isEqualTo(READ_STALE);
+    assertThat(successor.validateRead(successor.createRead(VALUE_MARK))).isEqualTo(READ_VALID);
+  }
+
+  @Test
+  void refusalNamesTheLimitOnReadsOfEveryTable() {
+    long[] patterns = LongStream.generate(() -> MarkHashes.EVERY_TABLE).limit(1_001).toArray();
+
+    assertThat(reads.checkRead(reads.createRead(patterns), 0).getReply().getDetail())
+        .contains("1001 reads of every table");
+  }
+
+  @Test
   void positionBeyondTheLogIsStale() {
     assertThat(reads.validateRead(reads.createRead(VALUE_MARK).setPosition(1_000)))
         .isEqualTo(READ_STALE);

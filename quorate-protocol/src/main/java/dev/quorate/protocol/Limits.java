@@ -22,6 +22,9 @@ public final class Limits {
   /** Marks of one transaction in one resource, and marks and mark patterns in one request. */
   public static final int MAX_MARK_COUNT = 400_000;
 
+  /** Patterns of every table in one request. Each costs a leader one step per written table. */
+  public static final int MAX_EVERY_TABLE_PATTERN_COUNT = 1_000;
+
   public static final int MAX_BRANCH_COUNT = 1_000;
   public static final int MAX_TIMEOUT_MS = 3_600_000;
   public static final int MAX_RESOURCE_NAME_LENGTH = 128;
@@ -40,11 +43,19 @@ public final class Limits {
     int keyCount = keys.size() + reservationKeys.size();
     int keyBytes = Math.max(findMaxSize(keys), findMaxSize(reservationKeys));
     int hashCount = markCount;
+    int everyTableCount = 0;
     for (Read read : reads) {
       keyCount += read.getLockKeysCount();
       keyBytes = Math.max(keyBytes, findMaxSize(read.getLockKeysList()));
       // A read's position and framing take the space of two hashes.
       hashCount += read.getMarkPatternsCount() + 2;
+      for (int index = 0; index < read.getMarkPatternsCount(); index++) {
+        everyTableCount += read.getMarkPatterns(index) == MarkHashes.EVERY_TABLE ? 1 : 0;
+      }
+    }
+    if (everyTableCount > MAX_EVERY_TABLE_PATTERN_COUNT) {
+      return "A request has %d reads of every table, and the limit is %d"
+          .formatted(everyTableCount, MAX_EVERY_TABLE_PATTERN_COUNT);
     }
     if (keyCount > MAX_KEY_COUNT) {
       return "A request has " + keyCount + " keys, and the limit is " + MAX_KEY_COUNT;

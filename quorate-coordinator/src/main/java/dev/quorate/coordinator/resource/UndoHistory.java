@@ -19,9 +19,13 @@ public final class UndoHistory {
     return logIndexByKey.size();
   }
 
-  /** Returns the index of the last evicted undo. The history says nothing about lower positions. */
+  /** Returns the lowest position after which the history is complete. */
   public long getFloorIndex() {
     return floorIndex;
+  }
+
+  public void raiseFloor(long logIndex) {
+    floorIndex = Math.max(floorIndex, logIndex);
   }
 
   public boolean isKeyUndoneAfter(long key, long position) {
@@ -42,7 +46,7 @@ public final class UndoHistory {
     int evictedCount = Math.ceilDiv(getKeyCount(), 2);
     for (int count = 0; count < evictedCount; count++) {
       markIndex.removeMark(logIndexByKey.firstLongKey());
-      floorIndex = logIndexByKey.removeFirstLong();
+      raiseFloor(logIndexByKey.removeFirstLong());
     }
     return evictedCount;
   }

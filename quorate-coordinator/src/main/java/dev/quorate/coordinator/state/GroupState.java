@@ -59,6 +59,7 @@ public final class GroupState {
   private ResourceObserver resourceObserver = ResourceObserver.NONE;
   private DeliveryObserver deliveryObserver = DeliveryObserver.NONE;
   private long snapshotIndex;
+  private long lastRetirementIndex;
   private int undoneKeyCount;
 
   /** Creates the state of a group before its first entry. */
@@ -123,8 +124,12 @@ public final class GroupState {
    * leader can refer to it before that entry is applied.
    */
   public Resource prepareResource(ResourceName name) {
-    return preparedResources.computeIfAbsent(
-        name.computeId(), _ -> new Resource(name, clock, 0, 0, 0));
+    Resource resource =
+        preparedResources.computeIfAbsent(
+            name.computeId(), _ -> new Resource(name, clock, 0, 0, 0));
+    // A retired resource of this name took its undo history with it.
+    resource.getUndoHistory().raiseFloor(lastRetirementIndex);
+    return resource;
   }
 
   /** Returns a live view, in the order of registration. */
@@ -277,6 +282,7 @@ public final class GroupState {
 
   private void removeResource(long resourceId) {
     if (resources.remove(resourceId) instanceof Resource removed) {
+      lastRetirementIndex = clock.getIndex();
       undoneKeyCount -= removed.getUndoHistory().getKeyCount();
       conflictResolutions.removeIf(resolution -> resolution.getResourceId() == resourceId);
     }
