@@ -102,7 +102,7 @@ final class DatabaseCheck implements CatalogReader {
         addProblem(name, table.getMetadata().missingPrivilege());
       }
     }
-    List<String> denied = table.getMetadata().deniedPrivileges();
+    List<String> denied = table.getDeniedUndoPrivileges();
     if (!denied.isEmpty() && (!policy.isExcluded() || OWN_OBJECT.matcher(name).matches())) {
       addProblem(name, "an undo needs GRANT " + String.join(", ", denied) + " ON " + table);
     }

@@ -126,6 +126,7 @@ record DatabaseSetup(
             .toList(),
         excludedTables,
         options.tablesWithSafeTriggers(),
-        options.safeFunctions());
+        options.safeFunctions(),
+        options.phaseTwoDataSource());
   }
 }

@@ -5,15 +5,21 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
-/** What a database's owner has declared about its tables, by optionally qualified name. */
+/**
+ * What a database's owner has declared about its tables, by optionally qualified name.
+ *
+ * @param phaseTwoDataSource null if the application's account applies the undos
+ */
 public record Declarations(
     List<Counter> counters,
     List<Version> versions,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
-    List<String> safeFunctions) {
+    List<String> safeFunctions,
+    @Nullable DataSource phaseTwoDataSource) {
   /** A reservable column. */
   public record Counter(String table, String column, BigDecimal lowerBound) {}
 

@@ -156,8 +156,18 @@ public final class Schema {
             TriggerEffects.inspectTriggers(connection, dialect, metadata),
             isOtherResource(connection, name.schema()),
             declarations);
-    Table table = new Table(metadata, parents, dialect, policy);
+    Table table = new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata));
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
+  }
+
+  /** Asks phase two's account only if the application's lacks a privilege. */
+  private List<String> loadDeniedUndoPrivileges(TableMetadata table) throws SQLException {
+    if (declarations.phaseTwoDataSource() == null || table.deniedPrivileges().isEmpty()) {
+      return table.deniedPrivileges();
+    }
+    try (Connection connection = declarations.phaseTwoDataSource().getConnection()) {
+      return dialect.loadTable(connection, table.name()).orElse(table).deniedPrivileges();
+    }
   }
 
   /** The home schema of every resource has the table that names the resource. */

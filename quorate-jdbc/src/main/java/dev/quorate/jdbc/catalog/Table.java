@@ -34,6 +34,7 @@ public final class Table {
   private final TableMetadata metadata;
   private final Dialect dialect;
   private final TablePolicy policy;
+  private final List<String> deniedUndoPrivileges;
   private final Map<String, Integer> columnIndexes = new HashMap<>();
   private final ImageFormat imageFormat;
   private final LockKeyFormat lockKeyFormat;
@@ -51,10 +52,12 @@ public final class Table {
       TableMetadata metadata,
       Map<TableName, TableMetadata> parents,
       Dialect dialect,
-      TablePolicy policy) {
+      TablePolicy policy,
+      List<String> deniedUndoPrivileges) {
     this.metadata = metadata;
     this.dialect = dialect;
     this.policy = policy;
+    this.deniedUndoPrivileges = deniedUndoPrivileges;
     for (int index = 0; index < metadata.columns().size(); index++) {
       columnIndexes.put(
           dialect.foldIdentifier(new Identifier(getColumn(index).name(), true)), index);
@@ -96,9 +99,13 @@ public final class Table {
     return policy;
   }
 
-  /** Returns what to grant so that the account can undo a write of {@code kind}, or null. */
+  public List<String> getDeniedUndoPrivileges() {
+    return deniedUndoPrivileges;
+  }
+
+  /** Returns what to grant so that phase two can undo a write of {@code kind}, or null. */
   public @Nullable String findMissingUndoPrivilege(WriteKind kind) {
-    List<String> missing = new ArrayList<>(metadata.deniedPrivileges());
+    List<String> missing = new ArrayList<>(deniedUndoPrivileges);
     missing.retainAll(
         switch (kind) {
           case INSERT, UPSERT -> List.of("UPDATE", "DELETE");

@@ -53,7 +53,7 @@ public final class RecordRepair implements AutoCloseable {
     }
     catalog =
         new Catalog(
-            dialect, new Declarations(List.of(), List.of(), List.of(), List.of(), List.of()));
+            dialect, new Declarations(List.of(), List.of(), List.of(), List.of(), List.of(), null));
     undoTable = new UndoTable(dialect);
     sessions = new PhaseTwoSession(new SessionSource(database, dialect, TIMEOUT), true);
   }

@@ -60,7 +60,8 @@ final class KeyMatcher implements AutoCloseable {
     catalog =
         new Catalog(
             dialect,
-            new Declarations(counters, List.of(), List.of(excludedTables), List.of(), List.of()));
+            new Declarations(
+                counters, List.of(), List.of(excludedTables), List.of(), List.of(), null));
     analyzer = new ReadAnalyzer(dialect, catalog);
   }
 
