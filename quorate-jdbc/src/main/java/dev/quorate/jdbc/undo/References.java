@@ -19,6 +19,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,8 +56,8 @@ public final class References {
     final ColumnList source;
     final Tuple values;
 
-    /** The keys of the child rows that the changes leave with the value. */
-    final Set<Tuple> childKeys = new HashSet<>();
+    /** By key, how many child rows the changes leave with the value. Keyless rows may be equal. */
+    final Map<Tuple, Integer> childCounts = new HashMap<>();
 
     int firstChildStatementIndex = Integer.MAX_VALUE;
     boolean removesEarlierChild;
@@ -74,11 +75,13 @@ public final class References {
   private final Schema schema;
   private final Map<Map.Entry<ForeignKey, ValueId>, Reference> references = new LinkedHashMap<>();
   private final Set<ValueId> orphanedValues = new HashSet<>();
+  private final boolean firesTriggers;
   private boolean hasChildBeforeParent;
 
   References(Session session, Schema schema, List<WrittenRow> rows) {
     this.session = session;
     this.schema = schema;
+    firesTriggers = rows.stream().anyMatch(row -> row.table().hasTriggers());
     for (WrittenRow row : rows) {
       for (ForeignKey key : row.table().getMetadata().foreignKeys()) {
         if (key.parentTable().equals(row.table().getName())) {
@@ -184,7 +187,7 @@ public final class References {
           reference.createsParent
               ? formatRows(key.childTable(), key.childColumns(), reference)
               : formatRows(key.parentTable(), key.parentColumns(), reference);
-      if (rowsSql == null) {
+      if (rowsSql == null || (reference.createsParent && mayHaveUnrecordedChildren(key))) {
         query.appendText(", FALSE");
       } else {
         String comparison =
@@ -192,7 +195,8 @@ public final class References {
                 ? "= 0"
                 : reference.removesEarlierChild && !reference.removesEarlierParent
                     ? ">= 0"
-                    : "> " + reference.childKeys.size();
+                    : "> "
+                        + reference.childCounts.values().stream().mapToInt(Integer::intValue).sum();
         reference.source.bindValues(
             query.appendText(", (SELECT COUNT(*)" + rowsSql + ") " + comparison), reference.values);
       }
@@ -217,6 +221,15 @@ public final class References {
       }
       throw failure;
     }
+  }
+
+  /** A trigger may have inserted them, and no change lists a generated column. */
+  private boolean mayHaveUnrecordedChildren(ForeignKey key) throws SQLException {
+    return firesTriggers
+        || schema
+            .findTable(() -> session, key.childTable())
+            .filter(child -> child.getStoredColumns().getNames().containsAll(key.childColumns()))
+            .isEmpty();
   }
 
   private boolean lockValue(TableName table, List<String> columns, Reference reference)
@@ -258,7 +271,7 @@ public final class References {
     if (created != null) {
       created.createsParent = true;
       hasChildBeforeParent |=
-          !created.childKeys.isEmpty()
+          !created.childCounts.isEmpty()
               && created.firstChildStatementIndex < row.statementIndex()
               && !created.removesEarlierParent;
     }
@@ -269,12 +282,14 @@ public final class References {
     Reference removed =
         findReference(key, key.childColumns(), row, change.before(), change.after());
     if (removed != null) {
-      removed.removesEarlierChild |= !removed.childKeys.remove(change.getKey());
+      removed.removesEarlierChild |= !removed.childCounts.containsKey(change.getKey());
+      removed.childCounts.computeIfPresent(
+          change.getKey(), (rowKey, count) -> count == 1 ? null : count - 1);
     }
     Reference created =
         findReference(key, key.childColumns(), row, change.after(), change.before());
     if (created != null) {
-      created.childKeys.add(change.getKey());
+      created.childCounts.merge(change.getKey(), 1, Integer::sum);
       created.firstChildStatementIndex =
           Math.min(created.firstChildStatementIndex, row.statementIndex());
     }
