@@ -53,6 +53,7 @@ final class WriteExecutor {
     Session session = capture.getSession();
     ValidityCondition condition = table.getMetadata().validityCondition();
     Outcome outcome;
+    sql.markApplicationWrite();
     if (!returnsImages && returningList.isEmpty() && condition == null) {
       outcome = new Outcome(new WriteResult(session.executeUpdate(sql), null), List.of());
     } else {
@@ -95,7 +96,7 @@ final class WriteExecutor {
     return capture
         .getSession()
         .executeWithGeneratedKeys(
-            sql,
+            sql.markApplicationWrite(),
             (write, updateCount) -> {
               if (updateCount > 0 || table.hasTriggers()) {
                 capture.markWritten();

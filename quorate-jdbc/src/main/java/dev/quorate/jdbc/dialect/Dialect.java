@@ -149,6 +149,27 @@ public interface Dialect {
 
   Assertion getAssertion();
 
+  /** Returns whether SQL can ask about the previous statement, as {@code ROW_COUNT()} does. */
+  default boolean hasDiagnosticsArea() {
+    return false;
+  }
+
+  /** Returns whether the driver, as configured, runs several statements in one call. */
+  default boolean acceptsScripts(Connection connection) throws SQLException {
+    return false;
+  }
+
+  /** Returns whether the statements of one call share a transaction in autocommit mode. */
+  default boolean runsScriptAtomically() {
+    return false;
+  }
+
+  /**
+   * Lets the database parse {@code sql} without running it, and returns its error if that is about
+   * the syntax or a missing table or column.
+   */
+  @Nullable SQLException findParseError(Connection connection, String sql) throws SQLException;
+
   /** Returns whether an upsert may update a row that it has inserted, and fails atomically. */
   default boolean canUpsertRowTwice() {
     return true;

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +188,7 @@ final class UndoPlanner {
       for (Map.Entry<Integer, @Nullable Object> value :
           binding.selectWritableValues(after).entrySet()) {
         Column column = table.getColumn(value.getKey());
-        if (!Objects.deepEquals(value.getValue(), current.getValue(value.getKey()))
+        if (!column.codec().matchesRecordedValue(current.getValue(value.getKey()), value.getValue())
             && !mayChangeUnrecorded(table, value.getKey(), versionIndex)) {
           columns.add(column.name());
         }

@@ -11,6 +11,7 @@ import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.transaction.ReplayLog;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step;
+import dev.quorate.jdbc.transaction.Step.Access;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -186,6 +187,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
           request.keyRequest.isRequested() && access == Access.WRITE
               ? BufferedRows.readAll(opened.getGeneratedKeys())
               : null;
+      if (opened.getFetchSize() == 0) {
+        session.getDiagnostics().recordStatement(opened, request.sql, rows != null);
+      }
       results.attachDelegate(rows);
     } catch (SQLException | RuntimeException failure) {
       try (opened) {

@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,12 @@ final class LogicalStatement extends JdbcProxy {
   private final ParameterRecorder parameters = new ParameterRecorder();
   private StatementOptions options;
   private List<Command> batch = new ArrayList<>();
+
+  /** Those of the last call; one with several statements has several. */
+  private final List<CallRunner.Result> results = new ArrayList<>(1);
+
+  private int resultIndex;
+  private @Nullable SQLWarning warnings;
   private @Nullable Execution execution;
   private @Nullable ResultSet resultSet;
 
@@ -96,15 +103,8 @@ final class LogicalStatement extends JdbcProxy {
     }
     KeyRequest keyRequest =
         preparedSql == null ? StatementOptions.parseKeyRequest(arguments) : preparedKeyRequest;
-    Execution current = execute(proxy, List.of(createCommand(arguments)), false, keyRequest);
-    long count = current.updateCounts().get(0);
-    DirectStep direct = current.directStep();
-    if (current.returnedRows() != null) {
-      resultSet = new BufferedResultSet(current.returnedRows(), proxy).createProxy(ResultSet.class);
-    } else if (direct != null && direct.getResults().hasRows()) {
-      resultSet = direct.getResults().createProxy(ResultSet.class);
-    }
-    updateCount = resultSet == null ? count : -1;
+    execute(proxy, List.of(createCommand(arguments)), false, keyRequest);
+    long count = openResult(proxy);
     return switch (methodName) {
       case "execute" -> resultSet != null;
       case "executeUpdate" -> Math.toIntExact(Math.max(0, count));
@@ -137,13 +137,36 @@ final class LogicalStatement extends JdbcProxy {
     closeExecution();
     isExecuting = true;
     try {
-      execution =
-          new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest)
-              .executeCommands(commands, isBatch);
+      CallRunner runner =
+          new CallRunner(
+              new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest),
+              connectionProxy);
+      if (isBatch) {
+        results.add(runner.runCommands(commands, true));
+      } else {
+        runner.runCommand(commands.get(0), results);
+      }
+      warnings = results.get(results.size() - 1).warnings();
+      execution = results.get(0).execution();
       return execution;
     } finally {
       isExecuting = false;
     }
+  }
+
+  /** Makes the result at {@link #resultIndex} the current one, and returns its count. */
+  private long openResult(Statement proxy) {
+    Execution current = results.get(resultIndex).execution();
+    execution = current;
+    long count = current.updateCounts().get(0);
+    DirectStep direct = current.directStep();
+    if (current.returnedRows() != null) {
+      resultSet = new BufferedResultSet(current.returnedRows(), proxy).createProxy(ResultSet.class);
+    } else if (direct != null && direct.getResults().hasRows()) {
+      resultSet = direct.getResults().createProxy(ResultSet.class);
+    }
+    updateCount = resultSet == null ? count : -1;
+    return count;
   }
 
   private Command createCommand(Arguments arguments) throws SQLException {
@@ -166,7 +189,10 @@ final class LogicalStatement extends JdbcProxy {
       case "addBatch" -> batch.add(createCommand(arguments));
       case "clearBatch" -> batch.clear();
       case "clearParameters" -> parameters.clearParameters();
-      case "clearWarnings" -> callPhysicalStatement(method, arguments);
+      case "clearWarnings" -> {
+        warnings = null;
+        callPhysicalStatement(method, arguments);
+      }
       case "closeOnCompletion" -> closesOnCompletion = true;
       case "cancel" -> {
         Session session = connection.getHolder().findSession();
@@ -192,14 +218,18 @@ final class LogicalStatement extends JdbcProxy {
         }
         resultSet = null;
         updateCount = -1;
-        yield false;
+        if (resultIndex + 1 < results.size()) {
+          resultIndex++;
+          openResult(proxy);
+        }
+        yield resultSet != null;
       }
       case "getGeneratedKeys" -> {
         BufferedRows keys = execution == null ? null : execution.generatedKeys();
         yield new BufferedResultSet(keys == null ? BufferedRows.EMPTY : keys, proxy)
             .createProxy(ResultSet.class);
       }
-      case "getWarnings" -> callPhysicalStatement(method, arguments);
+      case "getWarnings" -> warnings != null ? warnings : callPhysicalStatement(method, arguments);
       case "getResultSetType" -> options.resultSetType();
       case "getResultSetConcurrency" -> ResultSet.CONCUR_READ_ONLY;
       case "getResultSetHoldability" -> connectionProxy.getHoldability();
@@ -238,13 +268,17 @@ final class LogicalStatement extends JdbcProxy {
   }
 
   private void closeExecution() throws SQLException {
-    DirectStep direct = execution == null ? null : execution.directStep();
     execution = null;
     resultSet = null;
+    warnings = null;
     updateCount = -1;
-    if (direct != null) {
-      direct.getResults().closeResults();
-      direct.closeCursor();
+    resultIndex = 0;
+    while (!results.isEmpty()) {
+      DirectStep direct = results.remove(results.size() - 1).execution().directStep();
+      if (direct != null) {
+        direct.getResults().closeResults();
+        direct.closeCursor();
+      }
     }
   }
 

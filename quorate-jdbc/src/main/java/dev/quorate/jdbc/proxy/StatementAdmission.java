@@ -5,17 +5,26 @@ import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.catalog.CallInspector;
 import dev.quorate.jdbc.catalog.UsedNames;
+import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLSyntaxErrorException;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may run in the calling thread's transaction context. */
 final class StatementAdmission {
   /** {@code names} is null unless the statement could call a function that writes. */
   record Admission(PlannedStatement planned, @Nullable UsedNames names) {}
+
+  /** The server's parser knows neither JDBC escapes nor scripts, and SQLite's applies a PRAGMA. */
+  private static final Pattern PARSABLE_STATEMENT =
+      Pattern.compile("(?i)(?!\\s*PRAGMA)[^{;]*+[;\\s]*");
 
   private StatementAdmission() {}
 
@@ -48,7 +57,24 @@ final class StatementAdmission {
           inspector.findUsedNames(
               holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()));
     } catch (SQLException refusal) {
-      throw connection.recordRefusal(refusal);
+      throw connection.recordRefusal(preferParseError(holder, sql, refusal));
+    }
+  }
+
+  /** Frameworks recognize a mistyped statement by the database's own error codes. */
+  private static SQLException preferParseError(
+      SessionHolder holder, String sql, SQLException refusal) {
+    if (!(refusal instanceof SQLFeatureNotSupportedException
+            || refusal instanceof SQLSyntaxErrorException)
+        || !PARSABLE_STATEMENT.matcher(sql).matches()) {
+      return refusal;
+    }
+    try {
+      Session session = holder.getSession();
+      return Objects.requireNonNullElse(
+          session.getDialect().findParseError(session.getConnection(), sql), refusal);
+    } catch (SQLException failure) {
+      return failure;
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.quorate.jdbc.session;
 
 import dev.quorate.jdbc.sql.Operand;
+import dev.quorate.jdbc.sql.SqlFragment;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,5 +57,14 @@ public record Parameters(List<@Nullable Argument> arguments) {
     for (int index = 1; index <= arguments.size(); index++) {
       getArgument(index).binding().bindTo(statement, index);
     }
+  }
+
+  /** Returns the parameters of {@code fragment} as a statement of its own. */
+  public Parameters selectArguments(SqlFragment fragment) throws SQLException {
+    List<@Nullable Argument> selected = new ArrayList<>();
+    for (int parameterIndex : fragment.parameterIndexes()) {
+      selected.add(getArgument(parameterIndex));
+    }
+    return new Parameters(selected);
   }
 }

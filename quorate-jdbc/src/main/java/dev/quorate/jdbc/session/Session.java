@@ -45,6 +45,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private final @Nullable SingleWriter singleWriter;
   private final StatementSender sender;
   private final IdleTimeout idleTimeout;
+  private final Diagnostics diagnostics;
   private final Duration phaseTwoIdleTimeout;
   private final WrittenTables writtenTables;
   private final DefinitionLocks definitionLocks;
@@ -73,7 +74,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
     this.singleWriter = dialect.getSingleWriter().orElse(null);
     this.phaseTwoIdleTimeout = phaseTwoIdleTimeout;
     idleTimeout = new IdleTimeout(this, dialect);
-    sender = new StatementSender(connection, statementCache, idleTimeout);
+    diagnostics = new Diagnostics(dialect);
+    sender = new StatementSender(connection, statementCache, idleTimeout, diagnostics);
     writtenTables = new WrittenTables(this, dialect);
     definitionLocks = new DefinitionLocks(this, dialect.getDefinitionProbes());
     isPoolAutoCommit = connection.getAutoCommit();
@@ -88,6 +90,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
   /** Returns the tables that the open transaction has written and not yet verified. */
   public WrittenTables getWrittenTables() {
     return writtenTables;
+  }
+
+  public Diagnostics getDiagnostics() {
+    return diagnostics;
   }
 
   public DefinitionLocks getDefinitionLocks() {

@@ -16,6 +16,8 @@ public final class SqlBuilder {
   /** Null until the first append, so that a constant statement keeps its cached hash code. */
   private @Nullable StringBuilder text;
 
+  private boolean hasApplicationWrite;
+
   public SqlBuilder(String initialText) {
     this.initialText = initialText;
   }
@@ -49,6 +51,7 @@ public final class SqlBuilder {
   /** Binds the next placeholders, which are those of the text of {@code part}. */
   public SqlBuilder addBindings(SqlBuilder part) {
     bindings.addAll(part.bindings);
+    hasApplicationWrite |= part.hasApplicationWrite;
     return this;
   }
 
@@ -62,6 +65,16 @@ public final class SqlBuilder {
 
   public SqlBuilder addImageValue(ValueCodec codec, @Nullable Object value) {
     return addBinding((statement, index) -> codec.bindValue(statement, index, value));
+  }
+
+  /** Makes the statement's warnings those of the application. */
+  public SqlBuilder markApplicationWrite() {
+    hasApplicationWrite = true;
+    return this;
+  }
+
+  boolean hasApplicationWrite() {
+    return hasApplicationWrite;
   }
 
   public int getParameterCount() {

@@ -23,12 +23,17 @@ final class StatementSender {
   private final Connection connection;
   private final @Nullable StatementCache statementCache;
   private final IdleTimeout idleTimeout;
+  private final Diagnostics diagnostics;
   private final List<SqlBuilder> leadingStatements = new ArrayList<>(0);
   private int queryTimeoutSeconds;
   private volatile @Nullable Statement activeStatement;
 
   StatementSender(
-      Connection connection, @Nullable StatementCache statementCache, IdleTimeout idleTimeout) {
+      Connection connection,
+      @Nullable StatementCache statementCache,
+      IdleTimeout idleTimeout,
+      Diagnostics diagnostics) {
+    this.diagnostics = diagnostics;
     this.connection = connection;
     this.statementCache = statementCache;
     this.idleTimeout = idleTimeout;
@@ -94,6 +99,9 @@ final class StatementSender {
               ? executeAndSkipResults(statement, leadingCount)
               : statement.executeUpdate();
       T result = reader.readResults(statement, updateCount);
+      if (script.hasApplicationWrite()) {
+        diagnostics.recordStatement(statement, text, /* isQuery= */ false);
+      }
       isReusable = kind != Kind.UPDATE_WITH_KEYS && queryTimeoutSeconds == 0;
       return result;
     } catch (SQLException failure) {

@@ -8,11 +8,13 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,6 +33,17 @@ class DriverEquivalenceTest extends EngineTest {
       "CREATE TABLE g# ({id}, sku VARCHAR(9) UNIQUE, amount INT) | "
           + "INSERT INTO g# (sku, amount) VALUES ('a', 1), ('b', 2)";
 
+  @BeforeEach
+  @Override
+  void createDatabase() throws Exception {
+    wrapped = WrappedDatabase.createWithUrlOptions(engine, getUrlOptions());
+    database = wrapped.getDatabase();
+  }
+
+  private String getUrlOptions() {
+    return chooseSql("", "&allowMultiQueries=true");
+  }
+
   @Test
   void scriptsBehaveAsOnBareDriver() throws Exception {
     List<String> scripts = TestResources.readStatements("driver-equivalence.txt", engine);
@@ -41,7 +54,7 @@ class DriverEquivalenceTest extends EngineTest {
   }
 
   private void checkScript(String script, int scriptIndex) throws Exception {
-    try (Connection bare = database.createDataSource("").getConnection();
+    try (Connection bare = database.createDataSource(getUrlOptions()).getConnection();
         Connection local = wrapped.getInstance().getDataSource().getConnection()) {
       List<Object> expected = new ScriptRun(script, "_b" + scriptIndex).runSteps(bare);
       assertThat(new ScriptRun(script, "_l" + scriptIndex).runSteps(local))
@@ -113,6 +126,14 @@ class DriverEquivalenceTest extends EngineTest {
             hasRows || statement.getUpdateCount() != -1;
             hasRows = statement.getMoreResults()) {
           results.add(hasRows ? readRows(statement.getResultSet()) : statement.getUpdateCount());
+        }
+      }
+      for (SQLWarning warning = statement.getWarnings();
+          warning != null;
+          warning = warning.getNextWarning()) {
+        // FOUND_ROWS() does not reach MySQL, which would report it as deprecated.
+        if (warning.getErrorCode() != 1287) {
+          results.add("warning " + warning.getErrorCode());
         }
       }
 

@@ -36,7 +36,9 @@ final class MysqlDialect implements Dialect {
 
   private static final Pattern INDEX_PREFIX = Pattern.compile("LEFT\\((`.+`), (\\d+)\\)");
   private static final String ROW_COUNT_CHECK =
-      MysqlProbes.formatCheck("ROW_COUNT() <> 1", "The write did not count one row");
+      MysqlProbes.formatCheck(
+          "ROW_COUNT() <> 1 OR @@warning_count > 0",
+          "The write has warnings or did not count one row");
 
   /** Space in a packet for the text of the undo insert. */
   private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
@@ -47,6 +49,7 @@ final class MysqlDialect implements Dialect {
   private final StoredCode storedCode;
   private final DefinitionProbes probes;
   private final String insertUndoPrefix;
+  private volatile boolean acceptsScripts;
 
   MysqlDialect(ServerSettings settings) {
     this.settings = settings;
@@ -189,6 +192,40 @@ final class MysqlDialect implements Dialect {
   @Override
   public String getGeneratedKeyLabel(Column column) {
     return settings.usesMariadbDriver() ? "insert_id" : "GENERATED_KEY";
+  }
+
+  @Override
+  public boolean hasDiagnosticsArea() {
+    return true;
+  }
+
+  @Override
+  public boolean acceptsScripts(Connection connection) throws SQLException {
+    if (!acceptsScripts && findError(connection, "DO 0; DO 0") == null) {
+      acceptsScripts = true;
+    }
+    return acceptsScripts;
+  }
+
+  @Override
+  public @Nullable SQLException findParseError(Connection connection, String sql)
+      throws SQLException {
+    SQLException error =
+        findError(connection, "PREPARE quorate_statement FROM " + settings.quoteString(sql));
+    return error != null && MysqlErrors.isParseError(error) ? error : null;
+  }
+
+  private @Nullable SQLException findError(Connection connection, String sql) throws SQLException {
+    try {
+      Queries.executeSql(connection, sql);
+      return null;
+    } catch (SQLException failure) {
+      FailureKind kind = classifyFailure(failure);
+      if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
+        throw failure;
+      }
+      return failure;
+    }
   }
 
   @Override

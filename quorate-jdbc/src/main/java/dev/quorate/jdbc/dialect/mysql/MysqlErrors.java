@@ -7,7 +7,9 @@ import java.util.Set;
 
 /** Classifies errors by the server's error number, or else by the class of their SQLSTATE. */
 final class MysqlErrors {
+  private static final int BAD_DATABASE = 1049;
   static final int BAD_FIELD = 1054;
+  private static final int PARSE_ERROR = 1064;
   private static final int DUPLICATE_ENTRY = 1062;
   static final int NO_SUCH_TABLE = 1146;
   private static final int ERROR_DURING_COMMIT = 1180;
@@ -46,5 +48,10 @@ final class MysqlErrors {
       case BAD_FIELD, NO_SUCH_TABLE, TABLE_DEFINITION_CHANGED -> FailureKind.SCHEMA;
       default -> SqlStates.classifyFailure(failure);
     };
+  }
+
+  static boolean isParseError(SQLException failure) {
+    return Set.of(BAD_DATABASE, BAD_FIELD, PARSE_ERROR, NO_SUCH_TABLE)
+        .contains(failure.getErrorCode());
   }
 }

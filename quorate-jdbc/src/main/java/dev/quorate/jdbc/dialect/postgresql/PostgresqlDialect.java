@@ -16,7 +16,9 @@ import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.dialect.support.Queries;
 import dev.quorate.jdbc.dialect.support.SqlStates;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -32,6 +34,9 @@ final class PostgresqlDialect implements Dialect {
 
   /** The server sends a value as hexadecimal text, in a message of at most 1 GiB. */
   private static final long MAX_UNDO_PAYLOAD_BYTES = 256L << 20;
+
+  /** A syntax error, and an undefined schema, table or column. */
+  private static final Set<String> PARSE_ERROR_STATES = Set.of("42601", "3F000", "42P01", "42703");
 
   /** No setting can contain it. */
   private static final char NAMESPACE_SEPARATOR = '\0';
@@ -175,6 +180,31 @@ final class PostgresqlDialect implements Dialect {
   @Override
   public boolean canUpsertRowTwice() {
     return false;
+  }
+
+  @Override
+  public boolean acceptsScripts(Connection connection) {
+    return true;
+  }
+
+  @Override
+  public boolean runsScriptAtomically() {
+    return true;
+  }
+
+  @Override
+  public @Nullable SQLException findParseError(Connection connection, String sql)
+      throws SQLException {
+    Savepoint savepoint = connection.getAutoCommit() ? null : connection.setSavepoint();
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.getParameterMetaData();
+      return null;
+    } catch (SQLException failure) {
+      if (savepoint != null) {
+        connection.rollback(savepoint);
+      }
+      return PARSE_ERROR_STATES.contains(String.valueOf(failure.getSQLState())) ? failure : null;
+    }
   }
 
   @Override

@@ -172,6 +172,16 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
+  public @Nullable SQLException findParseError(Connection connection, String sql) {
+    try {
+      connection.prepareStatement("EXPLAIN " + sql).close();
+      return null;
+    } catch (SQLException failure) {
+      return failure;
+    }
+  }
+
+  @Override
   public Assertion getAssertion() {
     return Assertion.create(
         "json_extract('1', CASE WHEN {} THEN '$' ELSE '%s' END)", "quorate_assertion_failed");
