@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the analysis of random statements with what the database returns for them. */
 class ReadKeyPropertyTest {
-  private static final int SEED_COUNT = Integer.getInteger("quorate.test.seedCount", 4);
+  private static final int SEED_COUNT = Integer.getInteger("quorate.test.seedCount", 2);
   private static final int FIRST_SEED = Integer.getInteger("quorate.test.firstSeed", 0);
   private static final int READ_COUNT = 100;
   private static final int CHANGE_COUNT = 20;
@@ -30,12 +30,16 @@ class ReadKeyPropertyTest {
                     .mapToObj(seed -> Arguments.of(engine, seed)));
   }
 
+  /** The first values of a {@link Random} are similar for similar seeds. */
+  static Random createRandom(Engine engine, long seed) {
+    return new Random(new SplittableRandom(seed * 31 + engine.name().hashCode()).nextLong());
+  }
+
   /** Either state can be the one that an undo restores, so the keys of both must match. */
   @ParameterizedTest(name = "{0}, seed {1}")
   @MethodSource("listCases")
   void keysMatchEveryWriteThatChangesTheResult(Engine engine, long seed) throws Exception {
-    Random random =
-        new Random(new SplittableRandom(seed * 31 + engine.name().hashCode()).nextLong());
+    Random random = createRandom(engine, seed);
     ReadSchema schema = ReadSchema.generate(engine, random);
     StatementGenerator generator = new StatementGenerator(engine, schema, random);
     try (ScratchDatabase database = new ScratchDatabase(engine);

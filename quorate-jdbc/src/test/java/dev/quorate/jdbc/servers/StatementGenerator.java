@@ -92,16 +92,38 @@ final class StatementGenerator {
     }
   }
 
-  /** Generates an update that may match a row without changing it. */
-  SqlCall generateAssignment() {
+  /** Generates a write that copies values, or may match a row without changing it. */
+  SqlCall generateOtherWrite() {
     int tableIndex = random.nextInt(TABLES.size());
+    Source target = new Source(tableIndex, TABLES.get(tableIndex));
+    Source other = new Source((tableIndex + random.nextInt(1, 3)) % TABLES.size(), "other");
+    String table = target.alias;
     return createCall(
         () ->
-            "UPDATE %s SET amount = %s WHERE %s"
-                .formatted(
-                    TABLES.get(tableIndex),
-                    formatValue("amount"),
-                    formatWritePredicate(tableIndex)));
+            switch (random.nextInt(5)) {
+              case 0 ->
+                  "UPDATE %s SET amount = 1 + (SELECT count(*) FROM %s WHERE %s) WHERE %s"
+                      .formatted(
+                          table, other, formatJoinCondition(target, other), formatPredicate(table));
+              case 1 ->
+                  (engine.isMysqlFamily()
+                          ? "UPDATE %1$s, %2$s SET %1$s.amount = other.amount WHERE other.id = %1$s.parent_id AND %3$s"
+                          : "UPDATE %1$s SET amount = other.amount FROM %2$s WHERE other.id = %1$s.parent_id AND %3$s")
+                      .formatted(
+                          table, other, formatPredicate(pickElement(List.of(table, other.alias))));
+              case 2 ->
+                  "INSERT INTO %s SELECT * FROM %s WHERE %s"
+                      .formatted(table, other, formatPredicate(other.alias));
+              case 3 ->
+                  formatInsert(table)
+                      + (engine.isMysqlFamily()
+                          ? " ON DUPLICATE KEY UPDATE"
+                          : " ON CONFLICT (id) DO UPDATE SET")
+                      + " amount = %s.amount %% 3 + 1".formatted(table);
+              default ->
+                  "UPDATE %s SET amount = %s WHERE %s"
+                      .formatted(table, formatValue("amount"), formatWritePredicate(tableIndex));
+            });
   }
 
   /** Generates a write that changes every row that it matches. */
