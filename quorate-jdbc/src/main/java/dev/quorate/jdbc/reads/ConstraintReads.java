@@ -60,7 +60,12 @@ final class ConstraintReads {
             row.values().get(position));
       }
       // Without a column list, SQLite omits generated columns from the row.
-      boolean hasKnownPositions = !statement.columns().isEmpty() || computedColumns.isEmpty();
+      boolean hasKnownPositions =
+          !statement.columns().isEmpty()
+              || row.values().size()
+                  == table.getMetadata().columns().stream()
+                      .filter(column -> !column.hasTrait(Trait.HIDDEN))
+                      .count();
       addNewValues(
           index -> true,
           index ->
