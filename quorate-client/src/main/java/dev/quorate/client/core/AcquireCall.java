@@ -84,7 +84,9 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
       branch.handleBacklogRefusal();
     }
     boolean isGranted = reply.getStatus() == Status.OK;
-    if (!isGranted && (waitMs != NO_WAIT || reply.getStatus() != Status.LOCK_CONFLICT)) {
+    // A request with a stale read is declined without a wait.
+    boolean mayBeDeclined = waitMs == NO_WAIT || request.getReadsCount() > 0;
+    if (!isGranted && (!mayBeDeclined || reply.getStatus() != Status.LOCK_CONFLICT)) {
       throw WireConversions.convertRefusal("An acquire of " + branch, reply);
     }
     branch.handleAcquireAnswered(isGranted);

@@ -50,6 +50,17 @@ class ReadRequestsTest extends ClientFixture {
   }
 
   @Test
+  void waitingRequestWithReadsCanBeDeclinedWithoutARollback() {
+    cluster.scripts[0].acquireStatus = Status.LOCK_CONFLICT;
+    LockRequest request = new LockRequest(KEYS, List.of(), List.of(), READS);
+    Branch branch = resource.openBranch(context);
+
+    assertThat(getResult(branch.acquireAsync(request, Duration.ofSeconds(1))).isGranted())
+        .isFalse();
+    assertThat(context.isRollbackOnly()).isFalse();
+  }
+
+  @Test
   void failedCheckOfABranchNeitherRollsBackNorNeedsAVote() {
     cluster.scripts[0].lockCheckStatus = Status.LIMIT_EXCEEDED;
     Branch branch = resource.openBranch(context);
