@@ -323,7 +323,10 @@ final class ReadValidationRun implements AutoCloseable {
 
   private void assertEqualsOracle(String subject, Object actual, Object expected) {
     assertThat(actual)
-        .as(() -> subject + " " + ORACLE_DESCRIPTION + " in " + describeRound())
+        .as(
+            () ->
+                "%s, %s, %s, %s, in %s"
+                    .formatted(subject, actual, ORACLE_DESCRIPTION, expected, describeRound()))
         .isEqualTo(expected);
   }
 

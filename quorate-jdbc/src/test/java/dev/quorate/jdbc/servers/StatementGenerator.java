@@ -300,7 +300,13 @@ final class StatementGenerator {
       case 3 -> "(" + formatPredicate(alias) + " OR " + formatPredicate(alias) + ")";
       case 4 -> "NOT " + column + " = " + formatValue(name);
       case 5 -> column + " IS NULL";
-      case 6 -> column + " BETWEEN " + formatValue(name) + " AND " + formatValue(name);
+      // MariaDB 10.11 loses rows by index if the bounds are equal in the connection's collation.
+      case 6 ->
+          column
+              + " BETWEEN "
+              + (isText(name) ? "'D'" : formatValue(name))
+              + " AND "
+              + formatValue(name);
       case 7, 8, 9 -> column + " IN (" + formatValue(name) + ", " + formatValue(name) + ")";
       case 10 ->
           "(%s, %s.tenant) IN ((%s, 1), (%s, 2))"
