@@ -9,7 +9,9 @@ import dev.quorate.raft.Replica;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
 import dev.quorate.testkit.simulation.cluster.SimulatedNode;
+import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
+import dev.quorate.testkit.simulation.service.ModelDatabase;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -46,6 +48,9 @@ final class Operator {
     GroupInspector inspector = group.getCoordinator().getInspector();
     for (GroupInspector.ParticipationView conflict :
         inspector.listConflicts(0, MAX_CONFLICT_COUNT)) {
+      if (!ModelDatabase.INJECTED_FAILURE.equals(conflict.conflict())) {
+        throw new InvariantViolation("OnlyInjectedConflictsPark", conflict.toString());
+      }
       inspector.resolveConflict(
           conflict.resourceName(),
           conflict.transactionId(),

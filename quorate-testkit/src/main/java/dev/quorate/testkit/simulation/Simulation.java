@@ -14,9 +14,11 @@ import dev.quorate.testkit.simulation.service.ModelDatabase;
 import dev.quorate.testkit.simulation.service.OverloadTrial;
 import dev.quorate.testkit.simulation.service.OverloadTrial.Bottleneck;
 import dev.quorate.testkit.simulation.service.ServiceInstance;
+import dev.quorate.testkit.simulation.service.ServiceInstance.Defect;
 import dev.quorate.testkit.simulation.service.Services;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +55,7 @@ public final class Simulation {
             ? Scenario.drawScenario(scheduler)
             : Scenario.drawOverloadScenario(scheduler);
     int hostCount =
-        FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * scenario.instancesPerDatabase();
+        FIRST_INSTANCE_HOST_ID + scenario.databaseCount() * (scenario.instancesPerDatabase() + 1);
     Network network = new Network(scheduler, hostCount, scenario.networkLatencyNanos());
     cluster =
         new SimulatedCluster(scheduler, network, history, scenario.clusterSize(), selectLimits());
@@ -93,13 +95,23 @@ public final class Simulation {
     for (int index = 0; index < scenario.databaseCount(); index++) {
       ModelDatabase database =
           new ModelDatabase(new ResourceName("database-" + index), scenario.rowCount(), history);
-      for (int count = 0; count < scenario.instancesPerDatabase(); count++) {
+      for (Defect defect : drawDefects()) {
         int hostId = FIRST_INSTANCE_HOST_ID + instances.size();
         instances.add(
-            new ServiceInstance(hostId, database, scheduler, cluster, drawClientConfig()));
+            new ServiceInstance(hostId, database, scheduler, cluster, drawClientConfig(), defect));
       }
     }
     return instances;
+  }
+
+  /** Returns one element for each instance of a database. */
+  private List<Defect> drawDefects() {
+    List<Defect> defects =
+        new ArrayList<>(Collections.nCopies(scenario.instancesPerDatabase(), Defect.NONE));
+    if (!scenario.isTrial() && scheduler.drawChance(0.4)) {
+      defects.addFirst(scheduler.drawElement(List.of(Defect.values())));
+    }
+    return defects;
   }
 
   private LimitChoice selectLimits() {
@@ -173,6 +185,7 @@ public final class Simulation {
     ReplicaAudit replicas = new ReplicaAudit(cluster);
     audit.waitUntilEmpty("EveryGroupRecovers", cluster::listDegradedGroupIds);
     audit.waitUntilSettled();
+    audit.checkUndoLatency();
     audit.waitUntilEmpty("NoStateRemains", replicas::listBusyReplicas);
     audit.checkRows();
     replicas.checkReplicas();

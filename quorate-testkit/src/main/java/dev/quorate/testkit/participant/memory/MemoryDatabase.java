@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.participant.BatchExecution;
+import dev.quorate.client.participant.BranchStoreException;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;
@@ -12,29 +14,26 @@ import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.history.RecordWriter;
 import dev.quorate.testkit.history.RowValues;
 import dev.quorate.testkit.participant.BranchCall;
+import dev.quorate.testkit.participant.InMemoryBranchStore;
 import dev.quorate.testkit.participant.ParticipantSettings;
 import dev.quorate.testkit.workload.Table;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Rows, undo records, barriers and the fencing term. Each method is one local transaction. */
-final class MemoryDatabase {
+/**
+ * Rows, undo records, barriers and the fencing term. Each synchronized method is one local
+ * transaction.
+ */
+final class MemoryDatabase implements InMemoryBranchStore.Rows<MemoryUndoRecord> {
   private final Catalog catalog;
   private final ParticipantSettings settings;
   private final List<RowValues> tables;
   private final RecordWriter<DatabaseEntry> entryWriter;
-  private final Long2ObjectOpenHashMap<MemoryUndoRecord> lastUndoRecords =
-      new Long2ObjectOpenHashMap<>();
-  private final Set<PhaseTwoBatch.EndedBranch> barriers = new HashSet<>();
-  private long term;
+  private final InMemoryBranchStore<MemoryUndoRecord> store = new InMemoryBranchStore<>(this);
 
   MemoryDatabase(
       Catalog catalog,
@@ -50,8 +49,7 @@ final class MemoryDatabase {
 
   /** Writes all rows of {@code call} together with its undo record, or nothing. */
   synchronized BranchResult commitBranch(BranchCall call, long branchId) {
-    if (!barriers.isEmpty()
-        && barriers.contains(new PhaseTwoBatch.EndedBranch(call.transactionId(), branchId))) {
+    if (store.hasBarrier(call.transactionId(), branchId)) {
       return BranchResult.FAILED;
     }
     BranchWrite write = call.write();
@@ -65,9 +63,8 @@ final class MemoryDatabase {
         return result;
       }
     }
-    MemoryUndoRecord record =
-        new MemoryUndoRecord(branchId, write, lastUndoRecords.get(call.transactionId()));
-    lastUndoRecords.put(call.transactionId(), record);
+    MemoryUndoRecord record = new MemoryUndoRecord(branchId, write);
+    store.addRecord(call.transactionId(), record);
     if (settings.defersWrite(write)) {
       record.deferredPositions = new BitSet();
       record.deferredPositions.set(0, rows.size());
@@ -76,7 +73,7 @@ final class MemoryDatabase {
     for (int position = 0; position < rows.size(); position++) {
       long row = rows.getLong(position);
       if (!settings.takesReservations(write)) {
-        applyOwnCredits(call, record.previous, row);
+        applyOwnCredits(call, row);
       }
       record.beforeValues[position] = values.getValue(row);
       writeRow(
@@ -90,50 +87,41 @@ final class MemoryDatabase {
   }
 
   synchronized PhaseTwoReport applyBatch(PhaseTwoBatch batch) {
-    if (batch.term() < term) {
-      return new PhaseTwoReport.Fenced(term);
-    }
-    term = batch.term();
-    List<Long> missingRecordIds = new ArrayList<>();
-    List<PhaseTwoReport.Conflict> conflicts = new ArrayList<>();
-    for (long transactionId : batch.cleanupTransactionIds()) {
-      if (!deleteRecords(transactionId)) {
-        missingRecordIds.add(transactionId);
-      }
-    }
-    for (long transactionId : batch.confirmTransactionIds()) {
-      applyCredits(transactionId);
-      if (!deleteRecords(transactionId)) {
-        missingRecordIds.add(transactionId);
-      }
-    }
-    for (PhaseTwoBatch.Undo undo : batch.undos()) {
-      if (writeBarriers(undo) < undo.preparedBranchCount()) {
-        missingRecordIds.add(undo.transactionId());
-      }
-      if (undo.mode() == PhaseTwoBatch.UndoMode.VERIFY
-          && !matchesAfterImages(undo.transactionId())) {
-        conflicts.add(
-            new PhaseTwoReport.Conflict(
-                undo.transactionId(), "A row differs from its after image"));
-        continue;
-      }
-      if (undo.mode() != PhaseTwoBatch.UndoMode.KEEP) {
-        restoreRows(undo.transactionId());
-      }
-      deleteRecords(undo.transactionId());
-    }
-    batch.endedBranches().forEach(barriers::remove);
-    return new PhaseTwoReport.Applied(
-        List.of(), conflicts, batch.isFirstDelivery() ? missingRecordIds : List.of());
+    return BatchExecution.applyBatch(store, batch, System::nanoTime);
   }
 
   synchronized long getTerm() {
-    return term;
+    return store.getTerm();
   }
 
   synchronized int countUnsettledTransactions() {
-    return lastUndoRecords.size();
+    return store.getUnsettledIds().size();
+  }
+
+  @Override
+  public long getBranchId(MemoryUndoRecord record) {
+    return record.branchId;
+  }
+
+  @Override
+  public void undoRecords(PhaseTwoBatch.Undo undo, List<MemoryUndoRecord> records) {
+    if (undo.mode() == PhaseTwoBatch.UndoMode.VERIFY && !matchesAfterImages(records)) {
+      throw new BranchStoreException(
+          BranchStoreException.Kind.CONFLICT, "A row differs from its after image", null);
+    }
+    restoreRows(undo.transactionId(), records);
+    auditOrder(undo.transactionId());
+  }
+
+  @Override
+  public void confirmRecords(long transactionId, List<MemoryUndoRecord> records) {
+    applyCredits(transactionId, records);
+    auditOrder(transactionId);
+  }
+
+  @Override
+  public void onRecordsDeleted(long transactionId, List<MemoryUndoRecord> records) {
+    auditOrder(transactionId);
   }
 
   /** Appends the changed rows and the remaining undo records to the audit entries. */
@@ -145,8 +133,8 @@ final class MemoryDatabase {
               (row, value) ->
                   entryWriter.writeRecord(new DatabaseEntry.Row(table.index(), row, value)));
     }
-    lastUndoRecords
-        .keySet()
+    store
+        .getUnsettledIds()
         .forEach(id -> entryWriter.writeRecord(new DatabaseEntry.UndoRecord(id)));
     entryWriter.flush();
   }
@@ -156,8 +144,8 @@ final class MemoryDatabase {
   }
 
   /** A write lock first turns the transaction's own deferred credits into ordinary writes. */
-  private void applyOwnCredits(BranchCall call, @Nullable MemoryUndoRecord lastRecord, long row) {
-    for (MemoryUndoRecord record = lastRecord; record != null; record = record.previous) {
+  private void applyOwnCredits(BranchCall call, long row) {
+    for (MemoryUndoRecord record : store.getRecords(call.transactionId())) {
       if (record.deferredPositions != null
           && record.write.tableIndex() == call.write().tableIndex()) {
         int position = record.write.rows().indexOf(row);
@@ -170,10 +158,8 @@ final class MemoryDatabase {
     }
   }
 
-  private void applyCredits(long transactionId) {
-    for (MemoryUndoRecord record = lastUndoRecords.get(transactionId);
-        record != null;
-        record = record.previous) {
+  private void applyCredits(long transactionId, List<MemoryUndoRecord> records) {
+    for (MemoryUndoRecord record : records) {
       BranchWrite write = record.write;
       for (int position = 0; position < write.rows().size(); position++) {
         if (record.isDeferred(position)) {
@@ -188,29 +174,11 @@ final class MemoryDatabase {
     }
   }
 
-  /** Blocks the unvoted branches that have no undo record, and returns the number of records. */
-  private int writeBarriers(PhaseTwoBatch.Undo undo) {
-    LongList recordedBranchIds = new LongArrayList();
-    for (MemoryUndoRecord record = lastUndoRecords.get(undo.transactionId());
-        record != null;
-        record = record.previous) {
-      recordedBranchIds.add(record.branchId);
-    }
-    for (long branchId : undo.unvotedBranchIds()) {
-      if (!recordedBranchIds.contains(branchId)) {
-        barriers.add(new PhaseTwoBatch.EndedBranch(undo.transactionId(), branchId));
-      }
-    }
-    return recordedBranchIds.size();
-  }
-
   /** Compares each write-locked row with the after image of the transaction's last write to it. */
-  private boolean matchesAfterImages(long transactionId) {
+  private boolean matchesAfterImages(List<MemoryUndoRecord> records) {
     record RowKey(int tableIndex, long row) {}
     Set<RowKey> laterRows = new HashSet<>();
-    for (MemoryUndoRecord record = lastUndoRecords.get(transactionId);
-        record != null;
-        record = record.previous) {
+    for (MemoryUndoRecord record : records.reversed()) {
       BranchWrite write = record.write;
       for (int position = 0; position < write.rows().size(); position++) {
         long row = write.rows().getLong(position);
@@ -225,10 +193,8 @@ final class MemoryDatabase {
     return true;
   }
 
-  private void restoreRows(long transactionId) {
-    for (MemoryUndoRecord record = lastUndoRecords.get(transactionId);
-        record != null;
-        record = record.previous) {
+  private void restoreRows(long transactionId, List<MemoryUndoRecord> records) {
+    for (MemoryUndoRecord record : records.reversed()) {
       BranchWrite write = record.write;
       for (int position = 0; position < write.rows().size(); position++) {
         long row = write.rows().getLong(position);
@@ -242,12 +208,10 @@ final class MemoryDatabase {
     }
   }
 
-  private boolean deleteRecords(long transactionId) {
-    boolean hadRecords = lastUndoRecords.remove(transactionId) != null;
-    if (hadRecords && settings.audited()) {
-      entryWriter.writeRecord(new DatabaseEntry.AuditedOrder(transactionId, term));
+  private void auditOrder(long transactionId) {
+    if (settings.audited()) {
+      entryWriter.writeRecord(new DatabaseEntry.AuditedOrder(transactionId, store.getTerm()));
     }
-    return hadRecords;
   }
 
   private void addDelta(

@@ -9,19 +9,16 @@ final class MemoryUndoRecord {
   final long branchId;
   final BranchWrite write;
 
-  /** The transaction's preceding record in the same database; undo follows this chain. */
-  final @Nullable MemoryUndoRecord previous;
-
   /** By position in the write's rows: the before images, for a write that holds write locks. */
   final long[] beforeValues;
 
   /** By position in the write's rows: the credits that are not applied yet; null if no credit. */
   @Nullable BitSet deferredPositions;
 
-  MemoryUndoRecord(long branchId, BranchWrite write, @Nullable MemoryUndoRecord previous) {
+  MemoryUndoRecord(long branchId, BranchWrite write) {
     this.branchId = branchId;
     this.write = write;
-    this.previous = previous;
+
     beforeValues = new long[write.rows().size()];
   }
 

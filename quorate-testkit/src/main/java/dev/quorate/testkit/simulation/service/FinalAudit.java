@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation.service;
 
+import java.util.ArrayList;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.Outcome;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The checks of the fault-free phase. They use only the client API and the databases. */
@@ -22,6 +24,7 @@ public final class FinalAudit {
   /** Far beyond every timeout and backoff of the system, so that only a lost message exceeds it. */
   private static final long TIMEOUT_MS = 60_000;
 
+  private static final long UNDO_TIMEOUT_MS = 10_000;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Services services;
@@ -56,6 +59,31 @@ public final class FinalAudit {
           "NoLockRemains", () -> lockedDatabases.stream().map(ModelDatabase::getName).toList());
     }
     waitUntilEmpty("BarriersOfEndedBranchesAreDeleted", this::listUncollectedBarriers);
+  }
+
+  /** Rolls back a branch without a vote in every instance, and waits for its barrier. */
+  public void checkUndoLatency() {
+    for (ServiceInstance.Session session : services.listSessions()) {
+      List<Branch> branches = new ArrayList<>();
+      startUnvotedBranch(session, branches::add);
+      waitUntilEmpty(
+          "BranchesStart",
+          () -> branches.isEmpty() ? List.of(session.database().getName()) : List.of());
+      Branch branch = branches.getFirst();
+      session.process().execute(branch::reportUnknownCommit);
+      if (!scheduler.runUntil(
+          () ->
+              session
+                  .database()
+                  .hasUncollectedBarrier(branch.getTransactionId(), branch.getBranchId()),
+          UNDO_TIMEOUT_MS)) {
+        throw new InvariantViolation(
+            "OneHealthyInstanceSuffices",
+            "the undo of %d in %s took over %d ms"
+                .formatted(
+                    branch.getTransactionId(), session.database().getName(), UNDO_TIMEOUT_MS));
+      }
+    }
   }
 
   /** Checks the rows. Transactions whose begin was delayed until now are awaited first. */
@@ -137,6 +165,27 @@ public final class FinalAudit {
                 scheduler.schedule(
                     failure == null ? 0 : RETRY_DELAY_NANOS,
                     failure == null ? onCommitted : () -> probeLocks(database, onCommitted)));
+  }
+
+  private void startUnvotedBranch(ServiceInstance.Session session, Consumer<Branch> onGranted) {
+    CompletableFuture<Branch> grant =
+        session
+            .client()
+            .beginAsync(Duration.ofSeconds(30))
+            .thenApply(transaction -> session.resource().openBranch(transaction.getContext()))
+            .thenCompose(
+                branch -> branch.acquireAsync(List.of(), List.of()).thenApply(ignored -> branch));
+    session
+        .process()
+        .runOnCompletion(
+            grant,
+            (branch, failure) -> {
+              if (failure == null) {
+                onGranted.accept(branch);
+              } else {
+                scheduler.schedule(RETRY_DELAY_NANOS, () -> startUnvotedBranch(session, onGranted));
+              }
+            });
   }
 
   private List<Long> listUncollectedBarriers() {

@@ -2,7 +2,10 @@ package dev.quorate.testkit.simulation.service;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.participant.BatchExecution;
+import dev.quorate.client.participant.BranchStoreException;
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.testkit.participant.InMemoryBranchStore;
 import dev.quorate.testkit.simulation.invariant.Change;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
@@ -11,21 +14,19 @@ import dev.quorate.testkit.simulation.invariant.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A database with counter rows, undo records, barriers and a term row. Each method is one local
  * transaction, and it keeps what it committed.
  */
 public final class ModelDatabase {
-  private record BranchKey(long transactionId, long branchId) {}
+  /** The description of every conflict that a run may park. */
+  public static final String INJECTED_FAILURE = "injected failure";
 
   /** A change with its images. They are equal for a credit, which phase one does not apply. */
   private record UndoEntry(Change change, long before, long after) {
@@ -40,12 +41,12 @@ public final class ModelDatabase {
   private final History history;
   private final long[] values;
 
-  /** In the order of their local commits. */
-  private final Map<Long, List<UndoRecord>> recordsByTransactionId = new LinkedHashMap<>();
+  private final InMemoryBranchStore<UndoRecord> store = new InMemoryBranchStore<>(new ModelRows());
+  private final Set<PhaseTwoBatch.EndedBranch> endedBranches = new HashSet<>();
 
-  private final Set<BranchKey> barriers = new LinkedHashSet<>();
-  private final Set<BranchKey> endedBranches = new HashSet<>();
-  private long term;
+  /** Draws the failure, if any, of each order of the current batch. */
+  private Supplier<BranchStoreException.@Nullable Kind> orderFaults = () -> null;
+
   private int outageCount;
 
   public ModelDatabase(ResourceName name, int rowCount, History history) {
@@ -68,7 +69,7 @@ public final class ModelDatabase {
   }
 
   public List<Long> listUnsettledTransactionIds() {
-    return List.copyOf(recordsByTransactionId.keySet());
+    return List.copyOf(store.getUnsettledIds());
   }
 
   public void startOutage() {
@@ -82,38 +83,40 @@ public final class ModelDatabase {
   /** Returns the unsettled transactions that have written one of {@code rows} under its lock. */
   List<Long> listWriterIds(List<Row> rows) {
     List<Long> writerIds = new ArrayList<>();
-    recordsByTransactionId.forEach(
-        (transactionId, records) -> {
-          if (records.stream()
-              .flatMap(record -> record.entries().stream())
-              .map(UndoEntry::change)
-              .anyMatch(change -> change.isExclusive() && rows.contains(change.row()))) {
-            writerIds.add(transactionId);
-          }
-        });
+    store
+        .getUnsettledIds()
+        .forEach(
+            transactionId -> {
+              if (store.getRecords(transactionId).stream()
+                  .flatMap(record -> record.entries().stream())
+                  .map(UndoEntry::change)
+                  .anyMatch(change -> change.isExclusive() && rows.contains(change.row()))) {
+                writerIds.add(transactionId);
+              }
+            });
     return writerIds;
   }
 
   long getTerm() {
-    return term;
+    return store.getTerm();
   }
 
   /** Returns whether the branch has a barrier that no order has tried to delete. */
   boolean hasUncollectedBarrier(long transactionId, long branchId) {
-    BranchKey branch = new BranchKey(transactionId, branchId);
+
     // A paused instance can write a barrier again after its deletion.
-    return barriers.contains(branch) && !endedBranches.contains(branch);
+    return store.hasBarrier(transactionId, branchId)
+        && !endedBranches.contains(new PhaseTwoBatch.EndedBranch(transactionId, branchId));
   }
 
   /** Commits a branch, whose changes are to distinct rows. False if it certainly did not commit. */
   boolean commitBranch(long transactionId, long branchId, List<Change> changes) {
     if (outageCount > 0
-        || barriers.contains(new BranchKey(transactionId, branchId))
+        || store.hasBarrier(transactionId, branchId)
         || changes.stream().anyMatch(change -> change.applyTo(getValue(change.row())) < 0)) {
       return false;
     }
-    List<UndoRecord> records =
-        recordsByTransactionId.computeIfAbsent(transactionId, absent -> new ArrayList<>());
+    List<UndoRecord> records = store.getRecords(transactionId);
     List<UndoEntry> entries = new ArrayList<>();
     for (Change change : changes) {
       Row row = change.row();
@@ -130,106 +133,95 @@ public final class ModelDatabase {
       }
       entries.add(new UndoEntry(change, before, getValue(row)));
     }
-    records.add(new UndoRecord(branchId, entries));
+    store.addRecord(transactionId, new UndoRecord(branchId, entries));
     history.recordObservation(new Observation.LocallyCommitted(transactionId, changes));
     return true;
   }
 
-  /** Applies the orders, except those for which a supplier draws a lock timeout or a conflict. */
+  /** Applies the orders, except those for which {@code faults} draws a failure. */
   PhaseTwoReport applyBatch(
-      PhaseTwoBatch batch, BooleanSupplier isBlocked, BooleanSupplier isConflicting) {
+      PhaseTwoBatch batch, Supplier<BranchStoreException.@Nullable Kind> faults) {
     if (outageCount > 0) {
-      return new PhaseTwoReport.Failed("The database is unreachable");
+      return new PhaseTwoReport.Failed("The database is unreachable", /* isUnapplied= */ true);
     }
-    if (batch.term() < term) {
-      return new PhaseTwoReport.Fenced(term);
+    orderFaults = faults;
+    PhaseTwoReport report = BatchExecution.applyBatch(store, batch, () -> 0);
+    if (report instanceof PhaseTwoReport.Applied applied) {
+      recordResults(batch, applied);
     }
-    term = batch.term();
-    Set<Long> blockedIds = new LinkedHashSet<>();
-    LongPredicate isApplicable =
-        id -> {
-          if (isBlocked.getAsBoolean()) {
-            blockedIds.add(id);
-          }
-          return !blockedIds.contains(id);
-        };
-    List<PhaseTwoReport.Conflict> conflicts = new ArrayList<>();
-    LongPredicate passesVerification =
-        id -> {
-          boolean hasConflict =
-              recordsByTransactionId.containsKey(id) && isConflicting.getAsBoolean();
-          if (hasConflict) {
-            conflicts.add(new PhaseTwoReport.Conflict(id, "injected conflict"));
-          }
-          return !hasConflict;
-        };
-    LongPredicate isVerified = isApplicable.and(passesVerification);
-    List<Long> missingRecordIds = new ArrayList<>();
-    batch.cleanupTransactionIds().stream().filter(isApplicable::test).forEach(this::cleanUp);
-    batch.confirmTransactionIds().stream().filter(isVerified::test).forEach(this::confirm);
-    for (PhaseTwoBatch.Undo undo : batch.undos()) {
-      if (isVerified.test(undo.transactionId())
-          && undo(undo) < undo.preparedBranchCount()
-          && batch.isFirstDelivery()) {
-        missingRecordIds.add(undo.transactionId());
-      }
-    }
-    for (PhaseTwoBatch.EndedBranch ended : batch.endedBranches()) {
-      if (isApplicable.test(ended.transactionId())) {
-        BranchKey branch = new BranchKey(ended.transactionId(), ended.branchId());
-        barriers.remove(branch);
-        endedBranches.add(branch);
-      }
-    }
-    return new PhaseTwoReport.Applied(List.copyOf(blockedIds), conflicts, missingRecordIds);
+    return report;
   }
 
-  private void cleanUp(long transactionId) {
-    for (UndoRecord record : removeRecords(transactionId, true, "a cleanup order")) {
-      if (record.entries().stream().anyMatch(UndoEntry::isCredit)) {
-        throw new InvariantViolation(
-            "CreditsAreApplied", "the cleanup of " + transactionId + " deletes " + record);
-      }
-    }
+  private void recordResults(PhaseTwoBatch batch, PhaseTwoReport.Applied report) {
+    Set<Long> unappliedIds = new HashSet<>(report.blockedTransactionIds());
+    report.conflicts().forEach(conflict -> unappliedIds.add(conflict.transactionId()));
+    List<Long> committedIds = new ArrayList<>(batch.cleanupTransactionIds());
+    committedIds.addAll(batch.confirmTransactionIds());
+    committedIds.stream()
+        .filter(id -> !unappliedIds.contains(id))
+        .forEach(id -> recordOrder(id, true));
+    batch.undos().stream()
+        .map(PhaseTwoBatch.Undo::transactionId)
+        .filter(id -> !unappliedIds.contains(id))
+        .forEach(id -> recordOrder(id, false));
+    endedBranches.addAll(batch.endedBranches());
   }
 
-  private void confirm(long transactionId) {
-    for (UndoRecord record : removeRecords(transactionId, true, "a confirm order")) {
-      for (UndoEntry entry : record.entries()) {
-        if (entry.isCredit()) {
-          values[entry.change().row().index()] += entry.change().amount();
-        }
-      }
-    }
-  }
-
-  /** Returns the number of records that were undone. */
-  private int undo(PhaseTwoBatch.Undo order) {
-    long transactionId = order.transactionId();
-    List<UndoRecord> records = removeRecords(transactionId, false, "an undo order");
-    for (long branchId : order.unvotedBranchIds()) {
-      if (records.stream().noneMatch(record -> record.branchId() == branchId)) {
-        barriers.add(new BranchKey(transactionId, branchId));
-      }
-    }
-    for (UndoRecord record : records.reversed()) {
-      for (UndoEntry entry : record.entries()) {
-        Row row = entry.change().row();
-        if (entry.change().isExclusive() && getValue(row) != entry.after()) {
-          throw new InvariantViolation(
-              "UndoFindsAfterImage",
-              "the undo of %d finds %d for %s".formatted(transactionId, getValue(row), entry));
-        }
-        values[row.index()] += entry.before() - entry.after();
-      }
-    }
-    return records.size();
-  }
-
-  private List<UndoRecord> removeRecords(long transactionId, boolean isCommitted, String source) {
-    history.recordObservation(new Observation.OutcomeShown(transactionId, isCommitted, source));
+  private void recordOrder(long transactionId, boolean isCommitted) {
+    history.recordObservation(new Observation.OutcomeShown(transactionId, isCommitted, "an order"));
     history.recordObservation(new Observation.Settled(transactionId, name));
-    List<UndoRecord> records = recordsByTransactionId.remove(transactionId);
-    return records == null ? List.of() : records;
+  }
+
+  private final class ModelRows implements InMemoryBranchStore.Rows<UndoRecord> {
+    @Override
+    public long getBranchId(UndoRecord record) {
+      return record.branchId();
+    }
+
+    @Override
+    public void undoRecords(PhaseTwoBatch.Undo undo, List<UndoRecord> records) {
+      injectFault();
+      recordOrder(undo.transactionId(), false);
+      for (UndoRecord record : records.reversed()) {
+        for (UndoEntry entry : record.entries()) {
+          Row row = entry.change().row();
+          if (entry.change().isExclusive() && getValue(row) != entry.after()) {
+            throw new InvariantViolation(
+                "UndoFindsAfterImage",
+                "the undo of %d finds %d for %s"
+                    .formatted(undo.transactionId(), getValue(row), entry));
+          }
+          values[row.index()] += entry.before() - entry.after();
+        }
+      }
+    }
+
+    @Override
+    public void confirmRecords(long transactionId, List<UndoRecord> records) {
+      injectFault();
+      for (UndoRecord record : records) {
+        for (UndoEntry entry : record.entries()) {
+          if (entry.isCredit()) {
+            values[entry.change().row().index()] += entry.change().amount();
+          }
+        }
+      }
+    }
+
+    @Override
+    public void onRecordsDeleted(long transactionId, List<UndoRecord> records) {
+      for (UndoRecord record : records) {
+        if (record.entries().stream().anyMatch(UndoEntry::isCredit)) {
+          throw new InvariantViolation(
+              "CreditsAreApplied", "the cleanup of " + transactionId + " deletes " + record);
+        }
+      }
+    }
+
+    private void injectFault() {
+      if (orderFaults.get() instanceof BranchStoreException.Kind kind) {
+        throw new BranchStoreException(kind, INJECTED_FAILURE, null);
+      }
+    }
   }
 }

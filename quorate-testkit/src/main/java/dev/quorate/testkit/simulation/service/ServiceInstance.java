@@ -7,6 +7,7 @@ import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.client.core.ClientCore;
+import dev.quorate.client.participant.BranchStoreException;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
@@ -18,8 +19,17 @@ import org.jspecify.annotations.Nullable;
 /** One service instance of a model database. A restart gives it a new process and client. */
 public final class ServiceInstance {
   private static final double BLOCKED_ORDER_PROBABILITY = 0.03;
-  private static final double CONFLICT_PROBABILITY = 0.02;
+  private static final double CONFLICT_PROBABILITY =
+      0.15; // It takes two in a row to park an order.
   private static final double SLOW_BATCH_PROBABILITY = 0.01;
+
+  /** How an instance treats phase two for the whole run, the fault-free phase included. */
+  public enum Defect {
+    NONE,
+    BLOCKS_ORDERS,
+    FAILS_ORDERS,
+    NEVER_REPORTS
+  }
 
   /** A process whose client has connected. */
   record Session(
@@ -34,6 +44,7 @@ public final class ServiceInstance {
   private final Scheduler scheduler;
   private final Connector connector;
   private final ClientConfig config;
+  private final Defect defect;
   private SimulatedProcess process;
   private @Nullable Session session;
   private boolean isFaultFree;
@@ -43,7 +54,9 @@ public final class ServiceInstance {
       ModelDatabase database,
       Scheduler scheduler,
       Connector connector,
-      ClientConfig config) {
+      ClientConfig config,
+      Defect defect) {
+    this.defect = defect;
     this.config = config;
     this.hostId = hostId;
     this.database = database;
@@ -94,18 +107,38 @@ public final class ServiceInstance {
   private CompletableFuture<PhaseTwoReport> applyBatch(
       SimulatedProcess owner, PhaseTwoBatch batch) {
     CompletableFuture<PhaseTwoReport> result = new CompletableFuture<>();
+    if (defect == Defect.NEVER_REPORTS) {
+      return result;
+    }
     boolean isSlow = drawFault(SLOW_BATCH_PROBABILITY);
     owner.schedule(
         scheduler.drawDelayNanos(0.1, isSlow ? 4_000 : 5),
         () -> {
-          PhaseTwoReport report =
-              database.applyBatch(
-                  batch,
-                  () -> drawFault(BLOCKED_ORDER_PROBABILITY),
-                  () -> drawFault(CONFLICT_PROBABILITY));
+          PhaseTwoReport report = executeBatch(batch);
           owner.schedule(TimeUnit.MICROSECONDS.toNanos(200), () -> result.complete(report));
         });
     return result;
+  }
+
+  /** A defective instance passes the leader's empty batches, like one that lacks a privilege. */
+  private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
+    List<Long> ids = new ArrayList<>(batch.cleanupTransactionIds());
+    ids.addAll(batch.confirmTransactionIds());
+    batch.undos().forEach(undo -> ids.add(undo.transactionId()));
+    batch.endedBranches().forEach(branch -> ids.add(branch.transactionId()));
+    if (ids.isEmpty() || defect == Defect.NONE) {
+      return database.applyBatch(batch, this::drawOrderFault);
+    }
+    return defect == Defect.BLOCKS_ORDERS
+        ? new PhaseTwoReport.Applied(ids, List.of(), List.of())
+        : new PhaseTwoReport.Failed("The instance has the defect " + defect);
+  }
+
+  private BranchStoreException.@Nullable Kind drawOrderFault() {
+    if (drawFault(BLOCKED_ORDER_PROBABILITY)) {
+      return BranchStoreException.Kind.BLOCKED;
+    }
+    return drawFault(CONFLICT_PROBABILITY) ? BranchStoreException.Kind.CONFLICT : null;
   }
 
   private boolean drawFault(double probability) {
