@@ -1,5 +1,6 @@
 package dev.quorate.jdbc;
 
+import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.catalog.Declarations;
 import dev.quorate.jdbc.dialect.Dialect;
@@ -7,6 +8,9 @@ import dev.quorate.jdbc.dialect.DialectProvider;
 import dev.quorate.jdbc.dialect.Dialects;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.session.CheckpointTable;
+import dev.quorate.jdbc.session.DatabaseGuard;
+import dev.quorate.jdbc.session.DurabilityCheck;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.transaction.Participant.PoolDefaults;
@@ -18,12 +22,12 @@ import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import javax.sql.DataSource;
 
 /** What a data source learns about its database, and checks, before it serves a connection. */
 record DatabaseSetup(
     SessionSource sessions,
+    DatabaseGuard guard,
     Catalog catalog,
     ResourceTable resourceTable,
     PoolDefaults poolDefaults,
@@ -32,19 +36,25 @@ record DatabaseSetup(
   /** Instances that start together can collide in PostgreSQL's catalog, despite IF NOT EXISTS. */
   private static final int MAX_CREATE_ATTEMPT_COUNT = 5;
 
+  private static final List<String> TABLE_NAMES =
+      List.of(UndoTable.NAME, ResourceTable.NAME, CheckpointTable.NAME);
+
   static DatabaseSetup prepareDatabase(
-      DataSource pool, ResourceName name, String clusterId, DataSourceOptions options)
+      DataSource pool, ResourceName name, QuorateClient client, DataSourceOptions options)
       throws SQLException {
     Dialect dialect;
     PoolDefaults poolDefaults;
+    DatabaseGuard guard;
     try (Connection connection = pool.getConnection()) {
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
       DialectProvider provider = Dialects.findProvider(connection.getMetaData());
       dialect = provider.createDialect(connection);
       if (options.checksDurability()) {
-        checkDurability(connection, dialect, name);
+        DurabilityCheck.checkDatabase(connection, dialect, name);
       }
+      provider.getServerInspector().checkReplicationFormat(connection);
+      guard = new DatabaseGuard(client, name, UndoTable.NAME, dialect, connection.getMetaData());
       ensureTables(connection, provider, dialect, options.createsTables());
       poolDefaults =
           new PoolDefaults(
@@ -55,25 +65,19 @@ record DatabaseSetup(
       connection.setAutoCommit(isAutoCommit);
     }
     SessionSource sessions = new SessionSource(pool, dialect, options.idleTransactionTimeout());
-    ResourceTable resourceTable = new ResourceTable(dialect, name.value(), clusterId);
+    ResourceTable resourceTable = new ResourceTable(dialect, name.value(), client.getClusterId());
     Catalog catalog = new Catalog(dialect, createDeclarations(options));
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);
+      resourceTable.verifyResource(session);
+      guard.verifySession(session);
       return new DatabaseSetup(
-          sessions, catalog, resourceTable, poolDefaults, resourceTable.registerResource(session));
-    }
-  }
-
-  private static void checkDurability(Connection connection, Dialect dialect, ResourceName name)
-      throws SQLException {
-    Optional<String> risk = dialect.findDurabilityRisk(connection);
-    if (risk.isPresent()) {
-      throw new SQLNonTransientException(
-          String.format(
-              "Database %s can lose a committed branch in a power loss: %s. Change the setting, or"
-                  + " accept the risk with DataSourceOptions.Builder.skipDurabilityCheck().",
-              name, risk.get()),
-          "55000");
+          sessions,
+          guard,
+          catalog,
+          resourceTable,
+          poolDefaults,
+          resourceTable.registerResource(session));
     }
   }
 
@@ -84,15 +88,12 @@ record DatabaseSetup(
       if (!createsTables || attemptCount > MAX_CREATE_ATTEMPT_COUNT) {
         throw new SQLNonTransientException(
             String.format(
-                "Schema %s lacks %s or %s; `quorate schema %s` prints their definitions",
-                dialect.getHomeSchema(),
-                UndoTable.NAME,
-                ResourceTable.NAME,
-                provider.getNames().get(0)),
+                "Schema %s lacks one of %s; `quorate schema %s` prints their definitions",
+                dialect.getHomeSchema(), TABLE_NAMES, provider.getNames().get(0)),
             "42S02");
       }
       try {
-        for (String sql : provider.getSchemaStatements()) {
+        for (String sql : QuorateSchema.getStatements(provider.getNames().get(0))) {
           Queries.executeSql(connection, sql);
         }
       } catch (SQLException failure) {
@@ -105,13 +106,17 @@ record DatabaseSetup(
 
   private static boolean hasTables(Connection connection, Dialect dialect) throws SQLException {
     String schema = dialect.getHomeSchema();
-    return dialect.loadTable(connection, new TableName(schema, UndoTable.NAME)).isPresent()
-        && dialect.loadTable(connection, new TableName(schema, ResourceTable.NAME)).isPresent();
+    for (String tableName : TABLE_NAMES) {
+      if (dialect.loadTable(connection, new TableName(schema, tableName)).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static Declarations createDeclarations(DataSourceOptions options) {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
-    excludedTables.addAll(List.of(UndoTable.NAME, ResourceTable.NAME));
+    excludedTables.addAll(TABLE_NAMES);
     return new Declarations(
         options.reservableColumns().stream()
             .map(

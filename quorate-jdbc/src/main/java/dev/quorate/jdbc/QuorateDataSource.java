@@ -60,14 +60,15 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
    * Wraps {@code pool} and starts to apply phase two for its database.
    *
    * @param resourceName the database's name in the cluster; the first call stores it there
-   * @throws SQLException if the database is unreachable, unsupported or not durable, or has stored
-   *     another resource name or cluster id
+   * @throws SQLException if the database is unreachable, unsupported or not durable, has stored
+   *     another resource name or cluster id, or is not the one that {@code resourceName} is bound
+   *     to
    */
   public static QuorateDataSource wrap(
       QuorateClient client, String resourceName, DataSource pool, DataSourceOptions options)
       throws SQLException {
     ResourceName name = new ResourceName(resourceName);
-    DatabaseSetup setup = DatabaseSetup.prepareDatabase(pool, name, client.getClusterId(), options);
+    DatabaseSetup setup = DatabaseSetup.prepareDatabase(pool, name, client, options);
     Dialect dialect = setup.sessions().getDialect();
     Catalog catalog = setup.catalog();
     UndoTable undoTable = new UndoTable(dialect);
@@ -80,7 +81,12 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
         new PhaseTwoSession(phaseTwoSessions, options.retainsPhaseTwoConnection());
     PhaseTwoWorker worker =
         new PhaseTwoWorker(
-            phaseTwoSession, catalog, undoTable, setup.resourceTable(), options.phaseTwoExecutor());
+            phaseTwoSession,
+            setup.guard(),
+            catalog,
+            undoTable,
+            setup.resourceTable(),
+            options.phaseTwoExecutor());
     try {
       Resource resource = client.openResource(name, worker);
       resource.witnessTerm(setup.storedTerm());
@@ -90,6 +96,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               client,
               resource,
               setup.sessions(),
+              setup.guard(),
               new PoolQueue(setup.sessions()::openSession),
               catalog,
               new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),

@@ -2,14 +2,16 @@ package dev.quorate.jdbc;
 
 import dev.quorate.jdbc.dialect.DialectProvider;
 import dev.quorate.jdbc.dialect.Dialects;
+import dev.quorate.jdbc.session.CheckpointTable;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** The two tables that Quorate keeps in each database. */
+/** The tables that Quorate keeps in each database. */
 public final class QuorateSchema {
   private QuorateSchema() {}
 
@@ -50,14 +52,21 @@ public final class QuorateSchema {
    * @throws IllegalArgumentException if no dialect is named {@code dialectName}
    */
   public static List<String> getStatements(String dialectName) {
-    return Dialects.getProviders().stream()
-        .filter(provider -> provider.getNames().contains(dialectName))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "Unknown dialect '" + dialectName + "'; expected one of " + getDialectNames()))
-        .getSchemaStatements();
+    List<String> statements =
+        Dialects.getProviders().stream()
+            .filter(provider -> provider.getNames().contains(dialectName))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "Unknown dialect '"
+                            + dialectName
+                            + "'; expected one of "
+                            + getDialectNames()))
+            .getSchemaStatements();
+    return Stream.concat(
+            statements.stream(), Stream.of(CheckpointTable.getSchemaStatement(dialectName)))
+        .toList();
   }
 
   /** Lists the undo records and barriers in the default schema of {@code connection}. */

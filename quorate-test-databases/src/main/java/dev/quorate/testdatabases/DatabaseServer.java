@@ -50,11 +50,20 @@ public final class DatabaseServer implements AutoCloseable {
   private final Path logFile;
   private final Watchdog watchdog;
   private final String password;
+  private final List<String> serverOptions;
   private volatile int port;
   private volatile @Nullable Process process;
 
-  private DatabaseServer(DatabaseProduct product, ServerCommands commands, String password)
+  /** Changes the files of a server that is not running yet. */
+  @FunctionalInterface
+  public interface DirectoryAction {
+    void runAction(Path dataDirectory) throws IOException, InterruptedException;
+  }
+
+  private DatabaseServer(
+      DatabaseProduct product, ServerCommands commands, String password, List<String> serverOptions)
       throws IOException {
+    this.serverOptions = serverOptions;
     this.product = product;
     this.commands = commands;
     this.password = password;
@@ -66,9 +75,38 @@ public final class DatabaseServer implements AutoCloseable {
   /** Initializes a server and returns once it accepts connections. */
   public static DatabaseServer start(DatabaseProduct product)
       throws IOException, InterruptedException {
-    return startServer(
-        new DatabaseServer(
-            product, Installations.findCommands(product), UUID.randomUUID().toString()));
+    return start(product, List.of());
+  }
+
+  /** Like {@link #start(DatabaseProduct)}, with {@code serverOptions} added to the command line. */
+  public static DatabaseServer start(DatabaseProduct product, List<String> serverOptions)
+      throws IOException, InterruptedException {
+    // MySQL's replication accepts 32 characters.
+    String password = UUID.randomUUID().toString().replace("-", "");
+    return new DatabaseServer(product, Installations.findCommands(product), password, serverOptions)
+        .initializeAndStart();
+  }
+
+  /** Starts another server on a copy of the data directory, like one from a disk snapshot. */
+  public DatabaseServer startCopy(List<String> copyOptions, DirectoryAction preparation)
+      throws IOException, InterruptedException {
+    DatabaseServer copy = new DatabaseServer(product, commands, password, copyOptions);
+    return copy.startAfter(
+        dataDirectory -> {
+          // Only the files that it writes are needed, and not its command.
+          commands.prepareInitialization(copy.directory, password);
+          sendSignal("STOP");
+          try {
+            copy.runCommand(
+                List.of(
+                    "cp", "-a", directory.resolve("data").toString(), dataDirectory.toString()));
+          } finally {
+            sendSignal("CONT");
+          }
+          Files.deleteIfExists(dataDirectory.resolve("postmaster.pid"));
+
+          preparation.runAction(dataDirectory);
+        });
   }
 
   /**
@@ -77,22 +115,9 @@ public final class DatabaseServer implements AutoCloseable {
    */
   public DatabaseServer startPgbouncer(String schema) throws IOException, InterruptedException {
     Path binary = Installations.findBinary("pgbouncer", "pgbouncer");
-    return startServer(
-        new DatabaseServer(
-            product, new PgbouncerCommands(binary, commands, port, schema), password));
-  }
-
-  private static DatabaseServer startServer(DatabaseServer server)
-      throws IOException, InterruptedException {
-    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "quorate-database-shutdown"));
-    try {
-      server.initialize();
-      server.launch(true);
-      return server;
-    } catch (IOException | InterruptedException | RuntimeException failure) {
-      server.close();
-      throw failure;
-    }
+    return new DatabaseServer(
+            product, new PgbouncerCommands(binary, commands, port, schema), password, List.of())
+        .initializeAndStart();
   }
 
   public DatabaseProduct getProduct() {
@@ -155,8 +180,26 @@ public final class DatabaseServer implements AutoCloseable {
     watchdog.close();
   }
 
-  private synchronized void initialize() throws IOException, InterruptedException {
-    List<String> command = commands.prepareInitialization(directory, password);
+  private DatabaseServer initializeAndStart() throws IOException, InterruptedException {
+    return startAfter(
+        dataDirectory -> runCommand(commands.prepareInitialization(directory, password)));
+  }
+
+  private DatabaseServer startAfter(DirectoryAction initialization)
+      throws IOException, InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "quorate-database-shutdown"));
+    try {
+      initialization.runAction(directory.resolve("data"));
+      launch(true);
+      return this;
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  private synchronized void runCommand(List<String> command)
+      throws IOException, InterruptedException {
     if (IS_ROOT) {
       var users = directory.getFileSystem().getUserPrincipalLookupService();
       Files.setOwner(directory, users.lookupPrincipalByName(UNPRIVILEGED_USER));
@@ -173,7 +216,9 @@ public final class DatabaseServer implements AutoCloseable {
       if (mayChangePort) {
         port = findFreePort();
       }
-      if (waitUntilReady(startProcess(commands.getServerCommand(directory, port)))) {
+      List<String> command = new ArrayList<>(commands.getServerCommand(directory, port));
+      command.addAll(serverOptions);
+      if (waitUntilReady(startProcess(command))) {
         return;
       }
     }

@@ -163,7 +163,8 @@ public final class BatchExecution<R> {
       // The order touches only the store's own rows, so every other order would fail as well.
       throw failure.cause;
     } else if (kind == Kind.CONFLICT) {
-      LOGGER.error("Transaction {} has a conflict and awaits an operator", formattedId);
+      LOGGER.error(
+          "Transaction {} has a conflict and awaits an operator", formattedId, failure.cause);
       report.conflicts.add(new Conflict(transactionId, String.valueOf(failure.cause.getMessage())));
     } else {
       LOGGER.warn(

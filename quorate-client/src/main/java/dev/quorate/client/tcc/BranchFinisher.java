@@ -1,18 +1,15 @@
 package dev.quorate.client.tcc;
 
-import dev.quorate.client.PhaseTwoBatch;
-import dev.quorate.client.tcc.BranchRecord.Progress;
 import dev.quorate.client.tcc.BranchRecord.TryState;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Phase two of single transactions. A callback runs under a lease that was stored in the order's
- * term, so a duplicate order, or one from a replaced leader, starts none (R8).
+ * Phase two of single branches. A callback runs under a lease that was stored in the order's term,
+ * so a duplicate order, or one from a replaced leader, starts none (R8).
  */
 final class BranchFinisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchFinisher.class);
@@ -22,13 +19,6 @@ final class BranchFinisher {
 
   private static final int MAX_DELAY_EXPONENT = 30;
   private static final long WARNING_INTERVAL_MS = 1_000;
-
-  enum OrderResult {
-    APPLIED,
-    /** Applied, with fewer records than the order implies. */
-    RECORD_MISSING,
-    BLOCKED
-  }
 
   private final TccStore store;
   private final ActionRegistry actions;
@@ -41,41 +31,6 @@ final class BranchFinisher {
     this.actions = actions;
     this.options = options;
     this.clock = clock;
-  }
-
-  /** Confirms the branches in the order of their tries, and stops at the first that cannot be. */
-  OrderResult confirmTransaction(long transactionId, long term) {
-    List<BranchRecord> records = readBranches(transactionId);
-    for (BranchRecord record : records) {
-      if (!confirmBranch(record, term)) {
-        return OrderResult.BLOCKED;
-      }
-    }
-    return records.isEmpty() ? OrderResult.RECORD_MISSING : OrderResult.APPLIED;
-  }
-
-  /** Writes barriers, then cancels the branches in reverse order (R3, R7). */
-  OrderResult cancelTransaction(PhaseTwoBatch.Undo undo, long term) {
-    for (long branchId : undo.unvotedBranchIds()) {
-      store.insertRecord(BranchRecord.createBarrier(undo.transactionId(), branchId));
-    }
-    List<BranchRecord> records = readBranches(undo.transactionId());
-    for (int index = records.size() - 1; index >= 0; index--) {
-      BranchRecord record = records.get(index);
-      boolean isRepeatScheduled = record.progress().repeatTimeMs() != Progress.NEVER;
-      if (!isRepeatScheduled && !cancelBranch(record, term, 0)) {
-        return OrderResult.BLOCKED;
-      }
-    }
-    return records.size() < undo.preparedBranchCount()
-        ? OrderResult.RECORD_MISSING
-        : OrderResult.APPLIED;
-  }
-
-  void deleteBarrier(PhaseTwoBatch.EndedBranch branch) {
-    store.readRecords(branch.transactionId()).stream()
-        .filter(record -> record.isBarrier() && record.branchId() == branch.branchId())
-        .forEach(store::deleteRecord);
   }
 
   /** Cancels a due record. No leader paces its retries, so a failure keeps the lease. */
@@ -91,22 +46,26 @@ final class BranchFinisher {
         .log("{} in {} failed and will be retried", operation, store.getResourceName());
   }
 
-  private List<BranchRecord> readBranches(long transactionId) {
-    return store.readRecords(transactionId).stream().filter(record -> !record.isBarrier()).toList();
-  }
-
-  private boolean confirmBranch(BranchRecord record, long term) {
+  /** Returns whether the callback has succeeded. The record is then a barrier. */
+  boolean confirmBranch(BranchRecord record, long term) {
     Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::confirm, 0);
-    claim.ifPresent(claimed -> RecordUpdates.updateRecord(store, claimed, any -> Optional.empty()));
+    claim.ifPresent(
+        claimed ->
+            RecordUpdates.updateRecord(
+                store, claimed, current -> Optional.of(current.toBarrier())));
     return claim.isPresent();
   }
 
-  private boolean cancelBranch(BranchRecord record, long term, long retryTimeMs) {
+  /**
+   * Returns whether the callback has succeeded. A failure keeps the lease until {@code
+   * retryTimeMs}.
+   */
+  boolean cancelBranch(BranchRecord record, long term, long retryTimeMs) {
     Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::cancel, retryTimeMs);
     claim.ifPresent(
         claimed ->
             RecordUpdates.updateRecord(
-                store, claimed, current -> completeCancel(claimed, current)));
+                store, claimed, current -> completeCancel(claimed, current, term)));
     return claim.isPresent();
   }
 
@@ -114,14 +73,16 @@ final class BranchFinisher {
    * Only a cancel that started after the try had returned is certainly final. A running try keeps
    * its record indefinitely, since a paused instance cannot be told from a dead one.
    */
-  private Optional<BranchRecord> completeCancel(BranchRecord claimed, BranchRecord current) {
+  private Optional<BranchRecord> completeCancel(
+      BranchRecord claimed, BranchRecord current, long term) {
     if (current.tryState() != claimed.tryState()) {
       return Optional.of(current.withLease(0));
     }
     int cancelCount = current.progress().cancelCount();
     if (current.tryState() == TryState.SUCCEEDED
         || (current.tryState() == TryState.FAILED && cancelCount + 1 >= FAILED_TRY_CANCEL_COUNT)) {
-      return Optional.empty();
+      // Only an order has a report, after which the leader has the barrier deleted.
+      return term == TccStore.UNFENCED ? Optional.empty() : Optional.of(current.toBarrier());
     }
     long delayMs =
         options.firstCancelRepeatDelay().toMillis() << Math.min(cancelCount, MAX_DELAY_EXPONENT);

@@ -23,7 +23,7 @@ public record BranchRecord(
 
   /** What is known about the try. The names are part of the stored format. */
   public enum TryState {
-    /** The rollback came first, and this record keeps the try from starting (R3). */
+    /** The rollback came first and keeps the try from starting (R3), or the order was applied. */
     BARRIER,
     /** It has not returned; its instance may be paused or dead. */
     RUNNING,
@@ -52,6 +52,10 @@ public record BranchRecord(
   static BranchRecord createBarrier(long transactionId, long branchId) {
     return new BranchRecord(
         transactionId, branchId, -1, 0, "", "", TryState.BARRIER, null, Progress.INITIAL);
+  }
+
+  BranchRecord toBarrier() {
+    return createNextVersion(TryState.BARRIER, null, Progress.INITIAL);
   }
 
   boolean isBarrier() {

@@ -3,10 +3,10 @@ package dev.quorate.client.tcc;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
-import dev.quorate.client.tcc.BranchFinisher.OrderResult;
+import dev.quorate.client.participant.BatchExecution;
+import dev.quorate.client.participant.ReportBuilder;
 import dev.quorate.protocol.TransactionIds;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +29,11 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
    */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
-  private static final long MIN_RETRY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final int RETRY_STORE_ACCESS_COUNT = 8;
   private static final long CLOSE_TIMEOUT_S = 5;
   private static final int MAX_PENDING_ORDER_COUNT = 4_096;
   private static final int MAX_REPEAT_BATCH_SIZE = 256;
+  private static final PhaseTwoReport UNFINISHED =
+      new PhaseTwoReport.Failed("The order has not finished");
 
   private final TccStore store;
   private final BranchFinisher finisher;
@@ -84,84 +84,81 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   }
 
   private PhaseTwoReport runBatch(PhaseTwoBatch batch) {
+    long deadlineNanos = System.nanoTime() + REPORT_TIMEOUT_NANOS;
     long term = batch.term();
-    long startNanos = System.nanoTime();
     try {
+      store.applyBinding(batch.binding());
       long storedTerm = store.raiseTerm(term);
       if (storedTerm > term) {
         return new PhaseTwoReport.Fenced(storedTerm);
       }
-      batch.endedBranches().forEach(finisher::deleteBarrier);
+      var unused =
+          applyPart(
+              new PhaseTwoBatch(
+                  term,
+                  batch.cleanupTransactionIds(),
+                  List.of(),
+                  List.of(),
+                  batch.endedBranches(),
+                  false));
     } catch (TccStoreException failure) {
       finisher.logFailure("A phase-two batch", failure);
       return new PhaseTwoReport.Failed(failure.toString());
     }
-    long deadlineNanos = computeReportDeadline(batch, startNanos);
-    Map<Long, Supplier<OrderResult>> orders = new LinkedHashMap<>();
+    Map<Long, CompletableFuture<PhaseTwoReport>> results = new LinkedHashMap<>();
     for (long id : batch.confirmTransactionIds()) {
-      orders.put(id, () -> finisher.confirmTransaction(id, term));
+      results.put(id, startTask(id, () -> applyOrder(term, List.of(id), List.of())));
     }
     for (PhaseTwoBatch.Undo undo : batch.undos()) {
-      orders.put(undo.transactionId(), () -> finisher.cancelTransaction(undo, term));
+      long id = undo.transactionId();
+      results.put(id, startTask(id, () -> applyOrder(term, List.of(), List.of(undo))));
     }
-    Map<Long, CompletableFuture<OrderResult>> results = new LinkedHashMap<>();
-    orders.forEach((id, order) -> results.put(id, startOrder(id, order)));
-    return createReport(batch, results, deadlineNanos);
+    return mergeResults(results, deadlineNanos);
   }
 
-  /**
-   * Retries arrive a few at a time, so waiting for their callbacks would leave the workers idle
-   * after an outage. Their timeout only covers finding a finished order in the store, whose latency
-   * this batch has just sampled.
-   */
-  private static long computeReportDeadline(PhaseTwoBatch batch, long startNanos) {
-    long storeLatencyNanos = System.nanoTime() - startNanos;
-    long retryTimeoutNanos = MIN_RETRY_TIMEOUT_NANOS + RETRY_STORE_ACCESS_COUNT * storeLatencyNanos;
-    long timeoutNanos =
-        batch.isFirstDelivery()
-            ? REPORT_TIMEOUT_NANOS
-            : Math.min(REPORT_TIMEOUT_NANOS, retryTimeoutNanos);
-    return startNanos + storeLatencyNanos + timeoutNanos;
+  private PhaseTwoReport applyOrder(
+      long term, List<Long> confirmIds, List<PhaseTwoBatch.Undo> undos) {
+    return applyPart(new PhaseTwoBatch(term, List.of(), confirmIds, undos, List.of(), false));
   }
 
-  /** A cleanup order is a commit without a confirm, so it belongs to a data source of this name. */
-  private static PhaseTwoReport createReport(
-      PhaseTwoBatch batch, Map<Long, CompletableFuture<OrderResult>> results, long deadlineNanos) {
-    List<Long> blockedIds = new ArrayList<>(batch.cleanupTransactionIds());
-    List<Long> missingRecordIds = new ArrayList<>();
+  private PhaseTwoReport applyPart(PhaseTwoBatch part) {
+    return BatchExecution.applyBatch(
+        new TccBranchStore(store, finisher, part.term()), part, System::nanoTime);
+  }
+
+  private static PhaseTwoReport mergeResults(
+      Map<Long, CompletableFuture<PhaseTwoReport>> results, long deadlineNanos) {
+    ReportBuilder report = new ReportBuilder();
     results.forEach(
-        (id, future) -> {
+        (id, result) -> {
           long remainingNanos = deadlineNanos - System.nanoTime();
-          OrderResult result =
-              future
-                  .completeOnTimeout(OrderResult.BLOCKED, remainingNanos, TimeUnit.NANOSECONDS)
-                  .join();
-          if (result == OrderResult.BLOCKED) {
-            blockedIds.add(id);
-          } else if (result == OrderResult.RECORD_MISSING && batch.isFirstDelivery()) {
-            missingRecordIds.add(id);
+          if (result.completeOnTimeout(UNFINISHED, remainingNanos, TimeUnit.NANOSECONDS).join()
+              instanceof PhaseTwoReport.Applied applied) {
+            report.addReport(applied);
+          } else {
+            report.addBlockedTransaction(id);
           }
         });
-    return new PhaseTwoReport.Applied(blockedIds, List.of(), missingRecordIds);
+    return report.buildReport();
   }
 
-  private CompletableFuture<OrderResult> startOrder(
-      long transactionId, Supplier<OrderResult> order) {
+  private CompletableFuture<PhaseTwoReport> startTask(
+      long transactionId, Supplier<PhaseTwoReport> task) {
     if (pendingTransactionIds.size() >= MAX_PENDING_ORDER_COUNT
         || !pendingTransactionIds.add(transactionId)) {
-      return CompletableFuture.completedFuture(OrderResult.BLOCKED);
+      return CompletableFuture.completedFuture(UNFINISHED);
     }
     // A timeout completes the copy. On the original, it would cancel the queued task.
-    return CompletableFuture.supplyAsync(() -> runOrder(transactionId, order), workers).copy();
+    return CompletableFuture.supplyAsync(() -> runTask(transactionId, task), workers).copy();
   }
 
-  private OrderResult runOrder(long transactionId, Supplier<OrderResult> order) {
+  private PhaseTwoReport runTask(long transactionId, Supplier<PhaseTwoReport> task) {
     try {
-      return workers.isShutdown() ? OrderResult.BLOCKED : order.get();
+      return workers.isShutdown() ? UNFINISHED : task.get();
     } catch (RuntimeException | Error failure) {
       finisher.logFailure(
           "Phase two of transaction " + TransactionIds.format(transactionId), failure);
-      return OrderResult.BLOCKED;
+      return UNFINISHED;
     } finally {
       pendingTransactionIds.remove(transactionId);
     }
@@ -170,12 +167,12 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   private void repeatDueCancels() {
     try {
       for (BranchRecord record : store.readDueRecords(clock.millis(), MAX_REPEAT_BATCH_SIZE)) {
-        Supplier<OrderResult> repetition =
+        Supplier<PhaseTwoReport> repetition =
             () -> {
               finisher.repeatCancel(record);
-              return OrderResult.APPLIED;
+              return PhaseTwoReport.ALL_APPLIED;
             };
-        var unused = startOrder(record.transactionId(), repetition);
+        var unused = startTask(record.transactionId(), repetition);
       }
     } catch (RuntimeException failure) {
       finisher.logFailure("The search for due cancels", failure);

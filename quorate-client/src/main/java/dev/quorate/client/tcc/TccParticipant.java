@@ -26,6 +26,7 @@ public final class TccParticipant implements AutoCloseable {
     this.store = store;
     this.actions = actions;
     store.registerCluster(client.getClusterId());
+    store.claimDatabase(client);
     long storedTerm = store.raiseTerm(0);
     workers =
         new PhaseTwoWorkers(
@@ -38,7 +39,8 @@ public final class TccParticipant implements AutoCloseable {
    * Starts to apply the orders of the store's resource, including those that a crash left behind.
    *
    * @throws IllegalArgumentException if an action's name or type arguments are invalid
-   * @throws TccStoreException if the store is unreachable or belongs to another cluster
+   * @throws TccStoreException if the store is unreachable, belongs to another cluster, or is not
+   *     the one that its name is bound to
    */
   public static TccParticipant start(
       QuorateClient client,

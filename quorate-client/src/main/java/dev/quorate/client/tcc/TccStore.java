@@ -1,5 +1,7 @@
 package dev.quorate.client.tcc;
 
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.ResourceName;
 import java.util.List;
 
@@ -17,6 +19,15 @@ public interface TccStore {
 
   /** Binds a new store to {@code clusterId}, and fails if it belongs to another cluster. */
   void registerCluster(String clusterId);
+
+  /**
+   * Makes the cluster refuse every other store of this name, with {@link
+   * QuorateClient#claimDatabase}. Without it, an order that reaches another store is parked.
+   */
+  default void claimDatabase(QuorateClient client) {}
+
+  /** Precedes each batch, for a store that implements {@link #claimDatabase}. */
+  default void applyBinding(PhaseTwoBatch.Binding binding) {}
 
   /** Raises the stored term to {@code term} unless it is higher, and returns the stored term. */
   long raiseTerm(long term);
@@ -38,4 +49,13 @@ public interface TccStore {
 
   /** Deletes {@code record} if it is the stored version. Returns whether it did. */
   boolean deleteRecord(BranchRecord record);
+
+  /** Deletes the barriers of {@code branches}, and no other record. */
+  default void deleteBarriers(List<PhaseTwoBatch.EndedBranch> branches) {
+    for (PhaseTwoBatch.EndedBranch branch : branches) {
+      readRecords(branch.transactionId()).stream()
+          .filter(record -> record.isBarrier() && record.branchId() == branch.branchId())
+          .forEach(this::deleteRecord);
+    }
+  }
 }

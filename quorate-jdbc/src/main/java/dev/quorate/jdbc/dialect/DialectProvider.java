@@ -30,4 +30,6 @@ public interface DialectProvider {
    * from {@code connection}, but must not retain it. The wrapper's tables may not exist yet.
    */
   Dialect createDialect(Connection connection) throws SQLException;
+
+  ServerInspector getServerInspector();
 }

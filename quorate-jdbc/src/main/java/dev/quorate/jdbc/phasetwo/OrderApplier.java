@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.phasetwo;
 
-import dev.quorate.client.PhaseTwoBatch.Undo;
-import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.undo.Change;
@@ -31,28 +29,6 @@ final class OrderApplier {
     this.schema = schema;
     this.undoTable = undoTable;
     this.reordersRows = reordersRows;
-  }
-
-  /** Returns the number of records that were found and deleted. */
-  int applyUndo(Undo undo) throws SQLException {
-    List<Long> transactionIds = List.of(undo.transactionId());
-    if (undo.mode() == UndoMode.KEEP) {
-      // The records are not decoded, so this also resolves one that is unreadable.
-      undoTable.deleteRecords(session, transactionIds);
-      return undo.preparedBranchCount();
-    }
-    List<UndoRecord> records = undoTable.claimRecords(session, undo.transactionId());
-    undoChanges(undo.transactionId(), records, undo.mode() == UndoMode.RESTORE);
-    undoTable.deleteRecords(session, transactionIds);
-    return records.size();
-  }
-
-  /** Applies the deferred credits, and returns the number of records found and deleted. */
-  int applyConfirm(long transactionId) throws SQLException {
-    List<UndoRecord> records = undoTable.claimRecords(session, transactionId);
-    applyCredits(records);
-    undoTable.deleteRecords(session, List.of(transactionId));
-    return records.size();
   }
 
   /**

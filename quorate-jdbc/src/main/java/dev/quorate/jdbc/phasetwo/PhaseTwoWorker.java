@@ -3,10 +3,15 @@ package dev.quorate.jdbc.phasetwo;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.participant.BatchExecution;
 import dev.quorate.jdbc.catalog.Catalog;
+import dev.quorate.jdbc.session.DatabaseGuard;
+import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.ResourceTable;
 import dev.quorate.jdbc.undo.UndoTable;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -30,6 +35,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
           PhaseTwoWorker::createThread);
 
   private final PhaseTwoSession phaseTwoSession;
+  private final DatabaseGuard guard;
   private final Catalog catalog;
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
@@ -38,11 +44,13 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
   /** A null {@code executor} selects threads that all workers share. */
   public PhaseTwoWorker(
       PhaseTwoSession phaseTwoSession,
+      DatabaseGuard guard,
       Catalog catalog,
       UndoTable undoTable,
       ResourceTable resourceTable,
       @Nullable Executor executor) {
     this.phaseTwoSession = phaseTwoSession;
+    this.guard = guard;
     this.catalog = catalog;
     this.undoTable = undoTable;
     this.resourceTable = resourceTable;
@@ -56,12 +64,46 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
 
   private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
     try {
-      return phaseTwoSession.runAction(
-          session ->
-              new BatchExecution(session, catalog, undoTable, resourceTable, batch).applyBatch());
+      return phaseTwoSession.runAction(session -> applyInSession(session, batch));
     } catch (SQLException failure) {
-      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+      return new PhaseTwoReport.Failed(
+          String.valueOf(failure.getMessage()), /* isUnapplied= */ true);
     }
+  }
+
+  private PhaseTwoReport applyInSession(Session session, PhaseTwoBatch batch) throws SQLException {
+    SessionSource sessions = phaseTwoSession.getSessions();
+    boolean hasFailed = true;
+    try {
+      if (guard.isOnFormerServer(session.getConnectionForSettings())) {
+        throw new SQLTransientException(
+            "The connection reaches a former server of the database", "55000");
+      }
+      guard.verifySession(session);
+      if (!guard.isCurrent(batch.binding())) {
+        applyBinding(session, batch.binding());
+      }
+      PhaseTwoReport report =
+          BatchExecution.applyBatch(
+              new JdbcBranchStore(sessions, guard, session, catalog, undoTable, resourceTable),
+              batch,
+              System::nanoTime);
+      hasFailed = report instanceof PhaseTwoReport.Failed;
+      return report;
+    } finally {
+      if (hasFailed) {
+        phaseTwoSession.discardSession();
+      }
+    }
+  }
+
+  /** Autocommit keeps a paused instance from holding the row, but a single writer has to queue. */
+  private void applyBinding(Session session, PhaseTwoBatch.Binding binding) throws SQLException {
+    if (session.getDialect().getSingleWriter().isPresent()) {
+      session.beginWrite(JdbcBranchStore.WRITER_TIMEOUT);
+    }
+    guard.applyBinding(session.getConnection(), binding);
+    session.commit();
   }
 
   private static Thread createThread(Runnable task) {

@@ -2,6 +2,8 @@ package dev.quorate.jdbc.tcc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.client.tcc.TccStoreException;
@@ -11,8 +13,13 @@ import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.DialectProvider;
 import dev.quorate.jdbc.dialect.Dialects;
 import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.support.Queries;
 import dev.quorate.jdbc.dialect.support.Queries.RowMapper;
+import dev.quorate.jdbc.session.BranchPredicate;
+import dev.quorate.jdbc.session.CheckpointTable;
+import dev.quorate.jdbc.session.DatabaseGuard;
+import dev.quorate.jdbc.session.DurabilityCheck;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -21,7 +28,6 @@ import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  * statement commits by itself, so no database lock is held while a callback runs.
  */
 public final class JdbcTccStore implements TccStore {
+  /** Ends the wait on a half-open connection. Every statement touches a few short rows. */
+  private static final int NETWORK_TIMEOUT_MS = 5_000;
+
+  private static final String DELETE_BARRIERS_SQL =
+      "DELETE FROM quorate_tcc_branch WHERE resource_name = ? AND try_state = 'BARRIER' AND ";
   private static final String SELECT_SQL =
       "SELECT * FROM quorate_tcc_branch WHERE resource_name = ? AND ";
   private static final String VERSION_PREDICATE =
@@ -48,6 +59,7 @@ public final class JdbcTccStore implements TccStore {
   private final String name;
   private final DataSource pool;
   private final Dialect dialect;
+  private volatile @Nullable DatabaseGuard guard;
 
   private JdbcTccStore(ResourceName resourceName, DataSource pool, Dialect dialect) {
     this.resourceName = resourceName;
@@ -71,7 +83,8 @@ public final class JdbcTccStore implements TccStore {
   public static JdbcTccStore open(String resourceName, DataSource pool, DataSourceOptions options)
       throws SQLException {
     ResourceName validName = new ResourceName(resourceName);
-    Dialect dialect = runInAutocommit(pool, connection -> prepareDatabase(connection, options));
+    Dialect dialect =
+        runInAutocommit(pool, connection -> prepareDatabase(connection, validName, options));
     return new JdbcTccStore(validName, pool, dialect);
   }
 
@@ -101,6 +114,44 @@ public final class JdbcTccStore implements TccStore {
           "quorate_tcc_resource has %s for %s, but %s is expected"
               .formatted(stored, name, expected),
           null);
+    }
+  }
+
+  @Override
+  public void claimDatabase(QuorateClient client) {
+    guard =
+        useConnection(
+            connection -> {
+              DatabaseGuard created =
+                  new DatabaseGuard(
+                      client,
+                      resourceName,
+                      "quorate_tcc_branch",
+                      dialect,
+                      connection.getMetaData());
+              created.verifyConnection(connection);
+              return created;
+            });
+  }
+
+  @Override
+  public void applyBinding(PhaseTwoBatch.Binding binding) {
+    DatabaseGuard current = guard;
+    if (current != null && !current.isCurrent(binding)) {
+      useConnection(
+          connection -> {
+            current.applyBinding(connection, binding);
+            return true;
+          });
+    }
+  }
+
+  @Override
+  public void deleteBarriers(List<PhaseTwoBatch.EndedBranch> branches) {
+    for (BranchPredicate predicate : BranchPredicate.splitBranches(branches)) {
+      List<Object> parameters = new ArrayList<>(List.of(name));
+      parameters.addAll(predicate.parameters());
+      updateRow(DELETE_BARRIERS_SQL + predicate.sql(), parameters);
     }
   }
 
@@ -156,18 +207,15 @@ public final class JdbcTccStore implements TccStore {
         List.of(name, record.transactionId(), record.branchId(), record.version()));
   }
 
-  private static Dialect prepareDatabase(Connection connection, DataSourceOptions options)
-      throws SQLException {
+  private static Dialect prepareDatabase(
+      Connection connection, ResourceName name, DataSourceOptions options) throws SQLException {
     if (connection.isWrapperFor(QuorateConnection.class)) {
       throw new IllegalArgumentException("pool must be the pool itself, not a QuorateDataSource");
     }
     DialectProvider provider = Dialects.findProvider(connection.getMetaData());
     Dialect dialect = provider.createDialect(connection);
-    Optional<String> risk =
-        options.checksDurability() ? dialect.findDurabilityRisk(connection) : Optional.empty();
-    if (risk.isPresent()) {
-      throw new SQLNonTransientException(
-          "The database can lose stored branches: " + risk.get(), "55000");
+    if (options.checksDurability()) {
+      DurabilityCheck.checkDatabase(connection, dialect, name);
     }
     if (options.createsTables()) {
       for (String sql : getSchemaStatements(provider.getNames().get(0))) {
@@ -178,6 +226,14 @@ public final class JdbcTccStore implements TccStore {
           Queries.executeSql(connection, sql);
         }
       }
+    }
+    if (dialect
+        .loadTable(connection, new TableName(dialect.getHomeSchema(), CheckpointTable.NAME))
+        .isEmpty()) {
+      throw new SQLNonTransientException(
+          "Schema %s lacks %s; JdbcTccStore.getSchemaStatements returns its definition"
+              .formatted(dialect.getHomeSchema(), CheckpointTable.NAME),
+          "42S02");
     }
     return dialect;
   }
@@ -228,15 +284,34 @@ public final class JdbcTccStore implements TccStore {
       String sql,
       List<? extends @Nullable Object> parameters,
       SqlFunction<PreparedStatement, T> execution) {
+    return useConnection(
+        connection -> {
+          DatabaseGuard current = guard;
+          if (current != null) {
+            current.verifyConnection(connection);
+          }
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.size(); index++) {
+              statement.setObject(index + 1, parameters.get(index));
+            }
+            return execution.apply(statement);
+          }
+        });
+  }
+
+  private <T> T useConnection(SqlFunction<Connection, T> work) {
     try {
       return runInAutocommit(
           pool,
           connection -> {
-            try (PreparedStatement statement = connection.prepareStatement(sql)) {
-              for (int index = 0; index < parameters.size(); index++) {
-                statement.setObject(index + 1, parameters.get(index));
+            int poolTimeoutMs = connection.getNetworkTimeout();
+            connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MS);
+            try {
+              return work.apply(connection);
+            } finally {
+              if (!connection.isClosed()) {
+                connection.setNetworkTimeout(Runnable::run, poolTimeoutMs);
               }
-              return execution.apply(statement);
             }
           });
     } catch (SQLException failure) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
+import dev.quorate.jdbc.session.CheckpointTable;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -63,7 +64,7 @@ final class TccTables {
         )%2$s\
         """
             .formatted(binaryType, tableOptions);
-    return List.of(resourceTable, branchTable);
+    return List.of(resourceTable, branchTable, CheckpointTable.getSchemaStatement(dialectName));
   }
 
   static List<@Nullable Object> listMutableValues(BranchRecord record) {

@@ -6,6 +6,7 @@ import dev.quorate.jdbc.capture.Planner;
 import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.reads.ReadAnalyzer;
 import dev.quorate.jdbc.session.CatalogReader;
+import dev.quorate.jdbc.session.DatabaseGuard;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.UndoTable;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public record Participant(
     QuorateClient client,
     Resource resource,
     SessionSource sessions,
+    DatabaseGuard guard,
     PoolQueue poolQueue,
     Catalog catalog,
     CatalogReader outsideReader,

@@ -183,6 +183,9 @@ final class StepRunner {
   /** Returns the definitions to use, or null if the open transaction cannot write. */
   private @Nullable Schema beginTransaction() throws SQLException {
     Session session = holder.prepareSnapshot();
+    if (step.getAccess() != Step.Access.READ) {
+      participant.guard().verifySession(session);
+    }
     session.setIdleTimeout(branch == null ? null : branch.getContext().getRemainingTime());
     if (!session.isInTransaction() && !isReplayPending) {
       step.prepareSession(capture);

@@ -55,6 +55,11 @@ public final class ResourceTable {
     return lockTerm(session);
   }
 
+  /** Fails if the database has stored another resource name or cluster id. */
+  public void verifyResource(Session session) throws SQLException {
+    session.executeQuery(new SqlBuilder(selectSql), this::readTerm);
+  }
+
   /** Verifies the identity and returns the term, which cannot rise until the transaction ends. */
   public long lockTerm(Session session) throws SQLException {
     return session

@@ -2,11 +2,14 @@ package dev.quorate.jdbc.undo;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
+import dev.quorate.client.participant.BranchStore.StoredBranch;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.WriteKind;
+import dev.quorate.jdbc.session.BranchPredicate;
 import dev.quorate.jdbc.session.DeferredWriteException;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SqlBuilder;
@@ -30,8 +33,8 @@ public final class UndoTable {
   private final Dialect dialect;
   private final String uncheckedInsertSql;
   private final String selectRecordsSql;
-  private final String lockRecordsSql;
-  private final String deleteBarrierSql;
+  private final String lockBranchesSql;
+
   private final String sqlName;
   private final List<String> listPredicates;
 
@@ -43,11 +46,11 @@ public final class UndoTable {
         "SELECT payload FROM "
             + sqlName
             + " WHERE transaction_id = ? AND payload IS NOT NULL ORDER BY sequence_number";
-    lockRecordsSql = selectRecordsSql + dialect.getLockingClause(null);
-    deleteBarrierSql =
-        "DELETE FROM "
+    lockBranchesSql =
+        "SELECT branch_id, payload FROM "
             + sqlName
-            + " WHERE transaction_id = ? AND branch_id = ? AND payload IS NULL";
+            + " WHERE transaction_id = ? ORDER BY sequence_number"
+            + dialect.getLockingClause(null);
     listPredicates =
         IntStream.rangeClosed(0, MAX_LIST_EXPONENT)
             .mapToObj(exponent -> "?" + ", ?".repeat((1 << exponent) - 1))
@@ -92,10 +95,14 @@ public final class UndoTable {
         new SqlBuilder(dialect.getInsertBarrierSql()).addLong(transactionId).addLong(branchId));
   }
 
-  public void deleteBarrier(Session session, long transactionId, long branchId)
-      throws SQLException {
-    session.executeUpdate(
-        new SqlBuilder(deleteBarrierSql).addLong(transactionId).addLong(branchId));
+  public void deleteBarriers(Session session, List<EndedBranch> branches) throws SQLException {
+    for (BranchPredicate predicate : BranchPredicate.splitBranches(branches)) {
+      SqlBuilder sql =
+          new SqlBuilder(
+              "DELETE FROM " + sqlName + " WHERE payload IS NULL AND " + predicate.sql());
+      predicate.parameters().forEach(sql::addLong);
+      session.executeUpdate(sql);
+    }
   }
 
   /** Returns a transaction's records in the order of their writes. */
@@ -104,10 +111,32 @@ public final class UndoTable {
         new SqlBuilder(selectRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
   }
 
-  /** Like {@link #readRecords}, with row locks, so that one instance at a time applies them. */
-  public List<UndoRecord> claimRecords(Session session, long transactionId) throws SQLException {
+  /** Locks a transaction's rows, so that one instance at a time applies its records. */
+  public List<StoredBranch<byte[]>> claimBranches(Session session, long transactionId)
+      throws SQLException {
     return session.executeQuery(
-        new SqlBuilder(lockRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
+        new SqlBuilder(lockBranchesSql).addLong(transactionId),
+        rows -> {
+          List<StoredBranch<byte[]>> branches = new ArrayList<>();
+          while (rows.next()) {
+            branches.add(new StoredBranch<>(rows.getLong(1), rows.getBytes(2)));
+          }
+          return branches;
+        });
+  }
+
+  /** Like {@link #readRecords}, after {@link #claimBranches}. */
+  public List<UndoRecord> claimRecords(Session session, long transactionId) throws SQLException {
+    claimBranches(session, transactionId);
+    return readRecords(session, transactionId);
+  }
+
+  public void replaceRecordsByBarriers(Session session, List<Long> transactionIds)
+      throws SQLException {
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      session.executeUpdate(
+          createListStatement("UPDATE " + sqlName + " SET payload = NULL", chunk));
+    }
   }
 
   /** Replaces the conflict digest in the first of a transaction's claimed records. */
@@ -135,7 +164,7 @@ public final class UndoTable {
   /** Deletes the records of {@code transactionIds} and leaves their barriers. */
   public void deleteRecords(Session session, List<Long> transactionIds) throws SQLException {
     for (List<Long> chunk : splitIds(transactionIds)) {
-      session.executeUpdate(createListStatement("DELETE FROM ", chunk));
+      session.executeUpdate(createListStatement("DELETE FROM " + sqlName, chunk));
     }
   }
 
@@ -147,8 +176,9 @@ public final class UndoTable {
     for (List<Long> chunk : splitIds(transactionIds)) {
       SqlBuilder query =
           hasReturning
-              ? createListStatement("DELETE FROM ", chunk).appendText(" RETURNING transaction_id")
-              : createListStatement("SELECT transaction_id FROM ", chunk);
+              ? createListStatement("DELETE FROM " + sqlName, chunk)
+                  .appendText(" RETURNING transaction_id")
+              : createListStatement("SELECT transaction_id FROM " + sqlName, chunk);
       foundIds.addAll(session.executeQuery(query, UndoTable::readIds));
     }
     if (!hasReturning) {
@@ -178,9 +208,9 @@ public final class UndoTable {
     };
   }
 
-  private SqlBuilder createListStatement(String verb, List<Long> ids) {
+  private SqlBuilder createListStatement(String prefix, List<Long> ids) {
     int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(ids.size() - 1);
-    SqlBuilder sql = new SqlBuilder(verb + sqlName + listPredicates.get(exponent));
+    SqlBuilder sql = new SqlBuilder(prefix + listPredicates.get(exponent));
     for (int index = 0; index < 1 << exponent; index++) {
       sql.addLong(ids.get(Math.min(index, ids.size() - 1)));
     }

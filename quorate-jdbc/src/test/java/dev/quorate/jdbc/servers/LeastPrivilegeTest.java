@@ -64,6 +64,7 @@ final class LeastPrivilegeTest {
     }
     grantPrivileges(ALL_PRIVILEGES, "quorate_undo");
     grantPrivileges(ALL_PRIVILEGES, "quorate_resource");
+    grantPrivileges(ALL_PRIVILEGES, "quorate_checkpoint");
     grantPrivileges("SELECT (n)", "rate");
     String url =
         database

@@ -49,7 +49,7 @@ final class PhaseTwoTest extends EngineTest {
     }
 
     assertThat(applyUndo(instance, createUndo(transaction, branchCount), true).join())
-        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
+        .isEqualTo(createReportOfBarriers(branchCount));
     assertThat(readQuantity()).isEqualTo("10");
   }
 
@@ -65,15 +65,15 @@ final class PhaseTwoTest extends EngineTest {
         instances.stream().map(each -> applyUndo(each, createUndo(transaction, 1), false)).toList();
 
     // A delivery may time out behind another one, and is then repeated.
+    reports.forEach(CompletableFuture::join);
     assertThat(reports)
         .extracting(CompletableFuture::join)
-        .contains(PhaseTwoReport.ALL_APPLIED)
+        .contains(createReportOfBarriers(1))
         .allMatch(
             report ->
                 !(report instanceof PhaseTwoReport.Applied applied)
                     || applied.conflicts().isEmpty());
     assertThat(readQuantity()).isEqualTo("10");
-    assertThat(listUndoRecords()).isEmpty();
   }
 
   @Test
@@ -106,9 +106,8 @@ final class PhaseTwoTest extends EngineTest {
         TERM, List.of(), List.of(new EndedBranch(transaction.getId(), instance.getLastBranchId())));
 
     assertThat(applyUndo(instance, createUnvotedUndo(transaction), true).join())
-        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
+        .isEqualTo(createReportOfBarriers(1));
     assertThat(readQuantity()).isEqualTo("10");
-    assertThat(listUndoRecords()).isEmpty();
   }
 
   @Test
@@ -125,7 +124,7 @@ final class PhaseTwoTest extends EngineTest {
   }
 
   @Test
-  void onlyFirstDeliveryReportsMissingRecords() throws Exception {
+  void missingRecordsAreReportedAndPreventEveryDeliveryOfAnUndo() throws Exception {
     GlobalTransaction committed = wrapped.beginTransaction();
     GlobalTransaction undone = wrapped.beginTransaction();
     wrapped.execute(committed, "DELETE FROM stock WHERE id = 2");
@@ -138,11 +137,14 @@ final class PhaseTwoTest extends EngineTest {
                 Stream.concat(unknownIds.stream(), Stream.of(committed.getId())).toList(),
                 List.of()))
         .isEqualTo(new PhaseTwoReport.Applied(List.of(), List.of(), unknownIds));
-    assertThat(applyUndo(instance, createUndo(undone, 2), true).join())
-        .isEqualTo(new PhaseTwoReport.Applied(List.of(), List.of(), List.of(undone.getId())));
-    assertThat(applyUndo(instance, createUndo(undone, 2), false).join())
-        .isEqualTo(PhaseTwoReport.ALL_APPLIED);
-    assertThat(listUndoRecords()).isEmpty();
+    for (boolean isFirstDelivery : List.of(true, false)) {
+      var report =
+          (PhaseTwoReport.Applied)
+              applyUndo(instance, createUndo(undone, 2), isFirstDelivery).join();
+      assertThat(report.missingRecordTransactionIds()).containsExactly(undone.getId());
+      assertThat(report.conflicts()).singleElement().asString().contains("has 1 of 2 branches");
+    }
+    assertThat(listUndoRecords()).singleElement().matches(entry -> !entry.isBarrier());
   }
 
   @Test
@@ -202,6 +204,19 @@ final class PhaseTwoTest extends EngineTest {
         .applyBatch(
             new PhaseTwoBatch(term, transactionIds, List.of(), List.of(), endedBranches, true))
         .join();
+  }
+
+  /** Asserts that only barriers are left, and returns the report that has them deleted. */
+  private PhaseTwoReport createReportOfBarriers(int expectedCount) throws SQLException {
+    List<UndoEntry> entries = listUndoRecords();
+    assertThat(entries).hasSize(expectedCount).allMatch(UndoEntry::isBarrier);
+    return new PhaseTwoReport.Applied(
+        List.of(),
+        List.of(),
+        List.of(),
+        entries.stream()
+            .map(entry -> new EndedBranch(entry.transactionId(), entry.branchId()))
+            .toList());
   }
 
   private List<UndoEntry> listUndoRecords() throws SQLException {

@@ -102,8 +102,12 @@ final class ReservationTest extends EngineTest {
         new PhaseTwoBatch(1_000, List.of(), transactionIds, List.of(), List.of(), false);
 
     assertThat(wrapped.getInstance().applyBatch(batch).join())
+        .usingRecursiveComparison()
+        .ignoringFields("appliedBranches")
         .isEqualTo(PhaseTwoReport.ALL_APPLIED);
     assertThat(wrapped.getInstance().applyBatch(batch).join())
+        .usingRecursiveComparison()
+        .ignoringFields("appliedBranches")
         .isEqualTo(PhaseTwoReport.ALL_APPLIED);
     assertThat(readCents()).isEqualTo(210);
   }

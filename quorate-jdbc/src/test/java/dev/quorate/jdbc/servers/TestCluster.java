@@ -4,7 +4,9 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.protocol.wire.Vote;
 import dev.quorate.server.EmbeddedCluster;
+import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
 import dev.quorate.server.admin.TransactionAdmin;
 import java.io.IOException;
@@ -45,6 +47,32 @@ final class TestCluster {
       throws IOException {
     return new TransactionAdmin(CLUSTER.getAdminClient(), TIMEOUT)
         .resolveConflict(new ResourceName(resourceName), transactionId, mode, "test");
+  }
+
+  /** Waits until the resource has no lock and no pending order. */
+  static void waitUntilIdle(String resourceName) {
+    WrappedDatabase.createWait()
+        .until(
+            () -> readStatus(resourceName),
+            status -> status.lockCount() + status.backlogCount() == 0);
+  }
+
+  /** Waits until the home group has logged the vote of every branch. */
+  static void waitForVotes(long transactionId) {
+    TransactionAdmin admin = new TransactionAdmin(CLUSTER.getAdminClient(), TIMEOUT);
+    WrappedDatabase.createWait()
+        .until(
+            () ->
+                admin.inspectTransaction(transactionId).transaction().branches().stream()
+                    .allMatch(branch -> branch.vote() != Vote.VOTE_UNSPECIFIED));
+  }
+
+  /** Runs the command that {@code refusal} recommends. */
+  static void rebindResource(String resourceName, String refusal) throws IOException {
+    String serverId =
+        refusal.replaceFirst(".*resources rebind " + resourceName + " (\\w+)`.*", "$1");
+    new ResourceAdmin(CLUSTER.getAdminClient(), TIMEOUT)
+        .rebindResource(new ResourceName(resourceName), Long.parseUnsignedLong(serverId, 16));
   }
 
   private static EmbeddedCluster startCluster() {

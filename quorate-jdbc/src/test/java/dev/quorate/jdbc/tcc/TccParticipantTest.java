@@ -138,6 +138,19 @@ class TccParticipantTest {
   }
 
   @Test
+  void instanceThatCannotReachTheProviderLeavesTheOrderToAnother() {
+    instance.payAndShip(order);
+    instance.gateway.beforeCall = operation -> throwOutage();
+    startInstance();
+
+    transaction.commit();
+
+    await()
+        .atMost(Duration.ofSeconds(10))
+        .untilAsserted(() -> assertThat(getOperations()).containsExactly(TRY, CONFIRM, SHIP));
+  }
+
+  @Test
   void failedConfirmIsRetriedAndDelaysTheShipment() {
     instance.payAndShip(order);
     AtomicInteger failureCount = new AtomicInteger();
@@ -181,9 +194,15 @@ class TccParticipantTest {
     instance.gateway.beforeCall = operation -> concurrentReports.add(deliverConfirm(other, 1_000));
 
     deliverConfirm(instance, 1_000);
-    List<Operation> settledOperations = readSettledOperations();
-
-    waitUntil(() -> deliverConfirm(other, 1_000).equals(PhaseTwoReport.ALL_APPLIED));
+    waitUntil(
+        () ->
+            readRecords().stream()
+                .allMatch(record -> record.tryState() == BranchRecord.TryState.BARRIER));
+    List<Operation> settledOperations = getOperations();
+    waitUntil(
+        () ->
+            deliverConfirm(other, 1_000) instanceof PhaseTwoReport.Applied applied
+                && applied.appliedBranches().size() == 2);
     assertThat(getOperations()).isEqualTo(settledOperations).containsExactly(TRY, CONFIRM, SHIP);
     assertThat(concurrentReports)
         .hasSize(2)

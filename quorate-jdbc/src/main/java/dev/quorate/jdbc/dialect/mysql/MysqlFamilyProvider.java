@@ -2,6 +2,7 @@ package dev.quorate.jdbc.dialect.mysql;
 
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.DialectProvider;
+import dev.quorate.jdbc.dialect.ServerInspector;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -35,6 +36,11 @@ abstract class MysqlFamilyProvider implements DialectProvider {
   @Override
   public boolean supportsDatabase(DatabaseMetaData database) throws SQLException {
     return product.matchesDatabase(database);
+  }
+
+  @Override
+  public ServerInspector getServerInspector() {
+    return new MysqlInspector(product);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.dialect.postgresql;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.DialectProvider;
 import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.ServerInspector;
 import dev.quorate.jdbc.dialect.support.Queries;
 import dev.quorate.jdbc.dialect.support.SqlStates;
 import java.sql.Connection;
@@ -57,6 +58,11 @@ public final class PostgresqlDialectProvider implements DialectProvider {
   @Override
   public List<String> getSchemaStatements() {
     return SCHEMA_STATEMENTS;
+  }
+
+  @Override
+  public ServerInspector getServerInspector() {
+    return new PostgresqlInspector();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.dialect.sqlite;
 
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.DialectProvider;
+import dev.quorate.jdbc.dialect.ServerInspector;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
@@ -40,6 +41,11 @@ public final class SqliteDialectProvider implements DialectProvider {
           term INTEGER NOT NULL
         ) WITHOUT ROWID\
         """);
+  }
+
+  @Override
+  public ServerInspector getServerInspector() {
+    return new SqliteInspector();
   }
 
   @Override

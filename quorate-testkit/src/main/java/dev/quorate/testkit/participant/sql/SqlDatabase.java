@@ -147,12 +147,14 @@ public final class SqlDatabase {
         CREATE TABLE bench_audit (sequence_number %s, transaction_id BIGINT, branch_index INT, term BIGINT,
           time_us BIGINT, table_index INT, row_id BIGINT, before_value BIGINT, after_value BIGINT)"""
             .formatted(product.getSequenceColumnType()));
-    statements.addAll(
-        formatAuditTrigger(
-            "order",
-            "DELETE",
-            "quorate_undo",
-            ORDER_TABLE_INDEX + ", OLD.transaction_id, NULL, NULL"));
+    for (String event : List.of("UPDATE", "DELETE")) {
+      statements.addAll(
+          formatAuditTrigger(
+              "order" + event,
+              event,
+              "quorate_undo",
+              ORDER_TABLE_INDEX + ", OLD.transaction_id, NULL, NULL"));
+    }
     for (Table table : catalog.listTables(database)) {
       Map.of(
               "INSERT", "NEW.id, NULL, NEW.amount",

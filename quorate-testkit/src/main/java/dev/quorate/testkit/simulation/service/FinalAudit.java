@@ -1,6 +1,5 @@
 package dev.quorate.testkit.simulation.service;
 
-import java.util.ArrayList;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.Outcome;
@@ -11,6 +10,7 @@ import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.invariant.Row;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

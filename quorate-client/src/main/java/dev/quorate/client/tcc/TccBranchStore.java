@@ -1,0 +1,80 @@
+package dev.quorate.client.tcc;
+
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
+import dev.quorate.client.PhaseTwoBatch.Undo;
+import dev.quorate.client.participant.BranchStore;
+import dev.quorate.client.participant.BranchStoreException;
+import dev.quorate.client.tcc.BranchRecord.Progress;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A {@link TccStore} and its actions, for the orders of one {@code term}. */
+record TccBranchStore(TccStore store, BranchFinisher finisher, long term)
+    implements BranchStore<BranchRecord> {
+  /** The store has no transactions. It compares the term whenever it leases a callback. */
+  @Override
+  public long beginTransaction(long batchTerm, boolean isLastAttempt) {
+    return batchTerm;
+  }
+
+  @Override
+  public void insertBarrier(long transactionId, long branchId) {
+    store.insertRecord(BranchRecord.createBarrier(transactionId, branchId));
+  }
+
+  @Override
+  public List<StoredBranch<BranchRecord>> claimBranches(long transactionId) {
+    return store.readRecords(transactionId).stream()
+        .map(
+            record ->
+                new StoredBranch<BranchRecord>(
+                    record.branchId(), record.isBarrier() ? null : record))
+        .toList();
+  }
+
+  @Override
+  public void undoRecords(Undo undo, List<BranchRecord> records) {
+    for (int index = records.size() - 1; index >= 0; index--) {
+      BranchRecord record = records.get(index);
+      boolean isRepeatScheduled = record.progress().repeatTimeMs() != Progress.NEVER;
+      if (!isRepeatScheduled && !finisher.cancelBranch(record, term, 0)) {
+        throw createBlockedFailure(record);
+      }
+    }
+  }
+
+  @Override
+  public void confirmRecords(long transactionId, List<BranchRecord> records) {
+    for (BranchRecord record : records) {
+      if (!finisher.confirmBranch(record, term)) {
+        throw createBlockedFailure(record);
+      }
+    }
+  }
+
+  @Override
+  public List<Long> deleteRecords(List<Long> transactionIds) {
+    List<Long> missingIds = new ArrayList<>();
+    for (long transactionId : transactionIds) {
+      List<BranchRecord> records =
+          store.readRecords(transactionId).stream().filter(record -> !record.isBarrier()).toList();
+      records.forEach(store::deleteRecord);
+      if (records.isEmpty()) {
+        missingIds.add(transactionId);
+      }
+    }
+    return missingIds;
+  }
+
+  @Override
+  public void deleteBarriers(List<EndedBranch> branches) {
+    store.deleteBarriers(branches);
+  }
+
+  private static BranchStoreException createBlockedFailure(BranchRecord record) {
+    return new BranchStoreException(
+        BranchStoreException.Kind.BLOCKED,
+        "A callback of " + record.actionName() + " has failed or is running",
+        null);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.quorate.jdbc.servers;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+
+/** A service instance at any URL, whose database has one account. */
+final class AccountService implements AutoCloseable {
+  final QuorateClient client = TestCluster.connectClient();
+  final HikariDataSource pool = new HikariDataSource();
+
+  private final QuorateDataSource dataSource;
+
+  AccountService(String resourceName, String url) throws SQLException {
+    this(resourceName, url, DataSourceOptions.builder());
+  }
+
+  AccountService(String resourceName, String url, DataSourceOptions.Builder options)
+      throws SQLException {
+    pool.setJdbcUrl(url);
+    pool.setMinimumIdle(0);
+    try {
+      dataSource = QuorateDataSource.wrap(client, resourceName, pool, options.build());
+    } catch (SQLException failure) {
+      pool.close();
+      client.abort();
+      throw failure;
+    }
+  }
+
+  /** Creates the account with a balance of 100. */
+  static void createAccount(String url) throws SQLException {
+    executeSql(
+        url,
+        "CREATE TABLE account (id INT PRIMARY KEY, balance INT)",
+        "INSERT INTO account VALUES (1, 100)");
+  }
+
+  static void executeSql(String url, String... statements) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      for (String sql : statements) {
+        Queries.executeSql(connection, sql);
+      }
+    }
+  }
+
+  static List<String> queryRows(String url, String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      return Queries.queryRows(connection, sql, ScratchDatabase::formatRow);
+    }
+  }
+
+  static int readBalance(String url) throws SQLException {
+    return Integer.parseInt(queryRows(url, "SELECT balance FROM account").get(0));
+  }
+
+  /** Returns an undecided transaction that has debited 10. */
+  GlobalTransaction debitAccount() throws SQLException {
+    GlobalTransaction transaction = client.beginAsync(TestCluster.TIMEOUT.multipliedBy(5)).join();
+    try (TransactionContext.Scope ignored = transaction.getContext().bind();
+        Connection connection = dataSource.getConnection()) {
+      Queries.executeSql(connection, "UPDATE account SET balance = balance - 10 WHERE id = 1");
+    }
+    TestCluster.waitForVotes(transaction.getId());
+    return transaction;
+  }
+
+  @Override
+  public void close() {
+    dataSource.close();
+    client.close();
+    pool.close();
+  }
+}
