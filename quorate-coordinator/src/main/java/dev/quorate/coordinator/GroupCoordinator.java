@@ -5,6 +5,7 @@ import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.MemoryReport;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.Counters;
 import dev.quorate.coordinator.leader.Leader;
@@ -40,6 +41,7 @@ public final class GroupCoordinator {
   private final Counters counters = new Counters();
   private GroupState state;
   private long appliedIndex;
+  private long chargedBytes;
   private @Nullable Leader leader;
 
   public GroupCoordinator(
@@ -134,6 +136,38 @@ public final class GroupCoordinator {
     if (leader != null) {
       leader.flush();
     }
+  }
+
+  /** Charges the current size of the state to the node's budget. Called every 10 ms at least. */
+  public void chargeMemoryBudget() {
+    MemoryBudget budget = runtime.getMemoryBudget();
+    state.limitUndoHistories(budget.getCacheBytesPerGroup());
+    long sizeBytes = state.estimateSizeBytes();
+    budget.addUsedBytes(sizeBytes - chargedBytes);
+    chargedBytes = sizeBytes;
+  }
+
+  /**
+   * Tells the leader if this follower's node is filling, which groups of other leaders may cause.
+   */
+  public void reportMemoryUse() {
+    MemoryBudget budget = runtime.getMemoryBudget();
+    if (leader == null && budget.getUsedBytes() > budget.getLimitBytes() / 2) {
+      MemoryReport.Builder report =
+          MemoryReport.newBuilder()
+              .setNodeId(budget.getNodeId())
+              .setUsedBytes(budget.getUsedBytes())
+              .setLimitBytes(budget.getLimitBytes());
+      runtime.sendToGroup(
+          groupId, GroupMessage.newBuilder().setMemory(report).build().toByteArray());
+    }
+  }
+
+  /** Frees the state, because a snapshot is about to replace it or the replica is deleted. */
+  public void discardState() {
+    stopLeading();
+    state = new GroupState(groupId);
+    chargeMemoryBudget();
   }
 
   /** Returns the commit time that {@link Batching} uses, or 0 on a follower. */

@@ -28,4 +28,7 @@ public interface GroupRuntime {
    * may be lost, duplicated or reordered.
    */
   void sendToGroup(int groupId, byte[] message);
+
+  /** Returns the budget that all groups of the node share. */
+  MemoryBudget getMemoryBudget();
 }

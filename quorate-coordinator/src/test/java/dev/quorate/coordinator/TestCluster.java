@@ -13,6 +13,7 @@ final class TestCluster {
   static final int GROUP_COUNT = 3;
   static final int TIMEOUT_MS = 5_000;
 
+  final MemoryBudget memoryBudget;
   long timeMs = 1_000;
 
   /** Messages to these groups are held back. */
@@ -29,6 +30,11 @@ final class TestCluster {
   }
 
   TestCluster(CoordinatorSettings settings) {
+    this(settings, 1 << 30);
+  }
+
+  TestCluster(CoordinatorSettings settings, long budgetBytes) {
+    memoryBudget = new MemoryBudget(1, budgetBytes, budgetBytes / 64);
     groups =
         IntStream.range(0, GROUP_COUNT)
             .mapToObj(groupId -> new TestGroup(this, groupId, GROUP_COUNT, settings))

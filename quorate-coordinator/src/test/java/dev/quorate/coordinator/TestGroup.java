@@ -44,6 +44,7 @@ final class TestGroup implements GroupRuntime {
 
   /** Runs one turn and returns whether it did anything. */
   boolean runTurn() {
+    coordinator.chargeMemoryBudget();
     coordinator.flush();
     if (isQuorumLost || (uncommitted.isEmpty() && barriers.isEmpty())) {
       return false;
@@ -65,6 +66,11 @@ final class TestGroup implements GroupRuntime {
   @Override
   public long getTimeMs() {
     return cluster.timeMs;
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return cluster.memoryBudget;
   }
 
   @Override

@@ -118,6 +118,11 @@ final class TimedCluster {
     }
 
     @Override
+    public MemoryBudget getMemoryBudget() {
+      return new MemoryBudget(1, 1 << 30, 1 << 24);
+    }
+
+    @Override
     public long append(byte[] payload) {
       long index = ++lastIndex;
       long timeMs = getTimeMs();

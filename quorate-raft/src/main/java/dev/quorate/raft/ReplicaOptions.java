@@ -23,4 +23,8 @@ public record ReplicaOptions(
           "expected groupId >= 0 and nodeId >= 1, got %d and %d".formatted(groupId, nodeId));
     }
   }
+
+  public ReplicaOptions withSettings(RaftSettings value) {
+    return new ReplicaOptions(groupId, nodeId, foundingMembership, firstLeaderNodeId, value);
+  }
 }

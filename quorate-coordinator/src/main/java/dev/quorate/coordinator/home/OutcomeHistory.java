@@ -13,9 +13,11 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class OutcomeHistory {
   private static final long SEGMENT_SPAN_MS = 10_000;
+  private static final int SEGMENT_BYTES = 256;
 
   private final TreeMap<Long, Segment> segmentsByFirstSequence = new TreeMap<>();
   private @Nullable Segment newest;
+  private long outcomeCount;
 
   /** Consecutive sequence numbers, which expire together. */
   public static final class Segment {
@@ -67,6 +69,7 @@ public final class OutcomeHistory {
   public void addSegment(Segment segment) {
     segmentsByFirstSequence.put(segment.firstSequence, segment);
     newest = segment;
+    outcomeCount += segment.count;
   }
 
   /** Returns copies that later changes do not affect. */
@@ -88,6 +91,10 @@ public final class OutcomeHistory {
     return oldest != null && oldest.getValue().lastDecisionMs < timeMs;
   }
 
+  long estimateSizeBytes() {
+    return (long) SEGMENT_BYTES * segmentsByFirstSequence.size() + outcomeCount / Byte.SIZE;
+  }
+
   void recordBegin(long sequence, long timeMs, long deadlineMs) {
     Segment segment = newest;
     if (segment == null
@@ -97,6 +104,7 @@ public final class OutcomeHistory {
       addSegment(segment);
     }
     segment.count++;
+    outcomeCount++;
     // A commit precedes the deadline, so only a rollback can move this bound later.
     segment.lastDecisionMs = Math.max(segment.lastDecisionMs, deadlineMs);
   }
@@ -122,7 +130,7 @@ public final class OutcomeHistory {
 
   void dropDecisionsBefore(long timeMs) {
     while (hasDecisionsOnlyBefore(timeMs)) {
-      segmentsByFirstSequence.pollFirstEntry();
+      outcomeCount -= segmentsByFirstSequence.pollFirstEntry().getValue().count;
     }
     if (segmentsByFirstSequence.isEmpty()) {
       newest = null;

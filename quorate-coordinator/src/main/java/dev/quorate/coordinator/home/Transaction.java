@@ -21,6 +21,7 @@ public final class Transaction {
   private static final int GROUP_ID_AND_VOTE = 2;
   private static final int WORDS_PER_MEMBER = 3;
   private static final int INITIAL_MEMBER_CAPACITY = 5;
+  private static final int OVERHEAD_BYTES = 128;
 
   private final long id;
   private final long initiatorToken;
@@ -136,6 +137,11 @@ public final class Transaction {
 
   boolean hasAllVotes() {
     return voteCount == memberCount;
+  }
+
+  /** Includes the entries for this transaction in its table and in the leader's deadline queue. */
+  int estimateSizeBytes() {
+    return OVERHEAD_BYTES + memberWords.length * Long.BYTES;
   }
 
   Transaction copy() {

@@ -37,6 +37,7 @@ public final class TransactionTable {
   private long timeMs;
   private long nextSequence;
   private int undecidedCount;
+  private long transactionBytes;
   private int snapshotCount;
 
   public TransactionTable(int groupId, long term, long timeMs, long nextSequence) {
@@ -98,7 +99,9 @@ public final class TransactionTable {
     }
     if (transaction.getPhase() == Phase.OPEN) {
       if (transaction.getMemberCount() < Limits.MAX_BRANCH_COUNT) {
+        transactionBytes -= transaction.estimateSizeBytes();
         transaction.addMember(resourceGroupId, resourceId, branchId);
+        transactionBytes += transaction.estimateSizeBytes();
         return SyncResult.ACCEPTED;
       }
       rollBack(transaction, RollbackCause.BRANCH_FAILED);
@@ -175,7 +178,7 @@ public final class TransactionTable {
 
   /** Keeps only the outcome of a decided transaction. */
   public void forget(long transactionId) {
-    Transaction transaction = transactions.remove(transactionId);
+    Transaction transaction = removeTransaction(transactionId);
     if (transaction != null && !transaction.isDecided()) {
       throw new IllegalStateException(
           "The log forgets the undecided transaction " + TransactionIds.format(transactionId));
@@ -222,6 +225,10 @@ public final class TransactionTable {
     return outcomes;
   }
 
+  public long estimateSizeBytes() {
+    return transactionBytes + outcomes.estimateSizeBytes();
+  }
+
   public int getUndecidedCount() {
     return undecidedCount;
   }
@@ -241,6 +248,13 @@ public final class TransactionTable {
   private void addTransaction(Transaction transaction) {
     transaction.snapshotCount = snapshotCount;
     transactions.add(transaction);
+    transactionBytes += transaction.estimateSizeBytes();
+  }
+
+  private @Nullable Transaction removeTransaction(long transactionId) {
+    Transaction transaction = transactions.remove(transactionId);
+    transactionBytes -= transaction == null ? 0 : transaction.estimateSizeBytes();
+    return transaction;
   }
 
   /** Returns the transaction, or replaces it with a copy if a snapshot may be reading it. */
@@ -250,7 +264,7 @@ public final class TransactionTable {
       return transaction;
     }
     Transaction copy = transaction.copy();
-    transactions.remove(transactionId);
+    removeTransaction(transactionId);
     addTransaction(copy);
     return copy;
   }

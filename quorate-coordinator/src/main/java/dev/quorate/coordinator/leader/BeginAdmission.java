@@ -19,7 +19,7 @@ import java.util.function.ObjLongConsumer;
  */
 final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.PendingBegin> {
   /** A transaction meets this wait for an event loop about twenty times. */
-  static final int TARGET_QUEUE_DELAY_MS = 20;
+  static final int TARGET_QUEUE_DELAY_MS = 10;
 
   record PendingBegin(Request request, BeginRequest message) {}
 

@@ -72,7 +72,7 @@ final class HomeLeader implements HomeObserver {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       request.refuse(
           Status.OVERLOADED, "The group has reached its limit on entries that await a quorum");
-    } else {
+    } else if (context.memory.checkBegin(request)) {
       admission.addBegin(request, begin);
     }
   }

@@ -92,6 +92,10 @@ public final class Leader {
 
   public void handleGroupMessage(GroupMessage message) {
     context.updateTime();
+    if (message.hasMemory()) {
+      context.memory.handleReport(message.getMemory());
+      return;
+    }
     GroupChannel channel = context.channels.get(message.getSourceGroupId());
     for (Acknowledgement acknowledgement : message.getAcknowledgementsList()) {
       channel.handleAcknowledgement(acknowledgement, context.nowMs);

@@ -18,6 +18,7 @@ final class LeaderContext {
   final GroupState state;
   final Proposals proposals;
   final GroupChannels channels;
+  final MemoryAdmission memory;
   final AlertLog alerts = new AlertLog();
 
   /** The group time, read once per batch of work. */
@@ -34,6 +35,7 @@ final class LeaderContext {
     this.state = state;
     this.proposals = new Proposals(runtime);
     this.channels = new GroupChannels(groupId, groupCount, term, runtime);
+    this.memory = new MemoryAdmission(this, runtime.getMemoryBudget());
     this.nowMs = runtime.getTimeMs();
   }
 

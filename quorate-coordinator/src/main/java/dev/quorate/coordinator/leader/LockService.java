@@ -219,7 +219,7 @@ final class LockService {
           state.getName() + " has " + state.getBacklogCount() + " orders that await phase two");
       return false;
     }
-    return true;
+    return context.memory.checkAcquire(request, state, transactionId);
   }
 
   /** Returns whether the request would probably queue, as far as the log is applied. */

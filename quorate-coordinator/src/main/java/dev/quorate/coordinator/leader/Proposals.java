@@ -127,6 +127,11 @@ final class Proposals {
     return entry;
   }
 
+  /** Returns the size of the commands that were added and are not applied yet. */
+  long getUnappliedBytes() {
+    return unappliedBytes + estimatedBytes;
+  }
+
   int getCommitTimeUs() {
     return (int) commitTimeUs;
   }

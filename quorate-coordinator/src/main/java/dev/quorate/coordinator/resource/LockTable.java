@@ -31,6 +31,12 @@ public final class LockTable {
     return writerByKey.size() + reservations.getKeyCount();
   }
 
+  long estimateHolderBytes() {
+    return HeapSizes.HELD_KEY * writerByKey.size()
+        + reservations.estimateSizeBytes()
+        + marks.estimateSizeBytes();
+  }
+
   public boolean isLocked(long key) {
     return writerByKey.containsKey(key) || !getReservers(key).isEmpty();
   }

@@ -57,6 +57,10 @@ public final class LongQueue {
     return copy;
   }
 
+  long estimateSizeBytes() {
+    return (long) chunks.size() * CHUNK_LENGTH * Long.BYTES;
+  }
+
   void removeBefore(long position) {
     startPosition = Math.clamp(position, startPosition, endPosition);
     int emptyChunkCount = (int) ((startPosition - firstChunkPosition) / CHUNK_LENGTH);

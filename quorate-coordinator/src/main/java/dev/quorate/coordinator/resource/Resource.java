@@ -282,6 +282,29 @@ public final class Resource {
     return pending.size() + cleanupQueue.getSize() + barrierCleanupQueue.getSize() / 2;
   }
 
+  public long estimateSizeBytes() {
+    return HeapSizes.RESOURCE
+        + HeapSizes.OPEN_PARTICIPATION * open.size()
+        + locks.estimateHolderBytes()
+        + queues.estimateSizeBytes()
+        + estimateOrderBytes();
+  }
+
+  /** Estimates the part of the size that only phase two can free, from the mean keys per holder. */
+  public long estimateBacklogBytes() {
+    return estimateOrderBytes()
+        + (pending.isEmpty()
+            ? 0
+            : locks.estimateHolderBytes() * pending.size() / (pending.size() + open.size()));
+  }
+
+  private long estimateOrderBytes() {
+    return HeapSizes.PENDING_PARTICIPATION * pending.size()
+        + (long) Limits.MAX_DESCRIPTION_LENGTH * parkedIds.size()
+        + cleanupQueue.estimateSizeBytes()
+        + barrierCleanupQueue.estimateSizeBytes();
+  }
+
   private void putPending(Pending participation) {
     pending.put(participation.transactionId(), participation);
     if (participation.conflict() != null) {

@@ -16,6 +16,14 @@ final class SharedKeys {
   /** Keys that have had several holders since they were last free. */
   private final Long2ObjectOpenHashMap<LongSet> holdersByKey = new Long2ObjectOpenHashMap<>();
 
+  private long holderCount;
+
+  long estimateSizeBytes() {
+    return HeapSizes.HELD_KEY * soleHolderByKey.size()
+        + HeapSizes.HOLDER_SET * holdersByKey.size()
+        + HeapSizes.SET_HOLDER * (holderCount - soleHolderByKey.size());
+  }
+
   int getKeyCount() {
     return soleHolderByKey.size() + holdersByKey.size();
   }
@@ -33,6 +41,12 @@ final class SharedKeys {
 
   /** Returns whether the transaction did not hold {@code key} yet. */
   boolean addHolder(long key, long transactionId) {
+    boolean isAdded = insertHolder(key, transactionId);
+    holderCount += isAdded ? 1 : 0;
+    return isAdded;
+  }
+
+  private boolean insertHolder(long key, long transactionId) {
     if (holdersByKey.get(key) instanceof LongSet holders) {
       return holders.add(transactionId);
     }
@@ -46,6 +60,7 @@ final class SharedKeys {
 
   /** Removes a transaction that holds {@code key}, and returns whether it was the last holder. */
   boolean removeHolder(long key, long transactionId) {
+    holderCount--;
     if (soleHolderByKey.remove(key) != LockTable.NO_TRANSACTION) {
       return true;
     }

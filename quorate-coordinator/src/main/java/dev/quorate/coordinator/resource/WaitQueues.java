@@ -21,6 +21,8 @@ public final class WaitQueues {
   private final Long2ObjectMap<List<Waiter>> waitersByTransaction = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<List<Slot>> slotsByKey = new Long2ObjectOpenHashMap<>();
 
+  private long slotCount;
+
   record Slot(Waiter waiter, boolean isWrite) {}
 
   public boolean isEmpty() {
@@ -43,6 +45,10 @@ public final class WaitQueues {
   /** Returns a copy, in the order of arrival. */
   public List<Waiter> copyWaitersOf(long transactionId) {
     return List.copyOf(waitersByTransaction.getOrDefault(transactionId, List.of()));
+  }
+
+  long estimateSizeBytes() {
+    return HeapSizes.WAITER * getWaiterCount() + HeapSizes.AWAITED_KEY * slotCount;
   }
 
   void add(Waiter waiter) {
@@ -84,6 +90,7 @@ public final class WaitQueues {
   }
 
   private void addSlots(long[] keys, Slot slot) {
+    slotCount += keys.length;
     for (long key : keys) {
       List<Slot> queue = slotsByKey.computeIfAbsent(key, _ -> new ArrayList<>(2));
       int index = queue.size();
@@ -96,6 +103,7 @@ public final class WaitQueues {
   }
 
   private void removeSlots(long[] keys, Slot slot) {
+    slotCount -= keys.length;
     for (long key : keys) {
       removeElement(slotsByKey, key, slot);
     }

@@ -48,8 +48,10 @@ public final class GroupState {
 
   private static final int MAX_RETAINED_RESOLUTION_COUNT = 1_000;
 
-  /** The keys in the undo histories of all resources together, at about 50 bytes each. */
+  /** The keys in the undo histories of all resources together. */
   private static final int MAX_UNDONE_KEY_COUNT = 100_000;
+
+  private static final int UNDONE_KEY_BYTES = 56;
 
   private final TransactionTable transactions;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectLinkedOpenHashMap<>();
@@ -61,6 +63,7 @@ public final class GroupState {
   private long snapshotIndex;
   private long lastRetirementIndex;
   private int undoneKeyCount;
+  private long maxUndoneKeyCount = MAX_UNDONE_KEY_COUNT;
 
   /** Creates the state of a group before its first entry. */
   public GroupState(int groupId) {
@@ -100,6 +103,19 @@ public final class GroupState {
     applyHomeCommands(commands, callbacks);
     applyResourceCommands(commands, callbacks);
     callbacks.completions().forEach(Runnable::run);
+  }
+
+  /** Estimates the heap that this state and its leader use, with sparsely filled hash tables. */
+  public long estimateSizeBytes() {
+    long sizeBytes = transactions.estimateSizeBytes() + (long) UNDONE_KEY_BYTES * undoneKeyCount;
+    for (Resource resource : resources.values()) {
+      sizeBytes += resource.estimateSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  public void limitUndoHistories(long maxBytes) {
+    maxUndoneKeyCount = Math.min(MAX_UNDONE_KEY_COUNT, maxBytes / UNDONE_KEY_BYTES);
   }
 
   public long getAppliedIndex() {
@@ -270,7 +286,7 @@ public final class GroupState {
     undoneKeyCount -= resource.getUndoHistory().getKeyCount();
     resource.completePhaseTwo(result);
     undoneKeyCount += resource.getUndoHistory().getKeyCount();
-    while (undoneKeyCount > MAX_UNDONE_KEY_COUNT) {
+    while (undoneKeyCount > maxUndoneKeyCount) {
       undoneKeyCount -=
           resources.values().stream()
               .map(Resource::getUndoHistory)

@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import dev.quorate.coordinator.GroupCoordinator;
 import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.MemoryBudget;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.ReplicaHost;
@@ -32,6 +33,7 @@ public final class HostedGroup {
   private final int nodeId;
   private final LoopRuntime runtime;
   private final MessageRouter router;
+  private final MemoryBudget memoryBudget;
   private final GroupCoordinator coordinator;
   private final Replica replica;
   private final GroupClients clients;
@@ -42,6 +44,7 @@ public final class HostedGroup {
 
   HostedGroup(
       NodeConfig config,
+      HeapLayout heap,
       ReplicaOptions options,
       LogChannel log,
       LoopRuntime runtime,
@@ -51,6 +54,7 @@ public final class HostedGroup {
     this.nodeId = options.nodeId();
     this.runtime = runtime;
     this.router = router;
+    memoryBudget = heap.getMemoryBudget();
     coordinator =
         new GroupCoordinator(
             groupId,
@@ -59,7 +63,13 @@ public final class HostedGroup {
             new CoordinatorCalls(),
             random);
     RaftCalls raftCalls = new RaftCalls();
-    replica = Replica.open(options, log, raftCalls, raftCalls, random);
+    replica =
+        Replica.open(
+            options.withSettings(heap.limitLogSizes(options.settings())),
+            log,
+            raftCalls,
+            raftCalls,
+            random);
     clients = new GroupClients(nodeId, replica, coordinator, router);
   }
 
@@ -81,6 +91,12 @@ public final class HostedGroup {
 
   boolean isObsolete() {
     return role == Role.OBSOLETE;
+  }
+
+  void tick() {
+    replica.tick();
+    coordinator.chargeMemoryBudget();
+    coordinator.reportMemoryUse();
   }
 
   /** Runs steps 3 and 4 of a {@link Replica}'s turn, and returns whether work remains. */
@@ -113,6 +129,11 @@ public final class HostedGroup {
     @Override
     public long getTimeMs() {
       return replica.getTimeMs();
+    }
+
+    @Override
+    public MemoryBudget getMemoryBudget() {
+      return memoryBudget;
     }
 
     @Override
@@ -165,6 +186,8 @@ public final class HostedGroup {
 
     @Override
     public Runnable readSnapshot(InputStream input) throws IOException {
+      // Nothing is applied until the snapshot is installed, and both states may not fit the heap.
+      runtime.execute(coordinator::discardState);
       return coordinator.readSnapshot(input);
     }
 

@@ -38,6 +38,7 @@ public final class LoopCore {
 
   private final NodeConfig config;
   private final DataDirectory dataDirectory;
+  private final HeapLayout heap;
   private final LoopLayout layout;
   private final int loopIndex;
   private final LoopRuntime runtime;
@@ -62,12 +63,14 @@ public final class LoopCore {
   public LoopCore(
       NodeConfig config,
       DataDirectory dataDirectory,
+      HeapLayout heap,
       LoopLayout layout,
       int loopIndex,
       LoopRuntime runtime,
       RandomGenerator random) {
     this.config = config;
     this.dataDirectory = dataDirectory;
+    this.heap = heap;
     this.layout = layout;
     this.loopIndex = loopIndex;
     this.runtime = runtime;
@@ -139,7 +142,7 @@ public final class LoopCore {
   /** Checks the timeouts. Call it every {@link #TICK_INTERVAL_MS}. */
   public void tick() {
     for (HostedGroup group : groups) {
-      group.getReplica().tick();
+      group.tick();
     }
     if (isHandingOver) {
       groupsToHandOver.removeIf(group -> group.getReplica().getLeaderNodeId() != config.nodeId());
@@ -362,7 +365,7 @@ public final class LoopCore {
   }
 
   private void openGroup(ReplicaOptions options) {
-    HostedGroup group = new HostedGroup(config, options, log, runtime, router, random);
+    HostedGroup group = new HostedGroup(config, heap, options, log, runtime, router, random);
     groups.add(group);
     groupsById[options.groupId()] = group;
   }
@@ -375,5 +378,6 @@ public final class LoopCore {
     deletingGroupIds.set(groupId);
     group.getClients().redirectAllSessions();
     group.getReplica().delete(() -> deletingGroupIds.clear(groupId));
+    group.getCoordinator().discardState();
   }
 }

@@ -187,6 +187,16 @@ final class NodeMetrics {
   }
 
   private void addNode(MetricSet metrics) {
+    metrics.addGauge(
+        "memory_used_bytes",
+        "The estimated size of the state of all replicas",
+        Labels.EMPTY,
+        node.memoryBudget().getUsedBytes());
+    metrics.addGauge(
+        "memory_budget_bytes",
+        "The limit for that size",
+        Labels.EMPTY,
+        node.memoryBudget().getLimitBytes());
     StorageStatistics storage = node.storageStatistics().get();
     Labels none = Labels.EMPTY;
     metrics.addCounter(

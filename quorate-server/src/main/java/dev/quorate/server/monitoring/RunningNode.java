@@ -1,5 +1,6 @@
 package dev.quorate.server.monitoring;
 
+import dev.quorate.coordinator.MemoryBudget;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.Role;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 public record RunningNode(
     NodeConfig config,
     LoopDispatcher loops,
+    MemoryBudget memoryBudget,
     Supplier<StorageStatistics> storageStatistics,
     Supplier<Optional<TlsCredentials>> credentials) {
   private static final long LOOP_TIMEOUT_S = 5;

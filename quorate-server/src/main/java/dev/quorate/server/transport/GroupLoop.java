@@ -47,7 +47,14 @@ final class GroupLoop implements LoopRuntime {
   void openCore(DataDirectory dataDirectory) {
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     LoopCore opened =
-        new LoopCore(context.config(), dataDirectory, context.layout(), loopIndex, this, random);
+        new LoopCore(
+            context.config(),
+            dataDirectory,
+            context.heap(),
+            context.layout(),
+            loopIndex,
+            this,
+            random);
     core = opened;
     eventLoop.setTurnFinisher(opened::finishTurn);
     eventLoop.setCommitTimeSource(opened::getCommitTimeUs);

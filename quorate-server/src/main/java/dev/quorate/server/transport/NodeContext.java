@@ -1,6 +1,7 @@
 package dev.quorate.server.transport;
 
 import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.core.HeapLayout;
 import dev.quorate.server.core.LoopLayout;
 import java.util.concurrent.Executor;
 
@@ -10,4 +11,8 @@ import java.util.concurrent.Executor;
  * @param backgroundExecutor runs anything that blocks
  */
 record NodeContext(
-    NodeConfig config, LoopLayout layout, SocketProvider sockets, Executor backgroundExecutor) {}
+    NodeConfig config,
+    HeapLayout heap,
+    LoopLayout layout,
+    SocketProvider sockets,
+    Executor backgroundExecutor) {}

@@ -4,6 +4,7 @@ import dev.quorate.server.admin.AdminService;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.core.HeapLayout;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import dev.quorate.server.core.LoopLayout;
@@ -57,7 +58,13 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     String threadPrefix = "quorate-" + config.nodeId() + "-";
     int acceptorCount = tls == null ? 1 : Math.clamp(processorCount / 2, 1, MAX_ACCEPTOR_COUNT);
     SocketProvider sockets = new SocketProvider(loopCount + acceptorCount, customizer, credentials);
-    context = new NodeContext(config, new LoopLayout(groupCount, loopCount), sockets, background);
+    context =
+        new NodeContext(
+            config,
+            new HeapLayout(config, Runtime.getRuntime().maxMemory()),
+            new LoopLayout(groupCount, loopCount),
+            sockets,
+            background);
 
     for (int index = 0; index < acceptorCount; index++) {
       acceptorLoops.add(new EventLoop(threadPrefix + "acceptor-" + index, failureHandler));
@@ -85,6 +92,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
         new RunningNode(
             context.config(),
             this,
+            context.heap().getMemoryBudget(),
             dataDirectory.getStorage()::getStatistics,
             () -> Optional.ofNullable(credentials).map(ReloadingCredentials::getCurrent));
     HttpGateway http = new HttpGateway(new HttpRoutes(node), context.backgroundExecutor());

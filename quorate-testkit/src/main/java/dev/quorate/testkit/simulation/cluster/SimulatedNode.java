@@ -10,6 +10,7 @@ import dev.quorate.raft.storage.StorageSettings;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.core.HeapLayout;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopLayout;
@@ -28,10 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
   private static final Path DATA_DIRECTORY = Path.of("/data");
 
+  /** Its memory budget holds the resources and a few dozen transactions. */
+  private static final long SMALL_HEAP_BYTES = 640 << 10;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final NodeConfig config;
   private final LoopLayout layout;
+  private final long heapBytes;
   private final NodeDisk disk;
   private SimulatedProcess process;
   private List<SimulatedLoop> loops = List.of();
@@ -51,6 +56,7 @@ public final class SimulatedNode {
                 .withRaft(drawRaftSettings())
                 .withCoordinator(drawCoordinatorSettings());
     layout = new LoopLayout(view.groupCount(), Math.min(eventLoopCount, view.groupCount()));
+    heapBytes = hasSmallCapacities() && scheduler.drawChance(0.1) ? SMALL_HEAP_BYTES : 2L << 30;
     disk = new NodeDisk(scheduler);
     process = new SimulatedProcess(scheduler, nodeId);
     process.kill();
@@ -163,12 +169,14 @@ public final class SimulatedNode {
   }
 
   private void startLoops(DataDirectory directory) {
+    HeapLayout heap = new HeapLayout(config, heapBytes);
     List<SimulatedLoop> started = new ArrayList<>();
     for (int loopIndex = 0; loopIndex < layout.loopCount(); loopIndex++) {
       SimulatedLoop loop =
           new SimulatedLoop(cluster, process, started, () -> scheduleWrite(directory.getStorage()));
       started.add(loop);
-      loop.start(new LoopCore(config, directory, layout, loopIndex, loop, scheduler.getRandom()));
+      loop.start(
+          new LoopCore(config, directory, heap, layout, loopIndex, loop, scheduler.getRandom()));
     }
     loops = started;
   }

@@ -1,0 +1,41 @@
+package dev.quorate.coordinator;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The heap that the replicated state of all groups of one node may use: transactions, locks, marks,
+ * waiters, outcomes and phase-two backlogs. It is thread-safe. See journal/memory-budget.md.
+ */
+public final class MemoryBudget {
+  private final int nodeId;
+  private final long limitBytes;
+  private final long cacheBytesPerGroup;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  /** {@code cacheBytesPerGroup} is the part of {@code limitBytes} for what a group may forget. */
+  public MemoryBudget(int nodeId, long limitBytes, long cacheBytesPerGroup) {
+    this.nodeId = nodeId;
+    this.limitBytes = limitBytes;
+    this.cacheBytesPerGroup = cacheBytesPerGroup;
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  long getCacheBytesPerGroup() {
+    return cacheBytesPerGroup;
+  }
+
+  void addUsedBytes(long changeBytes) {
+    usedBytes.addAndGet(changeBytes);
+  }
+}

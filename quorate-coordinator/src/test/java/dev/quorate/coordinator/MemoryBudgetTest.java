@@ -1,0 +1,93 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.MemoryReport;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.Vote;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static final long BUDGET_BYTES = 2 << 20;
+  private static final int KEYS_PER_REQUEST = 100;
+
+  private final TestCluster cluster = new TestCluster(CoordinatorSettings.DEFAULTS, BUDGET_BYTES);
+  private final TestInstance stock = cluster.connectInstance(1);
+  private final TestInstance wallet = cluster.connectInstance(2);
+  private int nextRow;
+
+  @Test
+  void beginsAreRefusedBeforeLocksAndDecisionsFreeTheBudget() {
+    long openId = cluster.begin();
+    Reply reply = requestBegin();
+    while (reply.getStatus() == Status.OK) {
+      assertThat(lockNewRows(stock, reply.getTransactionId()).getStatus()).isEqualTo(Status.OK);
+      stock.vote(reply.getTransactionId(), Vote.READ_ONLY);
+      reply = requestBegin();
+    }
+    assertThat(reply.getStatus()).isEqualTo(Status.OVERLOADED);
+    assertThat(reply.getDetail()).contains("Node 1", "memory budget of 2 MiB");
+
+    assertThat(lockNewRows(wallet, openId).getStatus()).isEqualTo(Status.OK);
+    do {
+      reply = lockNewRows(wallet, openId);
+    } while (reply.getStatus() == Status.OK);
+    assertThat(reply.getStatus()).isEqualTo(Status.OVERLOADED);
+    assertThat(cluster.memoryBudget.getUsedBytes())
+        .isBetween(BUDGET_BYTES, BUDGET_BYTES * 101 / 100);
+
+    wallet.vote(openId, Vote.READ_ONLY);
+    assertThat(cluster.commit(openId).getStatus()).isEqualTo(Status.COMMITTED);
+    cluster.runFor(TestCluster.TIMEOUT_MS + 1_000);
+    assertThat(cluster.memoryBudget.getUsedBytes()).isLessThan(BUDGET_BYTES / 100);
+    assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void backlogOfOneDatabaseLeavesMemoryForTheOthers() {
+    Reply reply;
+    do {
+      long transactionId = cluster.begin();
+      reply = lockNewRows(stock, transactionId);
+      stock.vote(transactionId, reply.getStatus() == Status.OK ? Vote.PREPARED : Vote.FAILED);
+      cluster.rollBack(transactionId);
+    } while (reply.getStatus() == Status.OK);
+
+    assertThat(reply.getStatus()).isEqualTo(Status.BACKLOG_FULL);
+    assertThat(reply.getDetail()).contains("memory budget of 2 MiB", stock.resource.value());
+    assertThat(cluster.memoryBudget.getUsedBytes()).isGreaterThan(BUDGET_BYTES * 8 / 10);
+    assertThat(cluster.commit(wallet.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
+    assertThat(wallet.lock(cluster.begin(), 2).getStatus()).isEqualTo(Status.OK);
+
+    while (stock.getStatistics().backlogCount() > 0) {
+      stock.applyOrders();
+    }
+    assertThat(lockNewRows(stock, cluster.begin()).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void fullFollowerStopsBeginsUntilItsReportsEnd() {
+    MemoryReport.Builder report =
+        MemoryReport.newBuilder().setNodeId(3).setUsedBytes(5 << 20).setLimitBytes(5 << 20);
+    cluster.send(0, GroupMessage.newBuilder().setMemory(report).build().toByteArray());
+    cluster.runUntilIdle();
+
+    assertThat(requestBegin().getDetail()).contains("Node 3", "memory budget of 5 MiB");
+    cluster.runFor(1_000);
+    assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
+  }
+
+  private Reply requestBegin() {
+    return cluster.connectToHome().begin(TestCluster.TIMEOUT_MS).getReply();
+  }
+
+  private Reply lockNewRows(TestInstance instance, long transactionId) {
+    nextRow += KEYS_PER_REQUEST;
+    return instance
+        .lock(transactionId, IntStream.range(nextRow - KEYS_PER_REQUEST, nextRow).toArray())
+        .getReply();
+  }
+}
