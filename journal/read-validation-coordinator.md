@@ -97,14 +97,15 @@ Each rule was removed in turn. The last column counts the failing seeds of 150, 
 | A position beyond the log is stale | `positionBeyondTheLogIsStale` | |
 | The quorum round of a check; of a declined acquire | `leaderWithoutAQuorumValidatesNothing` | 0 for a check |
 | Probes follow dependencies | `deadlockOfAReadAndALockAcrossGroupsHasOneVictimWithoutAnyTimer` | |
-| Another branch's grant is reported | `staleReadReportsOnlyAnotherBranchThatWasGrantedAfterItsPosition` | |
+| Another branch's grant is reported | `staleReadReportsAnotherBranchWheneverThatWasGranted` | |
 | A snapshot of 0.1 restores the special mark | `logAndSnapshotOfFormatVersion1StillAgree` | |
 | A declined acquire waits for its sync | `declinedBranchCannotVoteBeforeItIsAMember` | |
 | 50,000 waiters | `resourceQueues50000Waiters` | |
 
 ## Limits of the design
 
-- The coordinator sees grants, not local commits. It does not report another branch that was granted before a read and commits after it;
-  the caller has to know that.
+- The coordinator sees grants, not local commits. The first version reported only another branch that was granted after the read, and so missed
+  one that was granted earlier and copied the value later. It now reports any other granted branch, and stores no grant indexes. The cost is a
+  40001 where a stale read of a second branch would have been equal when repeated.
 - A check holds nothing. Its wait is not prolonged by later holders, but a writer of a row that is never free has to queue in a transaction.
 - A committed dependency with deferred work is awaited until that work is applied, although its outcome is known earlier.

@@ -18,8 +18,8 @@ public enum ReadStatus {
    */
   STALE,
   /**
-   * As STALE, and another branch of the transaction was granted keys in this resource after the
-   * position. It may have copied the undone value, so an equal repeated read proves nothing.
+   * As STALE, and another branch of the transaction was granted keys in this resource. It may have
+   * copied the undone value, so an equal repeated read proves nothing.
    */
   STALE_AFTER_OTHER_BRANCH;
 

@@ -116,19 +116,18 @@ class ReadValidationTest {
   }
 
   @Test
-  void staleReadReportsOnlyAnotherBranchThatWasGrantedAfterItsPosition() {
+  void staleReadReportsAnotherBranchWheneverThatWasGranted() {
     long reader = cluster.begin();
     stock.acquire(reads.createAcquire(reader).setBranchId(1));
     CheckLocksRequest.Builder check =
         CheckLocksRequest.newBuilder()
             .setTransactionId(reader)
-            .setBranchId(2)
+            .setBranchId(1)
             .addReads(reads.createRead(VALUE_MARK));
-    stock.acquire(reads.createAcquire(reader).setBranchId(2));
     reads.undoTransaction(reads.prepareMarks(VALUE_MARK));
     assertThat(getReadResult(reads.sendCheck(check))).isEqualTo(READ_STALE);
 
-    stock.acquire(reads.createAcquire(reader).setBranchId(1));
+    check.setBranchId(2);
 
     assertThat(getReadResult(reads.sendCheck(check))).isEqualTo(READ_STALE_AFTER_OTHER_BRANCH);
   }

@@ -31,7 +31,7 @@ final class ReadValidation {
   private final List<ReadState> reads;
 
   /** The dependencies of a check's keys, which have no result of their own. */
-  private final ReadState keyHolders = new ReadState(0);
+  private final ReadState keyHolders = new ReadState();
 
   private int dependencyCount;
   private boolean isAnyReadStale;
@@ -119,7 +119,7 @@ final class ReadValidation {
 
   private ReadState validateRead(Read read) {
     long position = read.getPosition();
-    ReadState state = new ReadState(position);
+    ReadState state = new ReadState();
     UndoHistory history = resource.state.getUndoHistory();
     // A position beyond the log precedes a forced recovery.
     boolean isStale =
@@ -148,14 +148,9 @@ final class ReadValidation {
   }
 
   private final class ReadState implements DependencyWaits.Listener {
-    private final long position;
     private final List<Dependency> dependencies = new ArrayList<>();
     private int undecidedCount;
     private boolean isStale;
-
-    ReadState(long position) {
-      this.position = position;
-    }
 
     void addDependency(KeyMode mode, long key) {
       int holderCount = resource.state.getLocks().countOtherHolders(mode, key, transactionId);
@@ -195,10 +190,8 @@ final class ReadValidation {
       if (!isStale) {
         return undecidedCount > 0 ? ReadResult.READ_UNDECIDED : ReadResult.READ_VALID;
       }
-      // A snapshot has no grant indexes, so its grants may follow any position below it.
-      long sinceIndex = position < group.getSnapshotIndex() ? Long.MIN_VALUE : position;
       return resource.state.find(transactionId) instanceof Participation.Open open
-              && open.hasOtherGrantAfter(branchId, sinceIndex)
+              && open.hasOtherGrantedBranch(branchId)
           ? ReadResult.READ_STALE_AFTER_OTHER_BRANCH
           : ReadResult.READ_STALE;
     }

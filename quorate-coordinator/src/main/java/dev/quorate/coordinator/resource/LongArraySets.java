@@ -26,7 +26,7 @@ public final class LongArraySets {
   }
 
   /** Returns the index of {@code element}, or -1. */
-  static int findIndex(long[] set, long element) {
+  private static int findIndex(long[] set, long element) {
     for (int index = 0; index < set.length; index++) {
       if (set[index] == element) {
         return index;

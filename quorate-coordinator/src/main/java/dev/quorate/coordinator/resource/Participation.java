@@ -4,7 +4,6 @@ import static dev.quorate.coordinator.resource.LongArraySets.EMPTY;
 
 import dev.quorate.protocol.wire.UndoOrder;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +34,6 @@ public sealed interface Participation {
    *
    * @param firstBranchId the branch that registered it, which a later sync names (R6)
    * @param grantedBranchIds the only branches that can have written
-   * @param grantIndexes the log index of the last grant to each of them. Snapshots omit it, and
-   *     restore 0, so no applied result may depend on it
    */
   record Open(
       long transactionId,
@@ -46,17 +43,15 @@ public sealed interface Participation {
       long[] marks,
       long[] endedBranchIds,
       long firstBranchId,
-      long[] grantedBranchIds,
-      long[] grantIndexes)
+      long[] grantedBranchIds)
       implements Participation {
     static Open register(long transactionId, long branchId) {
-      return new Open(transactionId, 0, EMPTY, EMPTY, EMPTY, EMPTY, branchId, EMPTY, EMPTY);
+      return new Open(transactionId, 0, EMPTY, EMPTY, EMPTY, EMPTY, branchId, EMPTY);
     }
 
-    /** Returns whether a branch other than {@code branchId} had a grant after {@code logIndex}. */
-    public boolean hasOtherGrantAfter(long branchId, long logIndex) {
-      return IntStream.range(0, grantedBranchIds.length)
-          .anyMatch(index -> grantedBranchIds[index] != branchId && grantIndexes[index] > logIndex);
+    /** Returns whether a branch other than {@code branchId} can have written. */
+    public boolean hasOtherGrantedBranch(long branchId) {
+      return Arrays.stream(grantedBranchIds).anyMatch(id -> id != branchId);
     }
 
     Open withGrant(
@@ -65,9 +60,6 @@ public sealed interface Participation {
         long[] newWriteKeys,
         long[] newReservationKeys,
         long[] newMarks) {
-      long[] newBranchIds = LongArraySets.add(grantedBranchIds, branchId);
-      long[] newGrantIndexes = Arrays.copyOf(grantIndexes, newBranchIds.length);
-      newGrantIndexes[LongArraySets.findIndex(newBranchIds, branchId)] = clock.getIndex();
       return new Open(
           transactionId,
           grantedBranchIds.length == 0 ? clock.getTimeMs() : firstGrantMs,
@@ -76,8 +68,7 @@ public sealed interface Participation {
           LongArraySets.join(marks, newMarks),
           endedBranchIds,
           firstBranchId,
-          newBranchIds,
-          newGrantIndexes);
+          LongArraySets.add(grantedBranchIds, branchId));
     }
 
     Open withEndedBranch(long branchId) {
@@ -89,8 +80,7 @@ public sealed interface Participation {
           marks,
           LongArraySets.add(endedBranchIds, branchId),
           firstBranchId,
-          grantedBranchIds,
-          grantIndexes);
+          grantedBranchIds);
     }
 
     Pending toPending(boolean isCommitted, int preparedBranchCount, long[] unvotedBranchIds) {

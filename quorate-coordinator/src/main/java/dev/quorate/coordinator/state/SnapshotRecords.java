@@ -142,8 +142,7 @@ final class SnapshotRecords {
           decodeMarks(stored),
           endedBranchIds,
           open.getFirstBranchId(),
-          copyElements(open.getGrantedBranchIdsCount(), open::getGrantedBranchIds),
-          new long[open.getGrantedBranchIdsCount()]);
+          copyElements(open.getGrantedBranchIdsCount(), open::getGrantedBranchIds));
     }
     StoredPendingState pending = stored.getPending();
     return new Participation.Pending(
