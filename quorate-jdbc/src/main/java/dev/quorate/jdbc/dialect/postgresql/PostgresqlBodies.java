@@ -5,6 +5,7 @@ import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the SQL that runs for a routine, and for a read or a write of a relation. */
@@ -43,41 +44,51 @@ final class PostgresqlBodies {
           .formatted(
               ParseTrees.formatUsedNames("ev_action"), ParseTrees.formatUsedNames("polqual"));
 
+  /**
+   * A table and its partitions. The planner expects 1,000 rows of the function but 10 elements of
+   * an array. With 1,000 it would compile the queries below, for a second each.
+   */
   private static final String WRITTEN_SQL =
-      """
-      WITH written (relation_id) AS (
-        SELECT CAST(? AS oid) UNION SELECT relid FROM pg_partition_tree(CAST(? AS oid)))
-      """;
+      "ANY (CAST(? AS oid) || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid))))";
 
-  /** The listed C functions assign the column that their first argument names. */
+  /** The functions of each trigger and of its condition, with the trigger's first argument. */
   private static final String TRIGGERS_SQL =
-      WRITTEN_SQL
-          + """
-      SELECT CASE WHEN body = '' AND proname IN ('moddatetime', 'tsvector_update_trigger', 'tsvector_update_trigger_column')
-          THEN 'BEGIN NEW.' || quote_ident(split_part(encode(tgargs, 'escape'), chr(92) || '000', 1)) || ' := NULL; END'
-          ELSE body END AS body, schemas
-      FROM written JOIN pg_trigger t ON tgrelid = relation_id AND NOT tgisinternal AND tgenabled <> 'D',
-        LATERAL (SELECT proname, %s FROM pg_proc routine WHERE oid = ANY (tgfoid || ARRAY(
-          SELECT refobjid FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = t.oid
-            AND refclassid = 'pg_proc'::regclass))) AS called
       """
-              .formatted(ROUTINE_BODY_SQL);
+      SELECT DISTINCT unnest(tgfoid || ARRAY(SELECT refobjid FROM pg_depend
+          WHERE classid = t.tableoid AND objid = t.oid AND refclassid = 'pg_proc'::regclass)),
+        split_part(encode(tgargs, 'escape'), chr(92) || '000', 1)
+      FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled <> 'D' AND tgrelid = %s
+      """
+          .formatted(WRITTEN_SQL);
 
-  /** The functions of defaults and constraints, and the actions of rules. */
-  private static final String OTHER_WRITE_BODIES_SQL =
-      WRITTEN_SQL
-          + """
-      SELECT %s FROM pg_proc routine WHERE oid = ANY (ARRAY(
-        SELECT refobjid FROM written, LATERAL (
-            SELECT 'pg_attrdef'::regclass, oid FROM pg_attrdef WHERE adrelid = relation_id
-            UNION ALL SELECT 'pg_constraint'::regclass, oid FROM pg_constraint WHERE conrelid = relation_id
-          ) AS expression (class_id, object_id)
-          JOIN pg_depend ON classid = class_id AND objid = object_id
-          WHERE refclassid = 'pg_proc'::regclass))
-      UNION ALL SELECT %s, current_schemas(false)
-        FROM written JOIN pg_rewrite ON ev_class = relation_id WHERE ev_type <> '1'
+  /** The functions of defaults and constraints. */
+  private static final String EXPRESSIONS_SQL =
       """
-              .formatted(ROUTINE_BODY_SQL, formatCommand("ev_action"));
+      SELECT DISTINCT refobjid, '' FROM (
+          SELECT tableoid, oid, adrelid FROM pg_attrdef
+          UNION ALL SELECT tableoid, oid, conrelid FROM pg_constraint
+        ) AS expression (class_id, object_id, relation_id)
+        JOIN pg_depend ON classid = class_id AND objid = object_id
+      WHERE refclassid = 'pg_proc'::regclass AND relation_id = %s
+      """
+          .formatted(WRITTEN_SQL);
+
+  private static final String RULES_SQL =
+      """
+      SELECT %s AS body, current_schemas(false) AS schemas FROM pg_rewrite
+      WHERE ev_class = CAST(? AS oid) AND ev_type <> '1'
+      """
+          .formatted(formatCommand("ev_action"));
+
+  /** The listed C functions assign the column that a trigger's first argument names. */
+  private static final String FUNCTION_SQL =
+      """
+      SELECT CASE WHEN body = ''
+            AND proname IN ('moddatetime', 'tsvector_update_trigger', 'tsvector_update_trigger_column')
+          THEN 'BEGIN NEW.' || quote_ident(?) || ' := NULL; END' ELSE body END AS body, schemas
+      FROM (SELECT proname, %s FROM pg_proc routine WHERE oid = CAST(? AS oid)) AS called
+      """
+          .formatted(ROUTINE_BODY_SQL);
 
   private PostgresqlBodies() {}
 
@@ -92,17 +103,35 @@ final class PostgresqlBodies {
   }
 
   static List<SqlBody> readTriggers(Connection connection, String oid) throws SQLException {
-    return Queries.queryRows(connection, TRIGGERS_SQL, PostgresqlBodies::mapBody, oid, oid);
+    return readFunctions(connection, TRIGGERS_SQL, oid);
   }
 
   static List<SqlBody> readOtherWriteBodies(Connection connection, String oid) throws SQLException {
-    return Queries.queryRows(
-        connection, OTHER_WRITE_BODIES_SQL, PostgresqlBodies::mapBody, oid, oid);
+    List<SqlBody> bodies = readFunctions(connection, EXPRESSIONS_SQL, oid);
+    bodies.addAll(Queries.queryRows(connection, RULES_SQL, PostgresqlBodies::mapBody, oid));
+    return bodies;
   }
 
   static SqlBody mapBody(ResultSet row) throws SQLException {
     return new SqlBody(
         row.getString("body"), List.of((String[]) row.getArray("schemas").getArray()));
+  }
+
+  /** Reads the bodies of the functions that the query {@code sql} lists for a table. */
+  private static List<SqlBody> readFunctions(Connection connection, String sql, String tableOid)
+      throws SQLException {
+    List<SqlBody> bodies = new ArrayList<>();
+    for (String[] parameters :
+        Queries.queryRows(
+            connection,
+            sql,
+            row -> new String[] {row.getString(2), row.getString(1)},
+            tableOid,
+            tableOid)) {
+      bodies.addAll(
+          Queries.queryRows(connection, FUNCTION_SQL, PostgresqlBodies::mapBody, parameters));
+    }
+    return bodies;
   }
 
   /** Returns the names in a parse tree, as a DELETE instead of a SELECT if it contains a write. */
