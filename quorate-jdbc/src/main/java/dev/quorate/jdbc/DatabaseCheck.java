@@ -10,6 +10,7 @@ import dev.quorate.jdbc.dialect.Dialects;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.session.CatalogReader;
+import dev.quorate.jdbc.session.DurabilityCheck;
 import dev.quorate.jdbc.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import java.sql.Connection;
@@ -47,9 +48,8 @@ final class DatabaseCheck implements CatalogReader {
 
   List<Problem> findProblems() throws SQLException {
     if (options.checksDurability()) {
-      dialect
-          .findDurabilityRisk(connection)
-          .ifPresent(risk -> addProblem("server", "a committed branch can be lost: " + risk));
+      DurabilityCheck.listRisks(connection, dialect)
+          .forEach(risk -> addProblem("server", "a committed branch can be lost in " + risk));
     }
     DatabaseMetaData metadata = connection.getMetaData();
     String catalog = connection.getCatalog();

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.testdatabases.DatabaseProduct;
+import dev.quorate.testdatabases.DatabaseServer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The replication settings that only MariaDB and MySQL have. */
@@ -37,10 +40,12 @@ final class MysqlReplicationTest {
 
   @Test
   void statementFormatOfTheBinaryLogIsRefused() throws Exception {
-    try (ServerPair servers = new ServerPair(Engine.MARIADB)) {
-      executeSql(servers.primaryUrl, "SET GLOBAL binlog_format = STATEMENT");
+    List<String> options =
+        List.of("--log-bin=binlog", "--sync-binlog=1", "--binlog-format=STATEMENT");
+    try (DatabaseServer server = DatabaseServer.start(DatabaseProduct.MARIADB, options)) {
+      String url = server.createDatabase("shop");
 
-      assertThatThrownBy(() -> new AccountService("statement", servers.primaryUrl))
+      assertThatThrownBy(() -> new AccountService("statement", url))
           .hasMessageContaining("binlog_format");
     }
   }

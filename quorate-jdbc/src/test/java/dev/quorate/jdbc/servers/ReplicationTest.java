@@ -89,7 +89,9 @@ final class ReplicationTest {
     createWait().until(() -> readBalance(servers.standbyUrl) == 190);
     try (DatabaseServer copy =
         servers.primary.startCopy(
-            engine.isMysqlFamily() ? List.of("--log-bin=binlog", "--server-id=1") : List.of(),
+            engine.isMysqlFamily()
+                ? List.of("--log-bin=binlog", "--sync-binlog=1", "--server-id=1")
+                : List.of(),
             dataDirectory -> {})) {
       for (String url : List.of(servers.standbyUrl, ServerPair.getUrl(copy))) {
         assertThat(queryRows(url, "SELECT count(payload) FROM quorate_undo")).containsExactly("1");

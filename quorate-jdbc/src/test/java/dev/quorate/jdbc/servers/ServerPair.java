@@ -27,7 +27,9 @@ final class ServerPair implements AutoCloseable {
     primary =
         DatabaseServer.start(
             DatabaseProduct.valueOf(engine.name()),
-            engine.isMysqlFamily() ? List.of("--log-bin=binlog", "--server-id=1") : List.of());
+            engine.isMysqlFamily()
+                ? List.of("--log-bin=binlog", "--sync-binlog=1", "--server-id=1")
+                : List.of());
     primaryUrl = primary.createDatabase(DATABASE);
     AccountService.createAccount(primaryUrl);
     standby = engine.isMysqlFamily() ? startMysqlReplica() : startPostgresqlStandby();
@@ -100,7 +102,7 @@ final class ServerPair implements AutoCloseable {
             .split(",", -1);
     DatabaseServer replica =
         primary.startCopy(
-            List.of("--log-bin=binlog", "--server-id=2"),
+            List.of("--log-bin=binlog", "--sync-binlog=1", "--server-id=2"),
             dataDirectory -> Files.deleteIfExists(dataDirectory.resolve("auto.cnf")));
     String options =
         " TO @_HOST = '127.0.0.1', @_PORT = %d, @_USER = 'quorate', @_PASSWORD = '%s', @_LOG_FILE = '%s', @_LOG_POS = %s"
