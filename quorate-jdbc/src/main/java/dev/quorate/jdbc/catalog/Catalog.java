@@ -3,12 +3,15 @@ package dev.quorate.jdbc.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.session.SqlBuilder;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +27,16 @@ public final class Catalog {
 
   private record Generation(Schema schema, long version, long verificationNanos) {}
 
+  /** The successor of {@code source}, which is filled while that is still in use. */
+  private record Refresh(
+      Generation source, Generation successor, Deque<TableName> remainingTables) {}
+
   private final Dialect dialect;
   private final Declarations declarations;
   private final @Nullable String versionSql;
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final AtomicReference<Generation> current = new AtomicReference<>();
+  private volatile @Nullable Refresh refresh;
 
   public Catalog(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
@@ -43,15 +51,13 @@ public final class Catalog {
     if (nowNanos - generation.verificationNanos <= MAX_AGE_NANOS) {
       return generation.schema;
     }
-    current.compareAndSet(
-        generation,
-        new Generation(new Schema(dialect, declarations), generation.version, nowNanos));
+    current.compareAndSet(generation, ensureRefresh(generation, nowNanos).successor);
     return getGeneration().schema;
   }
 
   /**
-   * Lets one caller reload the definitions shortly before they expire, while the others keep using
-   * them. Otherwise every busy thread would wait for catalog queries at the same moment.
+   * Reloads the definitions in use shortly before they expire, one table per call and one caller at
+   * a time. Otherwise every busy thread would wait for catalog queries at the same moment.
    */
   public void refreshIfDue(SessionSupplier sessions) throws SQLException {
     if (versionSql != null) {
@@ -64,9 +70,15 @@ public final class Catalog {
         && ageNanos <= MAX_AGE_NANOS
         && isRefreshing.compareAndSet(false, true)) {
       try {
-        Schema reloaded = generation.schema.reloadDefinitions(sessions);
-        // An invalidation in the meantime wins, because the reload may predate its cause.
-        current.compareAndSet(generation, new Generation(reloaded, generation.version, startNanos));
+        Refresh pending = ensureRefresh(generation, startNanos);
+        TableName name = pending.remainingTables.poll();
+        if (name != null) {
+          pending.successor.schema.loadTable(sessions.getSession().getConnection(), name);
+        }
+        if (pending.remainingTables.isEmpty()) {
+          // An invalidation in the meantime wins, because the reload may predate its cause.
+          current.compareAndSet(generation, pending.successor);
+        }
       } catch (SQLFeatureNotSupportedException refusal) {
         invalidateSchema(); // Only the statements on the refused table should fail.
       } finally {
@@ -106,6 +118,21 @@ public final class Catalog {
     return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS / 2
         ? publishSchema(generation.schema, version)
         : generation.schema;
+  }
+
+  private Refresh ensureRefresh(Generation source, long nowNanos) {
+    Refresh pending = refresh;
+    if (pending == null
+        || !pending.source.equals(source)
+        || nowNanos - pending.successor.verificationNanos > MAX_AGE_NANOS) {
+      pending =
+          new Refresh(
+              source,
+              new Generation(new Schema(dialect, declarations), source.version, nowNanos),
+              new ArrayDeque<>(source.schema.getUsedTables()));
+      refresh = pending;
+    }
+    return pending;
   }
 
   private Generation getGeneration() {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -33,6 +34,7 @@ public final class Schema {
   private final Declarations declarations;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
+  private final Set<TableName> usedTables = ConcurrentHashMap.newKeySet();
   private final Map<String, List<StoredCode.Function>> routines = new ConcurrentHashMap<>();
 
   /** Concurrent catalog queries slow each other down on MariaDB, so one thread loads at a time. */
@@ -98,6 +100,9 @@ public final class Schema {
   }
 
   public Optional<Table> findTable(SessionSupplier sessions, TableName name) throws SQLException {
+    if (!usedTables.contains(name)) {
+      usedTables.add(name); // Unlike the test, it takes a lock.
+    }
     Table cached = tables.get(name);
     if (cached != null) {
       return Optional.of(cached);
@@ -114,13 +119,9 @@ public final class Schema {
     }
   }
 
-  /** Returns a new generation with current definitions of everything that this one has loaded. */
-  Schema reloadDefinitions(SessionSupplier sessions) throws SQLException {
-    Schema reloaded = new Schema(dialect, declarations);
-    for (TableName name : tables.keySet()) {
-      reloaded.findTable(sessions, name);
-    }
-    return reloaded;
+  /** Returns the tables that have been requested, and not merely loaded in advance. */
+  Set<TableName> getUsedTables() {
+    return usedTables;
   }
 
   /**
