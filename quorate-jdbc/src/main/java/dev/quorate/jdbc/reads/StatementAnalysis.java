@@ -73,7 +73,8 @@ final class StatementAnalysis {
               ? new Unsupported(sql, List.of())
               : StatementParser.parseStatement(sql, syntax);
       mayWrite = !(statement instanceof Direct || statement instanceof LockingRead);
-      if (!(statement instanceof Direct direct && direct.kind() == Direct.Kind.ADMINISTRATION)) {
+      if (!(statement instanceof Direct direct && direct.kind() == Direct.Kind.ADMINISTRATION)
+          || QueryStructure.createsTableFromQuery(sql, syntax)) {
         analyzeStatement(statement, syntax);
       }
       if (QueryStructure.hasComment(sql, syntax, ReadAnalyzer.OPT_OUT_COMMENT)) {

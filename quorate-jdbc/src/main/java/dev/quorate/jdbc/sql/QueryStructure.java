@@ -55,6 +55,16 @@ public record QueryStructure(
     return false;
   }
 
+  /** Returns whether {@code sql} is the kind of DDL that copies rows. */
+  public static boolean createsTableFromQuery(String sql, SqlSyntax syntax) throws SQLException {
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    int tableIndex = tokens.findKeyword(1, "TABLE", "VIEW", "FUNCTION", "PROCEDURE", "TRIGGER");
+    return tokens.isKeyword(0, "CREATE")
+        && tokens.isKeyword(tableIndex, "TABLE")
+        && tokens.containsMatch(
+            index -> index > tableIndex && tokens.isKeyword(index, "SELECT", "TABLE"));
+  }
+
   private static boolean hasIgnoreModifier(Tokens tokens) {
     return tokens.containsMatch(
         index ->

@@ -176,6 +176,15 @@ class ReadKeyTest {
   }
 
   @Test
+  void onlyDdlThatCopiesRowsHasKeys() throws SQLException {
+    assertThat(
+            listDependencies(
+                observeCall("create table copy as select * from gift where id = 1").keys()))
+        .containsExactly("gift 1");
+    assertThat(matcher.planReads("create view gifts as select * from gift").isEmpty()).isTrue();
+  }
+
+  @Test
   void commentButNotLiteralExemptsStatement() throws SQLException {
     assertThat(matcher.planReads("select /* quorate:unvalidated */ * from gift").isEmpty())
         .isTrue();
