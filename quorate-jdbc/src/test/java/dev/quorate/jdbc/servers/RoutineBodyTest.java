@@ -76,6 +76,7 @@ class RoutineBodyTest extends EngineTest {
     wrapped.assertUndone("stock", "CALL read_factor()", "DELETE FROM stock WHERE id = 1");
     for (String name : List.of("raise_factor", "call_writer", "end_transaction")) {
       wrapped.assertRefused("rate", "CALL " + name + chooseSql("()", ""), "which may write");
+      wrapped.assertRefused("rate", "{call " + name + "()}", "which may write");
     }
   }
 
