@@ -19,7 +19,7 @@ public final class ScriptedReplies {
   public volatile Status outcomeStatus = Status.UNDECIDED;
   public volatile Status lockCheckStatus = Status.OK;
 
-  public volatile int commitTimeUs;
+  public volatile int roundTripUs;
   public volatile int queueDelayMs;
 
   private final AtomicLong lastSequence = new AtomicLong();
@@ -28,7 +28,7 @@ public final class ScriptedReplies {
   public ReplyBatch createReplies(int groupId, long term, RequestBatch requests) {
     ReplyBatch.Builder batch =
         ReplyBatch.newBuilder().setPosition(LogPosition.newBuilder().setTerm(term).setIndex(7));
-    batch.setCommitTimeUs(commitTimeUs).setQueueDelayMs(queueDelayMs);
+    batch.setRoundTripUs(roundTripUs).setQueueDelayMs(queueDelayMs);
     if (beginStatus != null) {
       requests
           .getBeginsList()

@@ -14,7 +14,6 @@ import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.coordinator.state.SnapshotReader;
 import dev.quorate.coordinator.state.SnapshotWriter;
-import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.io.IOException;
 import java.io.InputStream;
@@ -168,11 +167,6 @@ public final class GroupCoordinator {
     stopLeading();
     state = new GroupState(groupId);
     chargeMemoryBudget();
-  }
-
-  /** Returns the commit time that {@link Batching} uses, or 0 on a follower. */
-  public int getCommitTimeUs() {
-    return leader == null ? 0 : leader.getCommitTimeUs();
   }
 
   public GroupStatistics getStatistics() {

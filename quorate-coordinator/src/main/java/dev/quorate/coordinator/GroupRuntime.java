@@ -31,4 +31,7 @@ public interface GroupRuntime {
 
   /** Returns the budget that all groups of the node share. */
   MemoryBudget getMemoryBudget();
+
+  /** Returns the round trip that paces the batches of clients. */
+  int getRoundTripUs();
 }

@@ -15,6 +15,7 @@ final class TestCluster {
 
   final MemoryBudget memoryBudget;
   long timeMs = 1_000;
+  int roundTripUs;
 
   /** Messages to these groups are held back. */
   Set<Integer> unreachableGroupIds = Set.of();

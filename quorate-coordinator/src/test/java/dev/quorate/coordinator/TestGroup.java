@@ -74,6 +74,11 @@ final class TestGroup implements GroupRuntime {
   }
 
   @Override
+  public int getRoundTripUs() {
+    return cluster.roundTripUs;
+  }
+
+  @Override
   public long append(byte[] payload) {
     uncommitted.add(new Entry(getTimeMs(), payload));
     return appliedIndex + uncommitted.size();

@@ -123,6 +123,11 @@ final class TimedCluster {
     }
 
     @Override
+    public int getRoundTripUs() {
+      return 0;
+    }
+
+    @Override
     public long append(byte[] payload) {
       long index = ++lastIndex;
       long timeMs = getTimeMs();

@@ -3,30 +3,29 @@ package dev.quorate.protocol;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 /**
- * The one batching rule: a sender leaves a fixed fraction of the commit time between two batches,
- * and a quiet one waits for nothing.
+ * The one batching rule: the time between two batches is proportional to the current round trip,
+ * and a quiet sender waits for nothing.
  *
- * <p>The commit time is what a leader measures from appending an entry to applying it. Every
- * request takes at least that long, so batching adds the same share to the latency on any network
- * and disk. When packets, fsyncs or wake-ups begin to queue, the commit time rises and the batches
- * grow. See journal/batching-rule.md.
+ * <p>Nodes measure the round trip from event loop to event loop. So batching adds the same share to
+ * the latency on any network, and the batches grow as soon as packets or turns begin to queue. See
+ * journal/batching-rule.md.
  */
 public final class Batching {
-  /** A longer commit counts as this, because still larger batches would save nothing. */
-  public static final int MAX_COMMIT_TIME_US = 16_000;
+  /** A longer round trip counts as this, because still larger batches would save nothing. */
+  public static final int MAX_ROUND_TRIP_US = 4_000;
 
-  private static final int FRAMES_PER_COMMIT = 2;
-  private static final int TURNS_PER_COMMIT = 8;
+  private static final int ROUND_TRIPS_PER_FRAME = 2;
+  private static final int TURNS_PER_ROUND_TRIP = 4;
 
   private Batching() {}
 
-  /** Returns the time between two frames of a client connection, in each direction. */
-  public static long computeFrameIntervalNanos(int commitTimeUs) {
-    return MICROSECONDS.toNanos(commitTimeUs) / FRAMES_PER_COMMIT;
+  /** Returns the time between two request frames of a client connection. */
+  public static long computeFrameIntervalNanos(int roundTripUs) {
+    return MICROSECONDS.toNanos(roundTripUs) * ROUND_TRIPS_PER_FRAME;
   }
 
   /** Returns the time between two turns of a node's event loop. */
-  public static long computeTurnIntervalNanos(int commitTimeUs) {
-    return MICROSECONDS.toNanos(commitTimeUs) / TURNS_PER_COMMIT;
+  public static long computeTurnIntervalNanos(int roundTripUs) {
+    return MICROSECONDS.toNanos(roundTripUs) / TURNS_PER_ROUND_TRIP;
   }
 }

@@ -220,7 +220,7 @@ final class GroupSession implements LeaderTracker.Listener {
     }
     leaderQueueDelayMs = replies.getQueueDelayMs();
     frameIntervalNanos =
-        Math.min(maxBatchDelayNanos, Batching.computeFrameIntervalNanos(replies.getCommitTimeUs()));
+        Math.min(maxBatchDelayNanos, Batching.computeFrameIntervalNanos(replies.getRoundTripUs()));
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
       completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
     }

@@ -104,13 +104,13 @@ class RoutingTest extends ClientFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 10, 1", "10000, 10, 5", "10000, 3, 3", "10000, 0, 1"})
-  void framesAreHalfACommitTimeApartUpToMaxBatchDelay(
-      int commitTimeUs, int maxBatchDelayMs, int expectedIntervalMs) {
+  @CsvSource({"250, 10, 1", "2500, 10, 5", "2500, 3, 3", "2500, 0, 1"})
+  void framesAreTwoRoundTripsApartUpToMaxBatchDelay(
+      int roundTripUs, int maxBatchDelayMs, int expectedIntervalMs) {
     client =
         cluster.connectClient(
             MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(maxBatchDelayMs)), 0);
-    cluster.scripts[0].commitTimeUs = commitTimeUs;
+    cluster.scripts[0].roundTripUs = roundTripUs;
     beginTransaction();
     cluster.runFor(10);
     cluster.leaderFrames.clear();

@@ -4,10 +4,16 @@ import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
 
-/** One client connection at the leader: the resources it attached, and its unsent replies. */
+/**
+ * One client connection at the leader: the resources it attached, and its unsent replies. A request
+ * batch gets one reply frame, when its last reply is ready.
+ */
 final class ClientSession {
   /** With {@link #MAX_ORDER_BYTES_PER_FRAME}, keeps a frame well below the size limit. */
   private static final int MAX_REPLIES_PER_FRAME = 16_384;
@@ -18,6 +24,7 @@ final class ClientSession {
   final Long2ObjectMap<AttachedResource> resources = new Long2ObjectLinkedOpenHashMap<>(2);
 
   private final ClientSessions sessions;
+  private final List<AwaitedReplies> incompleteBatches = new ArrayList<>();
   private ReplyBatch.Builder replies = ReplyBatch.newBuilder();
   private int replyCount;
   private int orderBytes;
@@ -35,13 +42,13 @@ final class ClientSession {
     replies.addReplies(reply);
     orderBytes += reply.hasOrders() ? reply.getSerializedSize() : 0;
     countReply();
-    scheduleSend();
+    stopAwaitingReply(reply.getRequestId());
   }
 
   void addSuccess(long requestId) {
     replies.addSucceededRequestIds(requestId);
     countReply();
-    scheduleSend();
+    stopAwaitingReply(requestId);
   }
 
   /** Adds a success that no caller waits for, so it need not cost a packet of its own. */
@@ -62,16 +69,43 @@ final class ClientSession {
     }
   }
 
-  /** Sets the wait of the latest request batch, which the following frames report. */
-  void setQueueDelayMs(long delayMs) {
+  /**
+   * Precedes the requests of {@code batch}, which has waited {@code delayMs} for the event loop.
+   */
+  void startRequestBatch(RequestBatch batch, long delayMs) {
     queueDelayMs = (int) delayMs;
+    if (batch.getBeginsCount() + batch.getAcquiresCount() + batch.getDecidesCount() > 1) {
+      AwaitedReplies awaited = new AwaitedReplies(batch);
+      incompleteBatches.add(awaited);
+      sessions.scheduleBatchTimeout(this, awaited);
+    }
+  }
+
+  /**
+   * Notes that a request is answered, or will take long. Sends the replies unless its batch has
+   * more.
+   */
+  void stopAwaitingReply(long requestId) {
+    for (AwaitedReplies awaited : incompleteBatches) {
+      if (awaited.tryCountReply(requestId)) {
+        if (awaited.getRemainingCount() == 0) {
+          endRequestBatch(awaited);
+        }
+        return;
+      }
+    }
+    sendRepliesIfAny();
+  }
+
+  void endRequestBatch(AwaitedReplies awaited) {
+    if (incompleteBatches.remove(awaited)) {
+      sendRepliesIfAny();
+    }
   }
 
   void endDeferral() {
     isDeferralScheduled = false;
-    if (replyCount > 0) {
-      scheduleSend();
-    }
+    sendRepliesIfAny();
   }
 
   void flush(LogPosition position) {
@@ -87,6 +121,12 @@ final class ClientSession {
     return isClosed;
   }
 
+  private void sendRepliesIfAny() {
+    if (replyCount > 0) {
+      scheduleSend();
+    }
+  }
+
   private void countReply() {
     if (++replyCount >= MAX_REPLIES_PER_FRAME || orderBytes >= MAX_ORDER_BYTES_PER_FRAME) {
       send(sessions.getPosition());
@@ -98,7 +138,7 @@ final class ClientSession {
         replies
             .setPosition(position)
             .setQueueDelayMs(queueDelayMs)
-            .setCommitTimeUs(sessions.getCommitTimeUs())
+            .setRoundTripUs(sessions.getRoundTripUs())
             .build();
     replies = ReplyBatch.newBuilder();
     replyCount = 0;

@@ -1,11 +1,13 @@
 package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.LogPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of one leader, and which of them have replies to send. */
@@ -16,10 +18,13 @@ final class ClientSessions {
   private final IdentityHashMap<ClientConnection, ClientSession> sessions = new IdentityHashMap<>();
   private final List<ClientSession> ready = new ArrayList<>();
   private final ArrayDeque<Deferral> deferrals = new ArrayDeque<>();
+  private final ArrayDeque<BatchTimeout> batchTimeouts = new ArrayDeque<>();
   private final LeaderContext context;
   private long appliedIndex;
 
   private record Deferral(ClientSession session, long dueMs) {}
+
+  private record BatchTimeout(ClientSession session, AwaitedReplies awaited, long dueMs) {}
 
   ClientSessions(LeaderContext context, long appliedIndex) {
     this.context = context;
@@ -47,8 +52,17 @@ final class ClientSessions {
     return LogPosition.newBuilder().setTerm(context.term).setIndex(appliedIndex).build();
   }
 
-  int getCommitTimeUs() {
-    return context.proposals.getCommitTimeUs();
+  int getRoundTripUs() {
+    return context.runtime.getRoundTripUs();
+  }
+
+  /**
+   * A healthy request takes two round trips, so one that is twice as slow does not hold the others.
+   */
+  void scheduleBatchTimeout(ClientSession session, AwaitedReplies awaited) {
+    long timeoutMs =
+        TimeUnit.NANOSECONDS.toMillis(2 * Batching.computeFrameIntervalNanos(getRoundTripUs()));
+    batchTimeouts.add(new BatchTimeout(session, awaited, context.nowMs + timeoutMs));
   }
 
   void scheduleSend(ClientSession session) {
@@ -63,6 +77,10 @@ final class ClientSessions {
   void flush() {
     while (!deferrals.isEmpty() && deferrals.element().dueMs() <= context.nowMs) {
       deferrals.remove().session().endDeferral();
+    }
+    while (!batchTimeouts.isEmpty() && batchTimeouts.element().dueMs() <= context.nowMs) {
+      BatchTimeout timeout = batchTimeouts.remove();
+      timeout.session().endRequestBatch(timeout.awaited());
     }
     if (!ready.isEmpty()) {
       LogPosition position = getPosition();

@@ -59,14 +59,14 @@ public final class Leader {
     }
     context.updateTime();
     sessions.setAppliedIndex(index);
-    Proposals.Entry entry = context.proposals.take(index, context.nowMs);
+    Proposals.Entry entry = context.proposals.take(index);
     context.state.apply(index, term, timeMs, entry.commands(), entry.callbacks());
   }
 
   public void handleRequests(ClientConnection connection, RequestBatch batch, long queueDelayMs) {
     context.updateTime();
     ClientSession session = sessions.getOrCreate(connection);
-    session.setQueueDelayMs(queueDelayMs);
+    session.startRequestBatch(batch, queueDelayMs);
     recordQueueDelay(batch, queueDelayMs + Integer.toUnsignedLong(batch.getQueueDelayMs()));
     int requestCount =
         handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
@@ -125,10 +125,6 @@ public final class Leader {
     context.proposals.flush();
     context.channels.flush(context.nowMs);
     sessions.flush();
-  }
-
-  public int getCommitTimeUs() {
-    return context.proposals.getCommitTimeUs();
   }
 
   public GroupInspector createInspector() {

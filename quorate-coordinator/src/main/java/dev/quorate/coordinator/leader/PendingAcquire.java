@@ -75,6 +75,11 @@ final class PendingAcquire {
     return resource.attachments.hasSession(request.session());
   }
 
+  /** Lets the replies to the rest of its request batch leave without this one. */
+  void releaseOtherReplies() {
+    request.session().stopAwaitingReply(request.id());
+  }
+
   boolean isAnswered() {
     return isAnswered;
   }

@@ -11,7 +11,6 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.coordinator.state.GroupState;
-import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -29,9 +28,6 @@ final class Proposals {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-  /** The mean of this many readings of a millisecond clock resolves a fraction of it. */
-  private static final int COMMIT_TIME_SAMPLE_COUNT = 32;
-
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final WordWriter acquires = new WordWriter();
@@ -39,14 +35,8 @@ final class Proposals {
   private CommandCallbacks callbacks = new CommandCallbacks();
   private int estimatedBytes;
   private long unappliedBytes;
-  private double commitTimeUs;
 
-  record Entry(
-      long index,
-      CommandBatch commands,
-      CommandCallbacks callbacks,
-      int sizeBytes,
-      long appendMs) {}
+  record Entry(long index, CommandBatch commands, CommandCallbacks callbacks, int sizeBytes) {}
 
   Proposals(GroupRuntime runtime) {
     this.runtime = runtime;
@@ -107,8 +97,7 @@ final class Proposals {
             .setAcquires(acquires.takeWords())
             .build();
     byte[] payload = batch.toByteArray();
-    unapplied.add(
-        new Entry(runtime.append(payload), batch, callbacks, payload.length, runtime.getTimeMs()));
+    unapplied.add(new Entry(runtime.append(payload), batch, callbacks, payload.length));
     unappliedBytes += payload.length;
     commands = CommandBatch.newBuilder();
     callbacks = new CommandCallbacks();
@@ -116,24 +105,18 @@ final class Proposals {
   }
 
   /** Returns the entry at {@code index}, which saves the leader parsing its commands. */
-  Entry take(long index, long nowMs) {
+  Entry take(long index) {
     Entry entry = unapplied.poll();
     if (entry == null || entry.index() != index) {
       throw new IllegalStateException("This leader did not append entry " + index + " next");
     }
     unappliedBytes -= entry.sizeBytes();
-    long sampleUs = Math.min(1_000 * (nowMs - entry.appendMs()), Batching.MAX_COMMIT_TIME_US);
-    commitTimeUs += (sampleUs - commitTimeUs) / COMMIT_TIME_SAMPLE_COUNT;
     return entry;
   }
 
   /** Returns the size of the commands that were added and are not applied yet. */
   long getUnappliedBytes() {
     return unappliedBytes + estimatedBytes;
-  }
-
-  int getCommitTimeUs() {
-    return (int) commitTimeUs;
   }
 
   /** Returns whether the group should refuse even the work of transactions in progress. */

@@ -137,6 +137,11 @@ public final class HostedGroup {
     }
 
     @Override
+    public int getRoundTripUs() {
+      return runtime.getRoundTripUs();
+    }
+
+    @Override
     public long append(byte[] payload) {
       return replica.append(payload);
     }

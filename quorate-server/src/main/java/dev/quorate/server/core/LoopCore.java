@@ -182,18 +182,6 @@ public final class LoopCore {
     return hasWork;
   }
 
-  /** Returns the shortest commit time of the groups that this loop leads, or 0 if it leads none. */
-  public int getCommitTimeUs() {
-    int shortestUs = 0;
-    for (HostedGroup group : groups) {
-      int commitTimeUs = group.getCoordinator().getCommitTimeUs();
-      if (commitTimeUs > 0 && (shortestUs == 0 || commitTimeUs < shortestUs)) {
-        shortestUs = commitTimeUs;
-      }
-    }
-    return shortestUs;
-  }
-
   /** Returns whether a replica has yet to load its snapshot or apply committed entries. */
   public boolean isReplaying() {
     return groups.stream()

@@ -18,6 +18,9 @@ public interface LoopRuntime extends Executor {
   /** Writes the messages given to {@link #sendToNode} now, instead of at the end of the turn. */
   void flushPeerMessages();
 
+  /** Returns the recent round trip to the nearest peer, or 0 if none is connected. */
+  int getRoundTripUs();
+
   /** Returns whether recent messages from this loop to {@code nodeId} seem to be lost. */
   boolean isLinkFailing(int nodeId);
 

@@ -30,7 +30,8 @@ final class EventLoop implements Executor {
 
   private static final int SCRATCH_BYTES = 256 << 10;
 
-  private static final long NO_TIMEOUT = 0;
+  private static final long WAIT_FOR_INPUT = 0;
+  private static final long DO_NOT_WAIT = -1;
 
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
@@ -42,7 +43,7 @@ final class EventLoop implements Executor {
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
   private BooleanSupplier turnFinisher = () -> false;
-  private IntSupplier commitTimeSource = () -> 0;
+  private IntSupplier roundTripSource = () -> 0;
   private volatile boolean isStopping;
 
   EventLoop(String threadName, Consumer<Throwable> failureHandler) {
@@ -117,9 +118,9 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  /** Sets the source of the commit time, in microseconds, that paces turns and replies. */
-  void setCommitTimeSource(IntSupplier source) {
-    commitTimeSource = source;
+  /** Sets the source of the round trip, in microseconds, that paces the turns. */
+  void setRoundTripSource(IntSupplier source) {
+    roundTripSource = source;
   }
 
   void addChannel(FramedChannel channel) {
@@ -139,34 +140,20 @@ final class EventLoop implements Executor {
   }
 
   private void runTurns() {
-    long waitNanos = Long.MAX_VALUE;
+    boolean hasWork = false;
     while (!isStopping) {
-      handleInput(waitNanos);
+      nettyLoop.run(hasWork ? DO_NOT_WAIT : WAIT_FOR_INPUT);
       long startNanos = System.nanoTime();
       if (isStopping) {
         return;
       }
-      boolean hasWork = turnFinisher.getAsBoolean();
-      int commitTimeUs = commitTimeSource.getAsInt();
-      waitNanos =
-          flushQueue.flushChannels(Batching.computeFrameIntervalNanos(commitTimeUs), startNanos);
-      if (hasWork) {
-        waitNanos = 0;
-      } else {
+      hasWork = turnFinisher.getAsBoolean();
+      flushQueue.flushChannels();
+      if (!hasWork) {
         // A parked loop watches no socket, so senders do not pay for waking it.
-        LockSupport.parkNanos(
-            startNanos + Batching.computeTurnIntervalNanos(commitTimeUs) - System.nanoTime());
-        waitNanos -= waitNanos == Long.MAX_VALUE ? 0 : System.nanoTime() - startNanos;
+        long intervalNanos = Batching.computeTurnIntervalNanos(roundTripSource.getAsInt());
+        LockSupport.parkNanos(startNanos + intervalNanos - System.nanoTime());
       }
-    }
-  }
-
-  /** Handles the ready sockets and tasks, and first waits up to {@code waitNanos} for some. */
-  private void handleInput(long waitNanos) {
-    if (waitNanos <= 0) {
-      nettyLoop.runNow();
-    } else {
-      nettyLoop.run(waitNanos == Long.MAX_VALUE ? NO_TIMEOUT : waitNanos);
     }
   }
 

@@ -54,7 +54,7 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   private long checkedReadCount;
   private long lastReadMs = EventLoop.getMonotonicTimeMs();
   private long lastProgressMs = lastReadMs;
-  private long lastFlushNanos = System.nanoTime();
+
   private boolean isPaused;
   private boolean isClosing;
   private boolean isListenerClosed;
@@ -175,19 +175,6 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   /** Returns whether the other side is not a peer, as only those are exempt from the budget. */
   boolean isClient() {
     return budget != null;
-  }
-
-  /**
-   * Returns what remains of {@code intervalNanos} since the last such write, and writes if nothing
-   * does.
-   */
-  long flushOutputIfDue(long intervalNanos, long nowNanos) {
-    long remainingNanos = lastFlushNanos + intervalNanos - nowNanos;
-    if (remainingNanos <= 0) {
-      lastFlushNanos = nowNanos;
-      flushOutput();
-    }
-    return remainingNanos;
   }
 
   void flushOutput() {

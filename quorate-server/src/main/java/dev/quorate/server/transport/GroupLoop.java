@@ -31,6 +31,7 @@ final class GroupLoop implements LoopRuntime {
   private final Int2ObjectMap<PeerLink> bulkLinks = new Int2ObjectOpenHashMap<>();
 
   private @Nullable LoopCore core;
+  private int roundTripUs;
 
   GroupLoop(
       NodeContext context,
@@ -57,8 +58,8 @@ final class GroupLoop implements LoopRuntime {
             random);
     core = opened;
     eventLoop.setTurnFinisher(opened::finishTurn);
-    eventLoop.setCommitTimeSource(opened::getCommitTimeUs);
-    eventLoop.scheduleRepeatedly(opened::tick, LoopCore.TICK_INTERVAL_MS);
+    eventLoop.setRoundTripSource(this::getRoundTripUs);
+    eventLoop.scheduleRepeatedly(this::tick, LoopCore.TICK_INTERVAL_MS);
   }
 
   /** Returns the core, which only this loop may use. */
@@ -99,6 +100,11 @@ final class GroupLoop implements LoopRuntime {
   }
 
   @Override
+  public int getRoundTripUs() {
+    return roundTripUs;
+  }
+
+  @Override
   public boolean isLinkFailing(int nodeId) {
     PeerLink link = links.get(nodeId);
     return link != null && link.isFailing();
@@ -116,5 +122,16 @@ final class GroupLoop implements LoopRuntime {
   private void handleMailboxBatch(List<PeerMessage> messages) {
     mailboxBatchCount.decrementAndGet();
     messages.forEach(getCore()::handleMessage);
+  }
+
+  private void tick() {
+    roundTripUs =
+        links.values().stream()
+            .filter(link -> !link.isFailing())
+            .mapToInt(PeerLink::getRoundTripUs)
+            .filter(linkUs -> linkUs > 0)
+            .min()
+            .orElse(0);
+    getCore().tick();
   }
 }

@@ -60,6 +60,7 @@ final class PeerLink implements FrameListener {
   private final Runnable disconnectionHandler;
   private final List<PeerMessage> queuedMessages = new ArrayList<>();
 
+  private RoundTripEstimator roundTrip = new RoundTripEstimator();
   private State state = State.DISCONNECTED;
   private @Nullable FramedChannel channel;
   private int queuedBytes;
@@ -93,11 +94,18 @@ final class PeerLink implements FrameListener {
         || waitingSinceMs < EventLoop.getMonotonicTimeMs() - SUSPICION_TIMEOUT_MS;
   }
 
+  int getRoundTripUs() {
+    return roundTrip.getRoundTripUs();
+  }
+
   void sendMessage(PeerMessage message) {
     int sizeBytes = PeerMessageCodec.getEncodedSize(message);
     if (state == State.CONNECTED && channel != null) {
       if (channel.getChannel().isWritable()) {
         channel.sendFrame(sizeBytes, output -> PeerMessageCodec.encode(message, output));
+        if (roundTrip.tryStartPing(System.nanoTime())) {
+          channel.sendFrame(PeerListener.PING, PeerListener.PING.length);
+        }
         startWaitingForResponse();
       }
       return;
@@ -130,6 +138,8 @@ final class PeerLink implements FrameListener {
       reportedFailure = "";
       queuedMessages.forEach(this::sendMessage);
       clearQueue();
+    } else if (frame.hasRemaining()) {
+      roundTrip.recordPingResponse(System.nanoTime());
     }
   }
 
@@ -252,6 +262,7 @@ final class PeerLink implements FrameListener {
   private void resetConnection() {
     state = State.DISCONNECTED;
     channel = null;
+    roundTrip = new RoundTripEstimator();
     waitingSinceMs = NOT_WAITING;
     clearQueue();
   }

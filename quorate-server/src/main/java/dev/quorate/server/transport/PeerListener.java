@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * The receiving end of a {@link PeerLink}. It sends only empty frames, which acknowledge that bytes
- * have arrived since the previous one.
+ * The receiving end of a {@link PeerLink}. It echoes pings, and sends empty frames, which
+ * acknowledge that bytes have arrived since the previous one.
  */
 final class PeerListener implements FrameListener {
+  /** Shorter than any message. */
+  static final byte[] PING = {0};
+
   private static final byte[] ACKNOWLEDGEMENT = {};
 
   private final FramedChannel channel;
@@ -30,7 +33,11 @@ final class PeerListener implements FrameListener {
 
   @Override
   public void handleFrame(ByteBuffer frame) throws IOException {
-    core.handleMessage(PeerMessageCodec.decode(peerNodeId, frame));
+    if (frame.remaining() == PING.length) {
+      channel.sendFrame(PING, PING.length);
+    } else {
+      core.handleMessage(PeerMessageCodec.decode(peerNodeId, frame));
+    }
   }
 
   @Override

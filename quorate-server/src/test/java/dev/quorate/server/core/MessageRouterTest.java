@@ -111,6 +111,11 @@ class MessageRouterTest {
     public void flushPeerMessages() {}
 
     @Override
+    public int getRoundTripUs() {
+      return 0;
+    }
+
+    @Override
     public boolean isLinkFailing(int nodeId) {
       return false;
     }

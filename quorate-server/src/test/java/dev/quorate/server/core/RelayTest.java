@@ -58,6 +58,11 @@ class RelayTest {
     }
 
     @Override
+    public int getRoundTripUs() {
+      return 0;
+    }
+
+    @Override
     public boolean isLinkFailing(int nodeId) {
       return failingNodeIds.contains(nodeId);
     }

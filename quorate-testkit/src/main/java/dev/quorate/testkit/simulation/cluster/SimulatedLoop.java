@@ -2,6 +2,7 @@ package dev.quorate.testkit.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.protocol.Batching;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopRuntime;
@@ -28,6 +29,7 @@ final class SimulatedLoop implements LoopRuntime {
   private final SimulatedProcess process;
   private final List<SimulatedLoop> loopsOfNode;
   private final Runnable afterTurn;
+  private final int roundTripUs;
   private final Map<Integer, List<PeerMessage>> peerFrames = new LinkedHashMap<>();
   private final List<Runnable> clientWrites = new ArrayList<>();
   private @Nullable LoopCore core;
@@ -43,6 +45,7 @@ final class SimulatedLoop implements LoopRuntime {
     this.loopsOfNode = loopsOfNode;
     this.afterTurn = afterTurn;
     scheduler = cluster.getScheduler();
+    roundTripUs = scheduler.drawElement(List.of(0, 500, Batching.MAX_ROUND_TRIP_US));
   }
 
   void start(LoopCore openedCore) {
@@ -84,6 +87,11 @@ final class SimulatedLoop implements LoopRuntime {
   @Override
   public void sendToNode(NodeEndpoint node, PeerMessage message) {
     peerFrames.computeIfAbsent(node.id(), absent -> new ArrayList<>()).add(message);
+  }
+
+  @Override
+  public int getRoundTripUs() {
+    return roundTripUs;
   }
 
   /** The answer is only a hint, so it is random, which also relays copies on healthy links. */
