@@ -231,6 +231,11 @@ public interface Dialect {
     return new SQLTimeoutException(message, "57014", cause);
   }
 
+  /** Directly follows a rollback. Returns whether that has left writes in effect. */
+  default boolean wasRollbackIncomplete(Connection connection) throws SQLException {
+    return false;
+  }
+
   /** Returns whether READ UNCOMMITTED shows the writes of open local transactions. */
   default boolean canReadUncommitted() {
     return false;

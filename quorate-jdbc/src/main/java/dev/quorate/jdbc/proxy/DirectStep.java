@@ -44,6 +44,8 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private final RecordedResultSet results;
   private final boolean isReusable;
   private @Nullable Statement statement;
+  private boolean mayHaveFurtherResults;
+  private boolean hasUnrecordedResult;
   private long[] updateCounts = {};
   private @Nullable BufferedRows generatedKeys;
 
@@ -105,6 +107,25 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     return generatedKeys;
   }
 
+  /** Notes that the driver's statement may hold more than its first result. */
+  void expectFurtherResults() {
+    mayHaveFurtherResults = true;
+  }
+
+  boolean mayHaveFurtherResults() {
+    return mayHaveFurtherResults;
+  }
+
+  /** Follows a further result or an output parameter, which a replay would not compare. */
+  void markUnrecordedResult() {
+    hasUnrecordedResult = true;
+    log.discardSteps("it read an output parameter or a second result of one statement");
+  }
+
+  boolean isRepeatable() {
+    return !hasUnrecordedResult && results.isRepeatable();
+  }
+
   @Nullable Statement findStatement() {
     return statement;
   }
@@ -133,7 +154,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
         Arrays.equals(expectedCounts, updateCounts)
             && expectedKeys.hasSameValues(new WriteResult(0, generatedKeys))
             && results.replayCalls();
-    if (!results.isReadable()) {
+    if (results.isClosed() || (!results.hasRows() && !mayHaveFurtherResults)) {
       closeCursor();
     }
     return isSame;
@@ -146,7 +167,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
 
   @Override
   public boolean pinsSession() {
-    return results.isReadable() && !log.isRecording();
+    return (results.isReadable() || mayHaveFurtherResults) && !log.isRecording();
   }
 
   @Override
@@ -222,13 +243,13 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     } else if (request.isBatch) {
       PreparedStatement prepared = (PreparedStatement) opened;
       for (Parameters parameters : request.parameterSets) {
-        parameters.bindAll(prepared);
+        request.options.bindParameters(prepared, parameters);
         prepared.addBatch();
       }
       updateCounts = Arrays.stream(prepared.executeBatch()).asLongStream().toArray();
       return null;
     } else {
-      request.parameterSets.get(0).bindAll((PreparedStatement) opened);
+      request.options.bindParameters((PreparedStatement) opened, request.parameterSets.get(0));
       hasRows = ((PreparedStatement) opened).execute();
     }
     updateCounts = new long[] {hasRows ? -1 : opened.getUpdateCount()};

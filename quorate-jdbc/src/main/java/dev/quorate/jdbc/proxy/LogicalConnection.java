@@ -5,8 +5,8 @@ import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.reads.ReadPlan;
 import dev.quorate.jdbc.session.Session;
-import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.sql.StatementParser;
+import dev.quorate.jdbc.sql.TransactionControl;
 import dev.quorate.jdbc.transaction.DeclarationStep;
 import dev.quorate.jdbc.transaction.LocalTransaction;
 import dev.quorate.jdbc.transaction.OwnCredits;
@@ -30,6 +30,10 @@ public final class LogicalConnection extends JdbcProxy {
   private final SessionHolder holder;
   private @Nullable LocalTransaction transaction;
   private boolean isAutoCommit;
+
+  /** Whether BEGIN has suspended autocommit mode for one transaction. */
+  private boolean resumesAutoCommit;
+
   private boolean isReadOnly;
   private int savepointCount;
   private volatile boolean isClosed;
@@ -75,14 +79,33 @@ public final class LogicalConnection extends JdbcProxy {
 
   /** Runs {@code step} in the open transaction, or in one of its own in autocommit mode. */
   void runStep(Step step) throws SQLException {
+    runUncommittedStep(step, isAutoCommit);
+    if (isAutoCommit) {
+      commit();
+    }
+  }
+
+  void runUncommittedStep(Step step, boolean precedesCommit) throws SQLException {
     try {
-      getTransaction().runStep(step, isAutoCommit);
+      getTransaction().runStep(step, precedesCommit);
     } catch (SQLException | RuntimeException failure) {
       endAutoCommitAfterFailure(failure);
       throw failure;
     }
-    if (isAutoCommit) {
-      commit();
+  }
+
+  /** Does what a statement of {@code kind} would do. */
+  void applyControl(TransactionControl.Kind kind) throws SQLException {
+    switch (kind) {
+      case BEGIN -> {
+        resumesAutoCommit |= isAutoCommit;
+        isAutoCommit = false;
+      }
+      case COMMIT -> commit();
+      case ROLLBACK -> rollback();
+      case ENABLE_AUTOCOMMIT -> setAutoCommit(true);
+      case DISABLE_AUTOCOMMIT -> setAutoCommit(false);
+      case SAVEPOINT, OTHER -> throw new IllegalArgumentException("kind is " + kind);
     }
   }
 
@@ -142,10 +165,9 @@ public final class LogicalConnection extends JdbcProxy {
   private @Nullable Object handleOpenCall(Connection proxy, Method method, Arguments arguments)
       throws SQLException {
     return switch (method.getName()) {
-      case "prepareStatement", "createStatement" ->
+      case "prepareStatement", "prepareCall", "createStatement" ->
           LogicalStatement.createStatement(this, proxy, method, arguments);
-      case "prepareCall" -> throw recordRefusal(SqlErrors.createRefusal("a stored procedure call"));
-      case "getAutoCommit" -> isAutoCommit;
+      case "getAutoCommit" -> isAutoCommit || resumesAutoCommit;
       case "isReadOnly" -> isReadOnly;
       case "getTransactionIsolation" -> holder.getIsolationLevel();
       case "setSavepoint" ->
@@ -164,6 +186,11 @@ public final class LogicalConnection extends JdbcProxy {
           yield callDelegate(holder.getSession().getConnection(), method, arguments);
         }
         handleCommand(method, arguments);
+        Session session = holder.findSession();
+        if (session != null
+            && (method.getName().equals("commit") || method.getName().equals("rollback"))) {
+          session.getDiagnostics().recordRowCount(0);
+        }
         yield null;
       }
     };
@@ -171,13 +198,7 @@ public final class LogicalConnection extends JdbcProxy {
 
   private void handleCommand(Method method, Arguments arguments) throws SQLException {
     switch (method.getName()) {
-      case "setAutoCommit" -> {
-        boolean isEnabled = arguments.getRequired(0, Boolean.class);
-        if (isEnabled) {
-          commit();
-        }
-        isAutoCommit = isEnabled;
-      }
+      case "setAutoCommit" -> setAutoCommit(arguments.getRequired(0, Boolean.class));
       case "commit" -> {
         getManualTransaction("commit");
         commit();
@@ -250,17 +271,31 @@ public final class LogicalConnection extends JdbcProxy {
     return getTransaction();
   }
 
-  private void commit() throws SQLException {
+  private void setAutoCommit(boolean isEnabled) throws SQLException {
+    if (isEnabled) {
+      commit();
+    }
+    isAutoCommit = isEnabled;
+    resumesAutoCommit = false;
+  }
+
+  private @Nullable LocalTransaction detachTransaction() {
     LocalTransaction ending = transaction;
     transaction = null;
+    isAutoCommit |= resumesAutoCommit;
+    resumesAutoCommit = false;
+    return ending;
+  }
+
+  private void commit() throws SQLException {
+    LocalTransaction ending = detachTransaction();
     if (ending != null) {
       ending.commit();
     }
   }
 
   private void rollback() throws SQLException {
-    LocalTransaction ending = transaction;
-    transaction = null;
+    LocalTransaction ending = detachTransaction();
     if (ending != null) {
       ending.rollback();
     }

@@ -9,6 +9,7 @@ import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.StatementParser;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
 import java.lang.reflect.Method;
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,7 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A plain or prepared statement. It collects calls and touches the database only to execute. */
+/** A statement of any kind. It collects calls and touches the database only to execute. */
 final class LogicalStatement extends JdbcProxy {
   private final LogicalConnection connection;
   private final Connection connectionProxy;
@@ -60,14 +61,17 @@ final class LogicalStatement extends JdbcProxy {
     options = StatementOptions.parseOptions(arguments, preparedSql == null ? 0 : 1);
   }
 
-  /** Answers a call of {@code prepareStatement} or {@code createStatement}. */
+  /** Answers a call of {@code prepareStatement}, {@code prepareCall} or {@code createStatement}. */
   static Statement createStatement(
       LogicalConnection connection, Connection proxy, Method factory, Arguments arguments)
       throws SQLException {
-    return factory.getReturnType() == PreparedStatement.class
-        ? new LogicalStatement(connection, proxy, arguments.getRequired(0, String.class), arguments)
-            .createProxy(PreparedStatement.class)
-        : new LogicalStatement(connection, proxy, null, arguments).createProxy(Statement.class);
+    Class<? extends Statement> type = factory.getReturnType().asSubclass(Statement.class);
+    String sql = type == Statement.class ? null : arguments.getRequired(0, String.class);
+    LogicalStatement statement = new LogicalStatement(connection, proxy, sql, arguments);
+    if (type == CallableStatement.class) {
+      statement.options = statement.options.makeCallable();
+    }
+    return statement.createProxy(type);
   }
 
   @Override
@@ -206,6 +210,10 @@ final class LogicalStatement extends JdbcProxy {
 
   private @Nullable Object handleGetter(Statement proxy, Method method, Arguments arguments)
       throws SQLException {
+    DirectStep direct = execution == null ? null : execution.directStep();
+    if (method.getDeclaringClass() == CallableStatement.class) {
+      return readOutputParameter(direct, method, arguments);
+    }
     return switch (method.getName()) {
       case "getConnection" -> connectionProxy;
       case "getResultSet" -> resultSet;
@@ -218,7 +226,10 @@ final class LogicalStatement extends JdbcProxy {
         }
         resultSet = null;
         updateCount = -1;
-        if (resultIndex + 1 < results.size()) {
+        if (direct != null && direct.mayHaveFurtherResults()) {
+          moveToNextResult(proxy, direct);
+        }
+        if (resultSet == null && updateCount < 0 && resultIndex + 1 < results.size()) {
           resultIndex++;
           openResult(proxy);
         }
@@ -247,6 +258,32 @@ final class LogicalStatement extends JdbcProxy {
         }
       }
     };
+  }
+
+  private void moveToNextResult(Statement proxy, DirectStep direct) throws SQLException {
+    Statement physical = direct.findStatement();
+    if (physical == null) {
+      return;
+    }
+    if (physical.getMoreResults(Statement.KEEP_CURRENT_RESULT)) {
+      RecordedResultSet rows = new RecordedResultSet(proxy, direct.getResults().getTransaction());
+      rows.attachDelegate(physical.getResultSet());
+      resultSet = rows.createProxy(ResultSet.class);
+    }
+    updateCount = physical.getUpdateCount();
+    if (resultSet != null || updateCount > 0) {
+      direct.markUnrecordedResult();
+    }
+  }
+
+  private static @Nullable Object readOutputParameter(
+      @Nullable DirectStep direct, Method getter, Arguments arguments) throws SQLException {
+    Statement physical = direct == null ? null : direct.findStatement();
+    if (direct == null || physical == null) {
+      throw new SQLException(getter.getName() + " precedes the execution of the call", "HY010");
+    }
+    direct.markUnrecordedResult();
+    return callDelegate(physical, getter, arguments);
   }
 
   private @Nullable Object describeStatement(Method method, Arguments arguments)

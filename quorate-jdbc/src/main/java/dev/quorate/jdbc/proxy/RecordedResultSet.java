@@ -69,6 +69,10 @@ final class RecordedResultSet extends JdbcProxy {
     }
   }
 
+  LocalTransaction getTransaction() {
+    return transaction;
+  }
+
   boolean hasRows() {
     return hasRows;
   }
@@ -220,7 +224,7 @@ final class RecordedResultSet extends JdbcProxy {
     if (expectedRows != null && !(hasRow ? expectedRows.matchRow(rows) : expectedRows.isEmpty())) {
       expectedRows = null;
       observer.discardValidation();
-      transaction.validateLateReads();
+      transaction.getReads().validateLateReads();
     }
     if (hasRow) {
       observer.addRow(rows);

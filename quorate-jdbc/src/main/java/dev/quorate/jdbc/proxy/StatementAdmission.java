@@ -6,21 +6,33 @@ import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.catalog.CallInspector;
 import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.sql.SessionEffects;
+import dev.quorate.jdbc.sql.SessionUse;
 import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.sql.TransactionControl;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLSyntaxErrorException;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement may run in the calling thread's transaction context. */
 final class StatementAdmission {
-  /** {@code names} is null unless the statement could call a function that writes. */
-  record Admission(PlannedStatement planned, @Nullable UsedNames names) {}
+  /**
+   * An admitted statement.
+   *
+   * @param names null unless the statement could call a function that writes
+   * @param control what the connection must do instead of running the statement
+   */
+  record Admission(
+      PlannedStatement planned, @Nullable UsedNames names, @Nullable TransactionControl control) {}
 
   /** The server's parser knows neither JDBC escapes nor scripts, and SQLite's applies a PRAGMA. */
   private static final Pattern PARSABLE_STATEMENT =
@@ -33,12 +45,12 @@ final class StatementAdmission {
     Participant participant = connection.getParticipant();
     SessionHolder holder = connection.getHolder();
     try {
+      if (TransactionContext.getCurrent() == null) {
+        return admitLocalStatement(participant, holder, sql);
+      }
       PlannedStatement planned =
           participant.planner().planStatement(holder, holder.getNamespace(), sql);
-      if (TransactionContext.getCurrent() == null) {
-        checkLocalStatement(planned.plan(), participant.isStrict());
-        return new Admission(planned, null);
-      } else if (planned.statement() instanceof Direct direct
+      if (planned.statement() instanceof Direct direct
           && direct.kind() != Direct.Kind.READ
           && direct.kind() != Direct.Kind.SESSION) {
         throw SqlErrors.createRefusal(direct.construct() + " in a global transaction");
@@ -55,7 +67,8 @@ final class StatementAdmission {
       return new Admission(
           planned,
           inspector.findUsedNames(
-              holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()));
+              holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()),
+          null);
     } catch (SQLException refusal) {
       throw connection.recordRefusal(preferParseError(holder, sql, refusal));
     }
@@ -76,6 +89,40 @@ final class StatementAdmission {
     } catch (SQLException failure) {
       return failure;
     }
+  }
+
+  /** A statement that cannot be captured runs as written. */
+  private static Admission admitLocalStatement(
+      Participant participant, SessionHolder holder, String sql) throws SQLException {
+    PlannedStatement planned;
+    TransactionControl control = null;
+    participant.catalog().refreshIfDue(holder);
+    try {
+      // A refusal must not discard the cached definitions here: it recurs with every execution.
+      planned =
+          participant
+              .planner()
+              .planStatement(holder, participant.catalog().getSchema(), holder.getNamespace(), sql);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      control =
+          TransactionControl.parseControl(sql, participant.sessions().getDialect().getSyntax());
+      if (control != null && control.kind() == TransactionControl.Kind.OTHER) {
+        throw refusal;
+      }
+      String construct = String.valueOf(refusal.getMessage());
+      planned =
+          new PlannedStatement(
+              new Unsupported(construct, List.of()),
+              new FunctionCalls(List.of(), List.of(), false, SessionUse.NONE, SessionEffects.NONE),
+              holder.getNamespace(),
+              participant.catalog().getSchema(),
+              new Plan.Uncaptured(construct, false),
+              null);
+    }
+    if (control == null) {
+      checkLocalStatement(planned.plan(), participant.isStrict());
+    }
+    return new Admission(planned, null, control);
   }
 
   private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {

@@ -2,8 +2,11 @@ package dev.quorate.jdbc.proxy;
 
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.proxy.JdbcProxy.Arguments;
+import dev.quorate.jdbc.session.Parameters;
+import dev.quorate.jdbc.session.Parameters.Argument;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.lang.reflect.Method;
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,10 +18,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable settings of a logical statement, applied to each physical one. */
-record StatementOptions(int resultSetType, int holdability, Map<String, Setting> settings) {
+record StatementOptions(
+    int resultSetType, int holdability, boolean isCallable, Map<String, Setting> settings) {
   private static final int DEFAULT_HOLDABILITY = 0;
   static final StatementOptions DEFAULTS =
-      new StatementOptions(ResultSet.TYPE_FORWARD_ONLY, DEFAULT_HOLDABILITY, Map.of());
+      new StatementOptions(ResultSet.TYPE_FORWARD_ONLY, DEFAULT_HOLDABILITY, false, Map.of());
 
   /** A call such as {@code setFetchSize}. */
   record Setting(Method setter, Arguments arguments) {}
@@ -33,6 +37,7 @@ record StatementOptions(int resultSetType, int holdability, Map<String, Setting>
     return new StatementOptions(
         arguments.getInt(firstIndex),
         arguments.size() > firstIndex + 2 ? arguments.getInt(firstIndex + 2) : DEFAULT_HOLDABILITY,
+        false,
         Map.of());
   }
 
@@ -50,8 +55,31 @@ record StatementOptions(int resultSetType, int holdability, Map<String, Setting>
 
   StatementOptions addSetting(Method setter, Arguments arguments) {
     Map<String, Setting> extended = new HashMap<>(settings);
-    extended.put(getPropertyName(setter), new Setting(setter, arguments));
-    return new StatementOptions(resultSetType, holdability, extended);
+    boolean isParameter = setter.getDeclaringClass() == CallableStatement.class;
+    extended.put(
+        isParameter
+            ? setter.getName().startsWith("set") + " " + arguments.getValue(0)
+            : getPropertyName(setter),
+        new Setting(setter, arguments));
+    return new StatementOptions(resultSetType, holdability, isCallable, extended);
+  }
+
+  /** The output parameters and named parameters of a callable statement count as settings. */
+  StatementOptions makeCallable() {
+    return new StatementOptions(resultSetType, holdability, true, settings);
+  }
+
+  void bindParameters(PreparedStatement statement, Parameters parameters) throws SQLException {
+    if (!isCallable) {
+      parameters.bindAll(statement);
+      return;
+    }
+    for (int index = 1; index <= parameters.arguments().size(); index++) {
+      Argument argument = parameters.arguments().get(index - 1);
+      if (argument != null) {
+        argument.binding().bindTo(statement, index);
+      }
+    }
   }
 
   /** Returns the value of the property that {@code getter} reads, or 0 if it was never set. */
@@ -69,7 +97,9 @@ record StatementOptions(int resultSetType, int holdability, Map<String, Setting>
 
   PreparedStatement prepareStatement(Connection connection, String sql, KeyRequest keyRequest)
       throws SQLException {
-    if (keyRequest.isRequested()) {
+    if (isCallable) {
+      return connection.prepareCall(sql, resultSetType, ResultSet.CONCUR_READ_ONLY);
+    } else if (keyRequest.isRequested()) {
       return keyRequest.columnNames().isEmpty()
           ? connection.prepareStatement(sql, Statement.RETURN_GENERATED_KEYS)
           : connection.prepareStatement(sql, keyRequest.columnNames().toArray(String[]::new));

@@ -2,7 +2,6 @@ package dev.quorate.jdbc.proxy;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.KeyRequest;
-import dev.quorate.jdbc.capture.LockingReadPlan;
 import dev.quorate.jdbc.capture.Plan;
 import dev.quorate.jdbc.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.capture.WriteResult;
@@ -10,18 +9,20 @@ import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.proxy.StatementAdmission.Admission;
 import dev.quorate.jdbc.reads.ReadPlan;
 import dev.quorate.jdbc.session.BufferedRows;
+import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.sql.SessionEffects;
 import dev.quorate.jdbc.sql.SessionUse;
+import dev.quorate.jdbc.sql.TransactionControl;
 import dev.quorate.jdbc.transaction.CallCheckingStep;
-import dev.quorate.jdbc.transaction.LocalTransaction;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step;
-import dev.quorate.jdbc.transaction.Step.Access;
 import dev.quorate.jdbc.transaction.WriteStep;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
 import java.sql.BatchUpdateException;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,9 +52,15 @@ record StatementRouter(
     List<PlannedStatement> statements = new ArrayList<>(1);
     List<UsedNames> usedNames = new ArrayList<>(0);
     boolean areAllCaptured = true;
+    boolean runsSeparately = false;
     for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
       Admission admission = StatementAdmission.admitStatement(connection, command.sql());
+      TransactionControl control = admission.control();
+      if (control != null && commands.size() == 1) {
+        return executeControl(control, command);
+      }
       PlannedStatement planned = admission.planned();
+      runsSeparately |= control != null;
       UsedNames names = admission.names();
       if (names != null) {
         usedNames.add(names);
@@ -66,20 +73,21 @@ record StatementRouter(
                   || isPrepared
                   || commands.size() == 1);
     }
-    if (!areAllCaptured && statements.size() > 1) {
+    if (runsSeparately || (!areAllCaptured && statements.size() > 1)) {
       return executeSeparately(commands);
     }
     SessionHolder holder = connection.getHolder();
     PlannedStatement first = statements.get(0);
     for (int index = 0; index < statements.size(); index++) {
       applyOwnCredits(statements.get(index), commands.get(index));
+      recordSessionEffects(statements.get(index));
     }
     try {
       holder.prepareStatementUse(first.calls().sessionUse());
     } catch (SQLException failure) {
       throw connection.recordRefusal(failure);
     }
-    if (holder.readsUnrepeatableKey()) {
+    if (holder.readsUnrepeatableKey(!(first.plan() instanceof Plan.Unmodified))) {
       connection
           .getTransaction()
           .getLog()
@@ -91,7 +99,7 @@ record StatementRouter(
     Execution execution =
         areAllCaptured
             ? executeWrites(commands, usedNames, isBatch)
-            : executeDirectly(first, commands, usedNames, isBatch);
+            : createDirectRunner(commands, usedNames, isBatch).runStatement(first);
     for (PlannedStatement planned : statements) {
       boolean advancesSequence =
           planned.plan() instanceof Plan.Unmodified && planned.calls().advancesSequence();
@@ -101,6 +109,14 @@ record StatementRouter(
           advancesSequence || execution.generatedKeys != null || execution.returnedRows != null);
     }
     return execution;
+  }
+
+  private void recordSessionEffects(PlannedStatement planned) {
+    SessionEffects effects = planned.calls().sessionEffects();
+    // A query in autocommit mode may run without a transaction, which would then not end.
+    if (!connection.isAutoCommit() || !(planned.plan() instanceof Plan.Unmodified)) {
+      connection.getTransaction().getLog().recordSessionEffects(effects);
+    }
   }
 
   /** The plan of a write applies the credits of its own rows. */
@@ -156,10 +172,21 @@ record StatementRouter(
             commands,
             keyRequest,
             options.getQueryTimeoutSeconds());
-    if (connection.isAutoCommit() && usedNames.isEmpty()) {
+    if (connection.isAutoCommit()
+        && usedNames.isEmpty()
+        && connection.getTransaction().getLog().isRecording()) {
       step.markAutoCommit();
     }
-    runStep(step, usedNames);
+    try {
+      runStep(step, usedNames);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      if (TransactionContext.getCurrent() != null || !step.isRefused()) {
+        throw refusal;
+      }
+      return isPrepared || commands.size() == 1
+          ? createDirectRunner(commands, usedNames, isBatch).runUncapturedWrite()
+          : executeSeparately(commands);
+    }
     if (isBatch && !connection.isAutoCommit()) {
       connection.getTransaction().getLog().countEntries(commands.size());
     }
@@ -171,102 +198,24 @@ record StatementRouter(
         : new Execution(updateCounts, isBatch ? null : rows, null, null);
   }
 
-  private Execution executeDirectly(
-      PlannedStatement planned, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
+  private DirectRunner createDirectRunner(
+      List<Command> commands, List<UsedNames> usedNames, boolean isBatch) {
+    return new DirectRunner(this, commands, usedNames, isBatch);
+  }
+
+  private Execution executeControl(TransactionControl control, Command command)
       throws SQLException {
-    DirectStep step;
-    try {
-      step =
-          planned.plan() instanceof LockingReadPlan lockingRead
-              ? runLockingRead(lockingRead, commands.get(0), usedNames)
-              : runWithoutLocks(planned, commands, usedNames, isBatch);
-    } catch (SQLException failure) {
-      connection.getParticipant().sessions().recordFailure(failure);
-      throw failure;
+    if (control.kind() == TransactionControl.Kind.SAVEPOINT) {
+      return createDirectRunner(List.of(command), List.of(), false).runCommand(Direct.Kind.SESSION);
     }
-    List<Long> updateCounts = new ArrayList<>(commands.size());
-    for (long updateCount : step.getUpdateCounts()) {
-      updateCounts.add(updateCount);
-    }
-    return new Execution(updateCounts, null, step.getGeneratedKeys(), step);
+    connection.applyControl(control.kind());
+    return control.modes().isEmpty()
+        ? new Execution(List.of(0L), null, null, null)
+        : executeCommands(
+            List.of(new Command("SET TRANSACTION " + control.modes(), Parameters.NONE)), false);
   }
 
-  private DirectStep runLockingRead(
-      LockingReadPlan plan, Command command, List<UsedNames> usedNames) throws SQLException {
-    DirectStep step = createDirectStep(List.of(command), false, Access.LOCK, true);
-    runStep(
-        new LockingReadStep(
-            connection.getParticipant().planner(),
-            connection.getHolder().getNamespace(),
-            command,
-            plan.getStatement().waitPolicy(),
-            new ValidatedStep(connection, step, planReads(command), false)),
-        usedNames);
-    return step;
-  }
-
-  private DirectStep runWithoutLocks(
-      PlannedStatement planned, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
-      throws SQLException {
-    Direct.Kind kind =
-        planned.plan() instanceof Plan.Unmodified unmodified ? unmodified.statement().kind() : null;
-    if (kind == Direct.Kind.SESSION || kind == Direct.Kind.ADMINISTRATION) {
-      return runCommand(kind, commands, usedNames, isBatch);
-    }
-    ReadPlan readPlan = planReads(commands.get(0));
-    boolean isWrite = kind == null || readPlan.hasUncapturedWrites();
-    boolean needsValidation =
-        readPlan.hasUncapturedWrites()
-            || (!readPlan.isEmpty() && (isWrite || TransactionContext.getCurrent() != null));
-    boolean needsTransaction =
-        needsValidation || !usedNames.isEmpty() || !connection.isAutoCommit();
-    DirectStep step =
-        createDirectStep(commands, isBatch, isWrite ? Access.WRITE : Access.READ, needsTransaction);
-    if (!needsTransaction) {
-      step.runStatement();
-      return step;
-    }
-    if (!isWrite && !readPlan.isEmpty() && connection.getHolder().mayReadUncommitted()) {
-      try {
-        connection.getTransaction().recordUncommittedRead();
-      } catch (SQLException refusal) {
-        throw connection.recordRefusal(refusal);
-      }
-    }
-    // No isolation level makes the time or a sequence's next value repeatable.
-    boolean mayChangeOnceClosed =
-        !isWrite
-            && ((readPlan.isEmpty() && planned.calls().relations().isEmpty())
-                || (connection.getTransaction().isReadOnly() && connection.isReadCommitted()));
-    runStep(new ValidatedStep(connection, step, readPlan, mayChangeOnceClosed), usedNames);
-    return step;
-  }
-
-  private DirectStep runCommand(
-      Direct.Kind kind, List<Command> commands, List<UsedNames> usedNames, boolean isBatch)
-      throws SQLException {
-    boolean isAdministration = kind == Direct.Kind.ADMINISTRATION;
-    boolean needsTransaction = !usedNames.isEmpty() || !connection.isAutoCommit();
-    DirectStep step =
-        createDirectStep(
-            commands, isBatch, isAdministration ? Access.WRITE : Access.READ, needsTransaction);
-    if (!needsTransaction) {
-      step.runStatement();
-    } else {
-      if (isAdministration) {
-        connection.getTransaction().recordSchemaChange();
-      }
-      runStep(step, usedNames);
-    }
-    if (isAdministration) {
-      connection.getParticipant().catalog().invalidateSchema();
-    }
-    // DDL can create a temporary table.
-    connection.getHolder().recordSessionStatement(commands.get(0).sql());
-    return step;
-  }
-
-  private ReadPlan planReads(Command command) throws SQLException {
+  ReadPlan planReads(Command command) throws SQLException {
     SessionHolder holder = connection.getHolder();
     return connection
         .getParticipant()
@@ -274,7 +223,7 @@ record StatementRouter(
         .planReads(holder, holder.getNamespace(), command.sql());
   }
 
-  private void runStep(Step step, List<UsedNames> usedNames) throws SQLException {
+  void runStep(Step step, List<UsedNames> usedNames) throws SQLException {
     connection.runStep(
         usedNames.isEmpty()
             ? step
@@ -284,28 +233,5 @@ record StatementRouter(
                 step,
                 usedNames,
                 options.getQueryTimeoutSeconds()));
-  }
-
-  private DirectStep createDirectStep(
-      List<Command> commands, boolean isBatch, Access access, boolean needsTransaction) {
-    SessionHolder holder = connection.getHolder();
-    LocalTransaction transaction = connection.getTransaction();
-    if (!needsTransaction) {
-      // The statement is its own transaction, which the driver commits.
-      transaction = new LocalTransaction(connection.getParticipant(), holder);
-      transaction.getLog().discardSteps("it has ended");
-    }
-    return new DirectStep(
-        holder,
-        new DirectStep.Request(
-            commands.get(0).sql(),
-            isPrepared ? commands.stream().map(Command::parameters).toList() : List.of(),
-            isBatch,
-            needsTransaction && connection.isAutoCommit(),
-            options,
-            keyRequest),
-        access,
-        transaction.getLog(),
-        new RecordedResultSet(statement, transaction));
   }
 }

@@ -16,30 +16,38 @@ import java.util.List;
  * A statement that runs as written, and whose reads are validated: a query or an uncaptured write.
  */
 final class ValidatedStep implements Step, RecordedRead.Repetition {
+  /** What a replay learns from comparing the statement's result. */
+  enum Comparison {
+    /** A valid result that is closed may have changed. */
+    OPTIONAL,
+    /** An equal result is as valid as the earlier one. */
+    CONCLUSIVE,
+    /** The statement stores what it reads in rows or variables, so every run is a new read. */
+    INCONCLUSIVE
+  }
+
   private final SessionHolder holder;
   private final String namespace;
   private final ReadTracker tracker;
   private final DirectStep statement;
   private final ReadPlan plan;
   private final List<Parameters> parameterSets;
-  private final boolean mayChangeOnceClosed;
+  private final Comparison comparison;
   private final RecordedRead read = new RecordedRead();
 
-  /** With {@code mayChangeOnceClosed}, a replay need not compare a valid result that is closed. */
   ValidatedStep(
-      LogicalConnection connection,
-      DirectStep statement,
-      ReadPlan plan,
-      boolean mayChangeOnceClosed) {
+      LogicalConnection connection, DirectStep statement, ReadPlan plan, Comparison comparison) {
     this.statement = statement;
     this.plan = plan;
-    this.mayChangeOnceClosed = mayChangeOnceClosed;
+    this.comparison = comparison;
     parameterSets = statement.getRequest().parameterSets();
     holder = connection.getHolder();
     namespace = holder.getNamespace();
     tracker = connection.getTransaction().getReads();
     statement.getResults().setRead(read);
-    if (statement.getAccess() == Access.READ && !holder.isSessionModified()) {
+    if (statement.getAccess() == Access.READ
+        && comparison != Comparison.INCONCLUSIVE
+        && !holder.isSessionModified()) {
       read.setRepetition(this);
     }
   }
@@ -70,7 +78,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
 
   @Override
   public void execute(Capture capture) throws SQLException {
-    beginRun(holder);
+    beginRun();
     statement.runStatement();
     expectUnreadRows();
   }
@@ -78,15 +86,17 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   @Override
   public boolean replay(Capture capture) throws SQLException {
     RecordedResultSet results = statement.getResults();
-    if (mayChangeOnceClosed && results.isClosed() && tracker.mayChangeInReplay(read)) {
+    if (comparison == Comparison.OPTIONAL
+        && results.isClosed()
+        && tracker.mayChangeInReplay(read)) {
       // It runs for the effects of its functions only.
       statement.runStatement();
       statement.closeCursor();
       return true;
     }
-    beginRun(holder);
+    beginRun();
     boolean isSame = statement.repeatStatement();
-    if (results.isFinished() && getAccess() != Access.WRITE) {
+    if (results.isFinished() && isResultConclusive()) {
       read.keepValidation();
     }
     expectUnreadRows();
@@ -105,18 +115,27 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
 
   @Override
   public boolean hasSameResult(SessionHolder other) throws SQLException {
-    if (!statement.getResults().isRepeatable() || !other.getNamespace().equals(namespace)) {
+    if (!statement.isRepeatable() || !other.getNamespace().equals(namespace)) {
       return false;
     }
     beginRun(other);
     return statement.copyForHolder(other).repeatStatement();
   }
 
-  /** The result of a write does not show what it has changed. */
+  /** The first result of a call does not show what else it returns. */
+  private boolean isResultConclusive() {
+    return comparison != Comparison.INCONCLUSIVE
+        && (!statement.mayHaveFurtherResults() || statement.getResults().isClosed());
+  }
+
   private void expectUnreadRows() throws SQLException {
-    if (getAccess() != Access.WRITE) {
+    if (isResultConclusive()) {
       statement.getResults().expectUnreadRows();
     }
+  }
+
+  void beginRun() {
+    beginRun(holder);
   }
 
   private void beginRun(SessionHolder current) {

@@ -23,7 +23,8 @@ public record FunctionCalls(
     List<Call> calls,
     List<RelationName> relations,
     boolean mentionsDefault,
-    SessionUse sessionUse) {
+    SessionUse sessionUse,
+    SessionEffects sessionEffects) {
   /** A call {@code isPlain} without quotes, a schema, or a space before its parenthesis. */
   public record Call(
       @Nullable Identifier schema, Identifier name, boolean isPlain, boolean hasArguments) {}
@@ -82,7 +83,8 @@ public record FunctionCalls(
         List.copyOf(calls),
         new RelationScanner(tokens, Set.of()).getReadNames(),
         tokens.containsMatch(index -> tokens.isKeyword(index, "DEFAULT")),
-        sessionUse);
+        sessionUse,
+        SessionEffects.findEffects(tokens, names));
   }
 
   /** Returns whether the statement takes an advisory lock that lasts as long as its transaction. */

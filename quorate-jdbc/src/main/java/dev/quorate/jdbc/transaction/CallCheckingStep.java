@@ -91,7 +91,7 @@ public final class CallCheckingStep implements Step {
     checkCalls(capture);
     runAndVerify(capture, () -> step.execute(capture));
     if (!getStoredCode().locksAllNames()) {
-      transaction.recordUsedNames(names);
+      transaction.getCallChecks().recordUsedNames(names);
     }
   }
 
@@ -151,7 +151,7 @@ public final class CallCheckingStep implements Step {
       baseline = null;
       if (unfinished != null) {
         CallInspector inspector = capture.getSchema().getCallInspector();
-        transaction.addCommitCheck(() -> verifyCalls(inspector, unfinished));
+        transaction.getCallChecks().addCommitCheck(() -> verifyCalls(inspector, unfinished));
       }
     }
   }

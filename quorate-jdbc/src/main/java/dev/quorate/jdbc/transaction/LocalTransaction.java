@@ -4,7 +4,6 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.capture.Capture;
-import dev.quorate.jdbc.catalog.UsedNames;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.UndoCommit;
@@ -18,10 +17,6 @@ import dev.quorate.jdbc.undo.UndoRecord;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +30,11 @@ public final class LocalTransaction {
   private final Participant participant;
   private final SessionHolder holder;
   private final ReplayLog log = new ReplayLog();
-  private final List<Capture.Action> commitChecks = new ArrayList<>(0);
-  private final Set<UsedNames> usedNames = new HashSet<>();
+  private final CallChecks callChecks = new CallChecks();
   private final ReadTracker reads;
   private @Nullable CommitConditions conditions;
   private @Nullable GlobalLocks locks;
   private boolean hasAttemptedWrite;
-  private boolean hasReadUncommitted;
   private boolean hasChangedSchema;
   private boolean mayHaveCommitted;
   private boolean isEnded;
@@ -63,14 +56,8 @@ public final class LocalTransaction {
     return log;
   }
 
-  /** Makes the commit depend on {@code check}, even after a replay. */
-  void addCommitCheck(Capture.Action check) {
-    commitChecks.add(check);
-  }
-
-  /** Makes the commit fail if DDL has meanwhile given one of the statements an implicit call. */
-  void recordUsedNames(List<UsedNames> statements) {
-    usedNames.addAll(statements);
+  CallChecks getCallChecks() {
+    return callChecks;
   }
 
   /** Returns whether no step has locked or written yet. */
@@ -94,7 +81,9 @@ public final class LocalTransaction {
       if (step.getAccess() == Access.READ) {
         runRead(step);
       } else {
-        checkIsolation(hasReadUncommitted && step.getAccess() == Access.WRITE);
+        if (step.getAccess() == Access.WRITE) {
+          reads.recordWrite();
+        }
         runner =
             new StepRunner(
                 participant, holder, log, joinContext(step.getAccess()), step, precedesCommit);
@@ -107,7 +96,7 @@ public final class LocalTransaction {
       } else if (runner != null && runner.hasPartialEffects()) {
         abortCause = failure;
       }
-      if (runner == null || !runner.isBlocked()) {
+      if (runner == null || !runner.isCancelled()) {
         log.addStep(new FailedStep(step, failure));
       }
       recordFailure(failure);
@@ -118,19 +107,6 @@ public final class LocalTransaction {
     } catch (RuntimeException | Error failure) {
       abort(new SQLException(failure));
       throw failure;
-    }
-  }
-
-  /** Precedes a query under READ UNCOMMITTED, which no validation covers. */
-  public void recordUncommittedRead() throws SQLException {
-    checkIsolation(hasAttemptedWrite || TransactionContext.getCurrent() != null);
-    hasReadUncommitted = true;
-  }
-
-  private static void checkIsolation(boolean isViolated) throws SQLException {
-    if (isViolated) {
-      throw SqlErrors.createRefusal(
-          "READ UNCOMMITTED in a global transaction, or in a local one that reads and writes");
     }
   }
 
@@ -230,19 +206,12 @@ public final class LocalTransaction {
   public void rollback() throws SQLException {
     if (!isEnded) {
       try {
-        rollBackSession();
+        holder.rollBackSession();
       } finally {
         endTransaction(hasAttemptedWrite ? BranchVote.FAILED : BranchVote.READ_ONLY);
       }
       holder.recordTransactionEnd();
-      validateLateReads();
-    }
-  }
-
-  /** After the transaction's end, validates the reads that its context will not. */
-  public void validateLateReads() throws SQLException {
-    if (isEnded) {
-      reads.validateUnlessDeferred();
+      reads.validateLateReads();
     }
   }
 
@@ -324,21 +293,8 @@ public final class LocalTransaction {
   }
 
   private void runCommitChecks() throws SQLException {
-    Session session = holder.getSession();
     try {
-      if (!session.getDefinitionLocks().getUnverifiedNames().isEmpty()) {
-        participant
-            .catalog()
-            .getSchema()
-            .getCallInspector()
-            .verifyReadNames(session, holder, holder.getNamespace());
-      }
-      if (!usedNames.isEmpty()) {
-        participant.catalog().getSchema().getCallInspector().checkImplicitCalls(usedNames);
-      }
-      for (int index = 0; index < commitChecks.size(); index++) {
-        commitChecks.get(index).runAction();
-      }
+      callChecks.runChecks(participant, holder);
     } catch (SQLException failure) {
       // The server has aborted the transaction, so the driver's commit will roll it back.
       if ("25P02".equals(failure.getSQLState())) {
@@ -352,7 +308,7 @@ public final class LocalTransaction {
 
   /** The application has not seen the step's result yet, so it may differ. */
   private void repeatOnlyStep() throws SQLException {
-    rollBackSession();
+    holder.rollBackSession();
     if (locks instanceof BranchLocks branch) {
       branch.getUndoRecord().truncateStatements(0);
     }
@@ -450,29 +406,12 @@ public final class LocalTransaction {
     if (!isEnded) {
       abortCause = cause;
       try {
-        rollBackSession();
+        holder.rollBackSession();
       } catch (SQLException rollbackFailure) {
         cause.addSuppressed(rollbackFailure);
       } finally {
         endTransaction(BranchVote.FAILED);
       }
-    }
-  }
-
-  private void rollBackSession() throws SQLException {
-    Session session = holder.findSession();
-    try {
-      if (session != null) {
-        session.rollback();
-      }
-    } catch (SQLException failure) {
-      participant.sessions().recordFailure(failure);
-      try {
-        holder.releaseSession();
-      } catch (SQLException closeFailure) {
-        failure.addSuppressed(closeFailure);
-      }
-      throw failure;
     }
   }
 

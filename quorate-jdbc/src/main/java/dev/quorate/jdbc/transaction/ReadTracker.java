@@ -26,6 +26,9 @@ public final class ReadTracker {
   private Set<TableName> assignedTables = new HashSet<>();
   private @Nullable ContextReads contextReads;
   private boolean hasAdvisoryLock;
+  private boolean hasWrite;
+  private boolean hasUncommittedRead;
+  private boolean isEnded;
 
   ReadTracker(Participant participant, SessionHolder holder) {
     this.participant = participant;
@@ -43,6 +46,24 @@ public final class ReadTracker {
    */
   public boolean mayChangeInReplay(RecordedRead read) {
     return read.isValid() && !hasAdvisoryLock && !read.hasValidatedAny(overwrittenKeys);
+  }
+
+  /** Precedes a query under READ UNCOMMITTED, which no validation covers. */
+  public void recordUncommittedRead() throws SQLException {
+    checkIsolation(hasWrite || TransactionContext.getCurrent() != null);
+    hasUncommittedRead = true;
+  }
+
+  void recordWrite() throws SQLException {
+    checkIsolation(hasUncommittedRead);
+    hasWrite = true;
+  }
+
+  private static void checkIsolation(boolean isViolated) throws SQLException {
+    if (isViolated) {
+      throw SqlErrors.createRefusal(
+          "READ UNCOMMITTED in a global transaction, or in a local one that reads and writes");
+    }
   }
 
   /** Notes rows that get values which the application may have computed from a read. */
@@ -64,8 +85,9 @@ public final class ReadTracker {
     }
   }
 
-  void validateUnlessDeferred() throws SQLException {
-    if (contextReads != null && !contextReads.getContext().isReadValidationDeferred()) {
+  /** After the transaction's end, validates the reads that its context will not. */
+  public void validateLateReads() throws SQLException {
+    if (isEnded && contextReads != null && !contextReads.getContext().isReadValidationDeferred()) {
       contextReads.validateEndedReads();
     }
   }
@@ -156,6 +178,7 @@ public final class ReadTracker {
 
   /** Leaves the remaining reads to the context, if there is one. */
   void endTransaction() {
+    isEnded = true;
     if (contextReads != null) {
       contextReads.endTransaction(ownReads);
     }

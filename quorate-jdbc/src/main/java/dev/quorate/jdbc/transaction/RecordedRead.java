@@ -174,7 +174,7 @@ public final class RecordedRead {
   }
 
   /** Forgets a run of which the application has received nothing. */
-  synchronized void discardKeys() {
+  public synchronized void discardKeys() {
     executions.clear();
     mayLoseValidation = false;
     addedKeys = null;

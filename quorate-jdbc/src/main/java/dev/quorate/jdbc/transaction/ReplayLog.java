@@ -1,9 +1,13 @@
 package dev.quorate.jdbc.transaction;
 
+import dev.quorate.jdbc.sql.SessionEffects;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a local transaction, kept so that it can release its database locks and resume. */
@@ -12,6 +16,11 @@ public final class ReplayLog {
   private static final int MAX_ENTRY_COUNT = 200_000;
 
   private final List<Step> steps = new ArrayList<>();
+  private final Set<String> assignedVariables = new HashSet<>();
+
+  /** The user variables whose values from before the transaction a step has used. */
+  private final Set<String> inputVariables = new HashSet<>();
+
   private int entryCount;
   private @Nullable String discardReason;
 
@@ -25,6 +34,21 @@ public final class ReplayLog {
     entryCount += isRecording() ? count : 0;
     if (entryCount > MAX_ENTRY_COUNT) {
       discardSteps("it has over " + MAX_ENTRY_COUNT + " statements and values");
+    }
+  }
+
+  /** Precedes a statement. A replay would repeat its {@code effects}, or start from them. */
+  public void recordSessionEffects(SessionEffects effects) {
+    for (String variable : effects.readVariables()) {
+      if (!assignedVariables.contains(variable)) {
+        inputVariables.add(variable);
+      }
+    }
+    assignedVariables.addAll(effects.assignedVariables());
+    if (effects.changesSessionLock()) {
+      discardSteps("it takes or releases a lock of its session");
+    } else if (!Collections.disjoint(inputVariables, effects.assignedVariables())) {
+      discardSteps("it changes a user variable that it has read");
     }
   }
 

@@ -208,8 +208,8 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   }
 
   /** Returns whether a replay would give the current statement another last generated key. */
-  public boolean readsUnrepeatableKey() {
-    return readsGeneratedKey && hasReturnedKey;
+  public boolean readsUnrepeatableKey(boolean isWrite) {
+    return readsGeneratedKey && (hasReturnedKey || (isWrite && !isKeyReplayable));
   }
 
   /** Follows a replay. An insert with an explicit key does not set the last generated key. */
@@ -255,6 +255,24 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   void prepareReplay() {
     cursors.forEach(Cursor::prepareReplay);
+  }
+
+  /** Rolls back for good. After a failure the connection is given up. */
+  void rollBackSession() throws SQLException {
+    Session current = session;
+    try {
+      if (current != null) {
+        current.rollback();
+      }
+    } catch (SQLException failure) {
+      participant.sessions().recordFailure(failure);
+      try {
+        releaseSession();
+      } catch (SQLException closeFailure) {
+        failure.addSuppressed(closeFailure);
+      }
+      throw failure;
+    }
   }
 
   /** Rolls back, and gives up the connection if that fails. */

@@ -47,6 +47,11 @@ public interface Step {
   /** Runs the step. The application sees the result of the last call only. */
   void execute(Capture capture) throws SQLException;
 
+  /** Returns whether the last run has failed because the step's writes cannot be captured. */
+  default boolean isRefused() {
+    return false;
+  }
+
   /** Returns whether the database may still compute rows of the step's result. */
   default boolean isStreaming() throws SQLException {
     return false;

@@ -40,8 +40,8 @@ final class StepRunner {
   /** The step's previous attempt, if that failed. */
   private @Nullable FailedStep failedAttempt;
 
-  /** Whether the step must not wait and would have to. It fails after the replay. */
-  private boolean isBlocked;
+  /** Why the step is given up. It is thrown once the earlier steps are restored. */
+  private @Nullable SQLException cancellation;
 
   StepRunner(
       Participant participant,
@@ -73,9 +73,9 @@ final class StepRunner {
     return capture.hasWritten();
   }
 
-  /** After a failure: whether it is that of NOWAIT, and the database has not run the step. */
-  boolean isBlocked() {
-    return isBlocked;
+  /** After a failure: whether the database transaction is as it was before the step. */
+  boolean isCancelled() {
+    return cancellation != null;
   }
 
   /** Returns once the transaction may commit. */
@@ -161,14 +161,18 @@ final class StepRunner {
       isReplayPending = false;
     }
     capture = new Capture(holder, schema, branch);
-    if (isBlocked) {
-      throw dialect.createNowaitFailure(
-          "An undecided global transaction holds or has changed rows of a query with NOWAIT");
+    if (cancellation != null) {
+      throw cancellation;
     }
     try {
       step.execute(capture);
     } catch (SQLException failure) {
-      if (confirmFailure(failure)) {
+      if (branch == null && step.isRefused()) {
+        cancelStep(failure);
+        if (capture.hasWritten()) {
+          rollBackForReplay(failure);
+        }
+      } else if (confirmFailure(failure)) {
         throw failure;
       }
       return false;
@@ -264,14 +268,23 @@ final class StepRunner {
     reads.logImprecision(dueReads);
     rollBackForReplay(null);
     wait.checkDeadline();
-    isBlocked = step.getWaitLimit().policy() == WaitPolicy.NOWAIT;
-    if (isBlocked && read != null) {
-      read.discardKeys();
+    if (step.getWaitLimit().policy() == WaitPolicy.NOWAIT) {
+      cancelStep(
+          dialect.createNowaitFailure(
+              "An undecided global transaction holds or has changed rows of a query with NOWAIT"));
     } else if (mayWait()
         || !step.skipRows(conditions.getLocks().findLockedKeys(missing.getWriteKeys()))) {
       wait.awaitConditions(missing.withoutMarks());
     }
     return false;
+  }
+
+  private void cancelStep(SQLException cause) {
+    cancellation = cause;
+    RecordedRead read = step.getRead();
+    if (read != null) {
+      read.discardKeys();
+    }
   }
 
   private boolean mayWait() {
@@ -280,10 +293,17 @@ final class StepRunner {
 
   private void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
     isReplayPending = true;
+    boolean wasInTransaction = holder.isInTransaction();
     holder.prepareReplay();
     holder.rollBackForRetry();
     conditions.discardWrites();
-    log.checkReplayable(cause);
+    Session session = wasInTransaction ? holder.findSession() : null;
+    if (session != null && dialect.wasRollbackIncomplete(session.getConnectionForSettings())) {
+      log.discardSteps("it wrote a table without transactions, which keeps that write");
+    }
+    if (wasInTransaction) {
+      log.checkReplayable(cause);
+    }
   }
 
   /** Returns whether another attempt may succeed, and discards definitions that may be stale. */

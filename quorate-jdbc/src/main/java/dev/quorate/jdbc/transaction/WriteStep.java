@@ -24,6 +24,7 @@ import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.undo.Change;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,7 @@ public final class WriteStep implements Step {
   private @Nullable Effect effect;
   private boolean mayDeferWrite;
   private boolean isAtomic;
+  private boolean isRefused;
 
   public WriteStep(
       Participant participant,
@@ -135,7 +137,17 @@ public final class WriteStep implements Step {
       mayDeferWrite = false; // A further attempt must get the write's own result or error.
       capture.markPrecedesCommit();
     }
-    results = runCommands(capture, false);
+    try {
+      results = runCommands(capture, false);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      isRefused = true;
+      throw refusal;
+    }
+  }
+
+  @Override
+  public boolean isRefused() {
+    return isRefused;
   }
 
   @Override

@@ -57,8 +57,6 @@ final class ConnectionContractTest extends EngineTest {
                       connection.createStatement(
                           ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE))
               .hasMessageContaining("updatable result set");
-          assertThatThrownBy(() -> connection.prepareCall("{call restock()}"))
-              .hasMessageContaining("stored procedure");
           assertThatThrownBy(() -> executeSql(connection, "COMMIT")).hasMessageContaining("COMMIT");
           assertThatThrownBy(() -> executeSql(connection, "DROP TABLE stock"))
               .hasMessageContaining("DROP");
@@ -173,8 +171,6 @@ final class ConnectionContractTest extends EngineTest {
             insert.setBinaryStream(2, new ByteArrayInputStream(image), 1);
             insert.addBatch();
             assertThat(insert.executeBatch()).containsExactly(1, 1);
-            insert.clearParameters();
-            assertThatThrownBy(insert::executeUpdate).hasMessage("Parameter 1 is not set");
           }
           try (Statement query = connection.createStatement();
               ResultSet rows = query.executeQuery("SELECT image, name FROM label ORDER BY id")) {
@@ -183,6 +179,13 @@ final class ConnectionContractTest extends EngineTest {
               assertThat(rows.getBytes(1)).containsExactly(expected);
               assertThat(rows.getString(2)).isEqualTo("fragile");
             }
+          }
+          // This failure rolls the global transaction back, so it comes last.
+          try (PreparedStatement delete =
+              connection.prepareStatement("DELETE FROM label WHERE id = ?")) {
+            delete.setInt(1, 1);
+            delete.clearParameters();
+            assertThatThrownBy(delete::executeUpdate).hasMessage("Parameter 1 is not set");
           }
         });
   }

@@ -169,6 +169,28 @@ final class LockingReadTest extends UndecidedWriteTest {
     assertThat(readQuantities()).startsWith(chooseSql("7", "10"));
   }
 
+  @Test
+  void effectOnSessionIsNotRepeated() throws Exception {
+    GlobalTransaction writer = beginWriter(WRITE);
+    List<String> statements =
+        engine.isMysqlFamily()
+            ? List.of(
+                "SELECT GET_LOCK(DATABASE(), 0)",
+                "UPDATE stock SET depot = (@n := COALESCE(@n, 0) + 1) WHERE id = 2")
+            : List.of("SELECT pg_advisory_lock_shared(1)");
+    for (String sql : statements) {
+      ConnectionAction action =
+          connection -> {
+            executeSql(connection, sql);
+            executeSql(connection, WRITE);
+          };
+      assertThat(
+              catchSqlFailure(startReader(Scope.LOCAL, inTransaction(action))::join).getMessage())
+          .contains("cannot be replayed");
+    }
+    wrapped.rollBack(writer);
+  }
+
   private static ConnectionAction createTimedWrite(String sql) {
     return connection -> {
       try (Statement statement = connection.createStatement()) {

@@ -270,6 +270,27 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void valueInSessionVariableIsValidated() throws Exception {
+    List<String> assignments =
+        engine.isMysqlFamily()
+            ? List.of("SET @copy = (" + READ + ")", READ + " INTO @copy")
+            : List.of(
+                chooseSql(READ, "SELECT set_config('test.copy', (" + READ + ")::text, true)", ""));
+    for (String assignment : assignments) {
+      ConnectionAction copy =
+          connection -> {
+            executeSql(connection, assignment);
+            String query = chooseSql(READ, "SELECT current_setting('test.copy')", "SELECT @copy");
+            executeSql(
+                connection,
+                "INSERT INTO report VALUES (1, " + queryString(connection, query) + ")");
+          };
+      assertSerializationFailure(() -> runAfterUndo(WRITE, Scope.GLOBAL, inTransaction(copy)));
+      assertUnchanged();
+    }
+  }
+
+  @Test
   void mergedReadsAreStillValidated() throws Exception {
     ConnectionAction action =
         connection -> {

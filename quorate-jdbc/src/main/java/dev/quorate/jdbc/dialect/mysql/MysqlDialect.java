@@ -19,8 +19,10 @@ import dev.quorate.jdbc.dialect.UndoCommit;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -307,6 +309,14 @@ final class MysqlDialect implements Dialect {
   @Override
   public SQLTimeoutException createQueryTimeout(String message, @Nullable Throwable cause) {
     return new SQLTimeoutException(message, "70100", cause);
+  }
+
+  @Override
+  public boolean wasRollbackIncomplete(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
+      return warnings.next() && warnings.getInt("Code") == 1196; // ER_WARNING_NOT_COMPLETE_ROLLBACK
+    }
   }
 
   @Override

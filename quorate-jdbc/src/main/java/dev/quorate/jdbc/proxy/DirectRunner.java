@@ -1,0 +1,254 @@
+package dev.quorate.jdbc.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.capture.LockingReadPlan;
+import dev.quorate.jdbc.capture.Planner.PlannedStatement;
+import dev.quorate.jdbc.catalog.UsedNames;
+import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.proxy.StatementRouter.Execution;
+import dev.quorate.jdbc.proxy.ValidatedStep.Comparison;
+import dev.quorate.jdbc.reads.ReadPlan;
+import dev.quorate.jdbc.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.sql.SessionUse;
+import dev.quorate.jdbc.sql.TransactionControl;
+import dev.quorate.jdbc.transaction.LocalTransaction;
+import dev.quorate.jdbc.transaction.SessionHolder;
+import dev.quorate.jdbc.transaction.Step.Access;
+import dev.quorate.jdbc.transaction.WriteStep.Command;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** Runs the statements of one call that reach the database as written. */
+record DirectRunner(
+    StatementRouter router, List<Command> commands, List<UsedNames> usedNames, boolean isBatch) {
+  /** PostgreSQL's errors for a statement that cannot run in, or that ends, a transaction block. */
+  private static final Set<String> NEEDS_AUTOCOMMIT_STATES = Set.of("25001", "2D000");
+
+  Execution runStatement(PlannedStatement planned) throws SQLException {
+    try {
+      if (planned.plan() instanceof LockingReadPlan lockingRead) {
+        return runLockingRead(lockingRead);
+      } else if (planned.statement() instanceof Direct direct) {
+        return switch (direct.kind()) {
+          case READ -> runQuery(planned, direct);
+          case SESSION -> runSessionStatement(planned, direct);
+          case ADMINISTRATION -> runAdministration();
+        };
+      } else if (!(planned.statement() instanceof Unsupported)) {
+        return runWrite(router.planReads(commands.get(0)));
+      } else if (!TransactionControl.mayCommit(commands.get(0).sql(), getDialect().getSyntax())) {
+        return runUncapturedWrite();
+      }
+      Execution execution = runOpaqueWrite(planUncapturedWrite(), /* changesSchema= */ false);
+      getHolder().markSessionModified();
+      return execution;
+    } catch (SQLException failure) {
+      getConnection().getParticipant().sessions().recordFailure(failure);
+      throw failure;
+    }
+  }
+
+  /** Runs a local write that cannot be captured although its table can. */
+  Execution runUncapturedWrite() throws SQLException {
+    return runWrite(planUncapturedWrite());
+  }
+
+  Execution runCommand(Direct.Kind kind) throws SQLException {
+    boolean isAdministration = kind == Direct.Kind.ADMINISTRATION;
+    DirectStep step = createStep(isAdministration ? Access.WRITE : Access.READ, isInTransaction());
+    if (!isInTransaction()) {
+      step.runStatement();
+    } else {
+      if (isAdministration) {
+        getConnection().getTransaction().recordSchemaChange();
+      }
+      router.runStep(step, usedNames);
+    }
+    if (isAdministration) {
+      getConnection().getParticipant().catalog().invalidateSchema();
+    }
+    // DDL can create a temporary table.
+    getHolder().recordSessionStatement(commands.get(0).sql());
+    return createExecution(step);
+  }
+
+  private Execution runLockingRead(LockingReadPlan plan) throws SQLException {
+    Command command = commands.get(0);
+    DirectStep step = createStep(Access.LOCK, true);
+    router.runStep(
+        new LockingReadStep(
+            getConnection().getParticipant().planner(),
+            getHolder().getNamespace(),
+            command,
+            plan.getStatement().waitPolicy(),
+            new ValidatedStep(
+                getConnection(), step, router.planReads(command), Comparison.CONCLUSIVE)),
+        usedNames);
+    return createExecution(step);
+  }
+
+  private Execution runQuery(PlannedStatement planned, Direct query) throws SQLException {
+    LogicalConnection connection = getConnection();
+    ReadPlan plan = router.planReads(commands.get(0));
+    boolean isCall = query.construct().equals("CALL");
+    if (plan.hasUncapturedWrites()) {
+      return isCall && TransactionContext.getCurrent() == null
+          ? runOpaqueWrite(plan, /* changesSchema= */ false)
+          : runWrite(plan);
+    }
+    boolean needsTransaction =
+        isInTransaction() || (!plan.isEmpty() && TransactionContext.getCurrent() != null);
+    DirectStep step = createStep(Access.READ, needsTransaction);
+    if (isCall) {
+      step.expectFurtherResults();
+    }
+    if (!needsTransaction) {
+      step.runStatement();
+      return createExecution(step);
+    }
+    if (!plan.isEmpty() && getHolder().mayReadUncommitted()) {
+      try {
+        connection.getTransaction().getReads().recordUncommittedRead();
+      } catch (SQLException refusal) {
+        throw connection.recordRefusal(refusal);
+      }
+    }
+    router.runStep(
+        new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan)),
+        usedNames);
+    return createExecution(step);
+  }
+
+  private Comparison chooseComparison(PlannedStatement planned, Direct query, ReadPlan plan) {
+    if (query.kind() == Direct.Kind.SESSION
+        || planned.calls().sessionUse() == SessionUse.CHANGES_STATE) {
+      return Comparison.INCONCLUSIVE;
+    }
+    // Any query may return a variable, whose value a replay can change.
+    if (getHolder().isSessionModified() || planned.calls().sessionUse() != SessionUse.NONE) {
+      return Comparison.CONCLUSIVE;
+    }
+    // No isolation level makes the time or a sequence's next value repeatable.
+    boolean readsNoData = plan.isEmpty() && planned.calls().relations().isEmpty();
+    LogicalConnection connection = getConnection();
+    return readsNoData || (connection.getTransaction().isReadOnly() && connection.isReadCommitted())
+        ? Comparison.OPTIONAL
+        : Comparison.CONCLUSIVE;
+  }
+
+  /** CREATE TABLE ... AS SELECT is a write that reads rows. */
+  private Execution runAdministration() throws SQLException {
+    ReadPlan plan = router.planReads(commands.get(0));
+    if (plan.isEmpty()) {
+      return runCommand(Direct.Kind.ADMINISTRATION);
+    }
+    Execution execution = runOpaqueWrite(plan, /* changesSchema= */ true);
+    getConnection().getParticipant().catalog().invalidateSchema();
+    getHolder().markSessionModified();
+    return execution;
+  }
+
+  /** MySQL's SET can assign the result of a query to a variable. */
+  private Execution runSessionStatement(PlannedStatement planned, Direct statement)
+      throws SQLException {
+    if (planned.calls().relations().isEmpty() && planned.calls().calls().isEmpty()) {
+      return runCommand(Direct.Kind.SESSION);
+    }
+    Execution execution = runQuery(planned, statement);
+    getHolder().recordSessionStatement(commands.get(0).sql());
+    return execution;
+  }
+
+  private Execution runWrite(ReadPlan plan) throws SQLException {
+    boolean needsTransaction = isInTransaction() || plan.hasUncapturedWrites() || !plan.isEmpty();
+    DirectStep step = createStep(Access.WRITE, needsTransaction);
+    if (needsTransaction) {
+      router.runStep(
+          new ValidatedStep(getConnection(), step, plan, Comparison.INCONCLUSIVE), usedNames);
+    } else {
+      step.runStatement();
+    }
+    return createExecution(step);
+  }
+
+  private Execution runOpaqueWrite(ReadPlan plan, boolean changesSchema) throws SQLException {
+    LogicalConnection connection = getConnection();
+    DirectStep step = createStep(Access.WRITE, true);
+    OpaqueStep write =
+        new OpaqueStep(
+            new ValidatedStep(connection, step, plan, Comparison.INCONCLUSIVE),
+            connection.getTransaction().getLog());
+    connection.runUncommittedStep(write.createWait(), /* precedesCommit= */ true);
+    if (changesSchema) {
+      connection.getTransaction().recordSchemaChange();
+    }
+    try {
+      connection.runStep(write);
+    } catch (SQLException failure) {
+      if (!connection.isAutoCommit()
+          || !NEEDS_AUTOCOMMIT_STATES.contains(String.valueOf(failure.getSQLState()))) {
+        throw failure;
+      }
+      step = createStep(Access.WRITE, false);
+      step.runStatement();
+    }
+    step.expectFurtherResults();
+    return createExecution(step);
+  }
+
+  private ReadPlan planUncapturedWrite() throws SQLException {
+    return getConnection()
+        .getParticipant()
+        .readAnalyzer()
+        .planUncapturedWrite(getHolder(), getHolder().getNamespace(), commands.get(0).sql());
+  }
+
+  private boolean isInTransaction() {
+    return !usedNames.isEmpty() || !getConnection().isAutoCommit();
+  }
+
+  private DirectStep createStep(Access access, boolean needsTransaction) {
+    LogicalConnection connection = getConnection();
+    LocalTransaction transaction = connection.getTransaction();
+    if (!needsTransaction) {
+      // The statement is its own transaction, which the driver commits.
+      transaction = new LocalTransaction(connection.getParticipant(), getHolder());
+      transaction.getLog().discardSteps("it has ended");
+    }
+    return new DirectStep(
+        getHolder(),
+        new DirectStep.Request(
+            commands.get(0).sql(),
+            router.isPrepared() ? commands.stream().map(Command::parameters).toList() : List.of(),
+            isBatch && access != Access.LOCK,
+            needsTransaction && connection.isAutoCommit(),
+            router.options(),
+            router.keyRequest()),
+        access,
+        transaction.getLog(),
+        new RecordedResultSet(router.statement(), transaction));
+  }
+
+  private static Execution createExecution(DirectStep step) {
+    return new Execution(
+        Arrays.stream(step.getUpdateCounts()).boxed().toList(),
+        null,
+        step.getGeneratedKeys(),
+        step);
+  }
+
+  private LogicalConnection getConnection() {
+    return router.connection();
+  }
+
+  private SessionHolder getHolder() {
+    return getConnection().getHolder();
+  }
+
+  private Dialect getDialect() {
+    return getConnection().getParticipant().sessions().getDialect();
+  }
+}
