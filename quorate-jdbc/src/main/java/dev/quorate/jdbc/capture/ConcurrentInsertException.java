@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.capture;
 
+import dev.quorate.jdbc.catalog.Table;
+import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 
@@ -13,5 +15,12 @@ public final class ConcurrentInsertException extends SQLTransientException {
   /** {@code failure} describes the case that no attempt succeeds. */
   ConcurrentInsertException(SQLException failure) {
     super(failure.getMessage(), failure.getSQLState(), failure);
+  }
+
+  static SQLException forTable(Table table) {
+    return new ConcurrentInsertException(
+        SqlErrors.createSerializationFailure(
+            "a statement could not tell its rows of " + table + " from concurrently inserted ones",
+            null));
   }
 }

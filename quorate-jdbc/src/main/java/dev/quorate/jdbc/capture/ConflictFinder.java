@@ -35,7 +35,7 @@ final class ConflictFinder {
   ConflictFinder(Table table, Dialect dialect) {
     this.table = table;
     this.dialect = dialect;
-    if (table.getKey().size() > 0) {
+    if (table.hasKey()) {
       uniqueKeys.add(table.getKey());
     }
     table.getMetadata().uniqueKeys().forEach(key -> uniqueKeys.add(table.createColumnList(key)));
@@ -62,7 +62,8 @@ final class ConflictFinder {
 
   /** Returns whether a lookup uses the proposed value of a column. */
   boolean isKeyColumn(int columnIndex) {
-    return uniqueKeys.stream().anyMatch(key -> key.contains(columnIndex))
+    return (!table.hasKey() && table.findComparison(columnIndex) != null)
+        || uniqueKeys.stream().anyMatch(key -> key.contains(columnIndex))
         || expressionInputs.values().stream().anyMatch(inputs -> inputs.contains(columnIndex));
   }
 

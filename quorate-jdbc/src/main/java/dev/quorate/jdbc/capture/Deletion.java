@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.capture;
 
 import dev.quorate.jdbc.catalog.ColumnList;
+import dev.quorate.jdbc.catalog.KeylessRows;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.ForeignKey;
@@ -12,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Deletion {
   private record Rows(Table table, List<Tuple> images) {}
 
-  private record RowId(TableName table, Tuple key) {}
+  private record RowId(TableName table, Tuple key, int copyNumber) {}
 
   private final Capture capture;
 
@@ -32,7 +34,7 @@ final class Deletion {
   private final Set<RowId> affectedIds = new HashSet<>();
   private final Set<RowId> deletedIds = new HashSet<>();
 
-  private Deletion(Capture capture) {
+  Deletion(Capture capture) {
     this.capture = capture;
   }
 
@@ -40,17 +42,22 @@ final class Deletion {
   static Deletion prepareDeletion(Capture capture, Table table, List<Tuple> images)
       throws SQLException {
     Deletion deletion = new Deletion(capture);
+    deletion.addLockedRows(table, images, true);
+    return deletion;
+  }
+
+  /** Adds rows that the statement may change, with their cascades if it {@code mayDelete} them. */
+  void addLockedRows(Table table, List<Tuple> images, boolean mayDelete) throws SQLException {
     Deque<Rows> parents = new ArrayDeque<>();
-    deletion.addRows(table, images, true, parents);
+    addRows(table, images, mayDelete, parents);
     while (!parents.isEmpty()) {
       Rows parent = parents.remove();
       for (ForeignKey foreignKey : parent.table.getChildKeys()) {
         if (foreignKey.deleteAction() != ForeignKey.Action.RESTRICT) {
-          deletion.addChildren(parent, foreignKey, parents);
+          addChildren(parent, foreignKey, parents);
         }
       }
     }
-    return deletion;
   }
 
   boolean hasCascades() {
@@ -62,6 +69,13 @@ final class Deletion {
     for (int index = affectedRows.size() - 1; index >= 0; index--) {
       Table table = affectedRows.get(index).table;
       List<Tuple> images = affectedRows.get(index).images;
+      if (!table.hasKey()) {
+        List<Tuple> scope = new KeylessRows(table).lockScope(capture.getSession(), images);
+        for (Tuple before : RowSets.subtractRows(table, images, scope)) {
+          capture.recordRow(table, before, null);
+        }
+        continue;
+      }
       Map<Tuple, Tuple> remaining =
           table.indexImages(table.lockRows(capture.getSession(), table.selectKeys(images)));
       for (Tuple before : images) {
@@ -77,7 +91,9 @@ final class Deletion {
     boolean isCascade = foreignKey.deleteAction() == ForeignKey.Action.CASCADE;
     if (child != null
         && !isCascade
-        && !Collections.disjoint(foreignKey.childColumns(), child.getPolicy().immutableColumns())) {
+        && (!child.hasKey()
+            || !Collections.disjoint(
+                foreignKey.childColumns(), child.getPolicy().immutableColumns()))) {
       reason = "the foreign key's action changes a key";
     }
     if (child != null && reason == null && capture.getBranch() != null) {
@@ -117,8 +133,12 @@ final class Deletion {
   private void addRows(Table table, List<Tuple> images, boolean isDeleted, Deque<Rows> parents) {
     List<Tuple> newlyAffected = new ArrayList<>();
     List<Tuple> newlyDeleted = new ArrayList<>();
+    Map<Tuple, Integer> copyCounts = new HashMap<>();
     for (Tuple image : images) {
-      RowId id = new RowId(table.getName(), table.getKey().selectValues(image));
+      Tuple key = RowSets.getIdentity(table, image);
+      RowId id =
+          new RowId(
+              table.getName(), key, table.hasKey() ? 1 : copyCounts.merge(key, 1, Integer::sum));
       if (affectedIds.add(id)) {
         newlyAffected.add(image);
       }

@@ -74,15 +74,52 @@ final class InsertPlan implements Plan.Write {
 
   @Override
   public Plan.Write createReplayPlan(WriteResult result) throws SQLException {
-    Insert repeated =
-        result.rows() == null ? null : createRewriter().assignGeneratedKey(result.rows());
-    return repeated == null ? this : new InsertPlan(repeated, table, dialect);
+    // PostgreSQL's lastval() would not follow an explicit key.
+    boolean keepsKeys =
+        !result.counterValues().isEmpty()
+            && (result.rows() != null || !dialect.returnsAllColumnsAsGeneratedKeys());
+    return keepsKeys
+        ? new InsertPlan(
+            createRewriter().assignCounterValues(result.counterValues()), table, dialect)
+        : this;
   }
 
   @Override
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
     capture.beginStatement();
+    Outcome outcome = executeInsert(capture, parameters, keyRequest);
+    recordInserts(capture, outcome.images());
+    List<Long> counterValues = listCounterValues(outcome.images(), parameters);
+    if (!counterValues.isEmpty()) {
+      capture.getSession().getDiagnostics().recordGeneratedKey();
+    }
+    WriteResult result = addGeneratedKeys(outcome, keyRequest);
+    return new WriteResult(result.updateCount(), result.rows(), counterValues);
+  }
+
+  /** Returns nothing unless the counter has generated a value for each row of VALUES. */
+  private List<Long> listCounterValues(List<Tuple> images, Parameters parameters)
+      throws SQLException {
+    int columnIndex = InsertedRowFinder.findCounterColumn(table);
+    if (columnIndex < 0
+        || images.size() != statement.rows().size()
+        || statement.table().alias() != null) {
+      return List.of();
+    }
+    List<Long> values = new ArrayList<>(images.size());
+    for (ProposedRow row : rows.listProposedRows(parameters)) {
+      if (row.findSource(columnIndex) != ProposedRow.Source.AUTO_INCREMENT
+          || !(images.get(values.size()).getValue(columnIndex) instanceof Long value)) {
+        return List.of();
+      }
+      values.add(value);
+    }
+    return List.copyOf(values);
+  }
+
+  private Outcome executeInsert(Capture capture, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
     if (statement.conflictAction() == ConflictAction.SKIP) {
       // A skipped row must not be one that is yet to be undone.
       predictLocks(capture, parameters, false);
@@ -93,12 +130,9 @@ final class InsertPlan implements Plan.Write {
       return executeAndFind(capture, sql, parameters, keyRequest);
     }
     Tuple image = capture.mayDeferWrite(table) ? computeOnlyImage(parameters) : null;
-    Outcome outcome =
-        image != null
-            ? new Outcome(capture.deferWrite(sql), List.of(image))
-            : executeReturning(capture, sql, parameters, keyRequest);
-    recordInserts(capture, outcome.images());
-    return addGeneratedKeys(outcome, keyRequest);
+    return image != null
+        ? new Outcome(capture.deferWrite(sql), List.of(image))
+        : executeReturning(capture, sql, parameters, keyRequest);
   }
 
   List<ProposedRow> listProposedRows(Session session, Parameters parameters) throws SQLException {
@@ -182,9 +216,7 @@ final class InsertPlan implements Plan.Write {
   /** Fails unless the queries after the write have found exactly the rows that it inserted. */
   void checkRowCount(long foundCount, long expectedCount) throws SQLException {
     if (foundCount > expectedCount) {
-      throw new ConcurrentInsertException(
-          SqlErrors.createSerializationFailure(
-              "other rows were inserted into " + table + " among its own", null));
+      throw ConcurrentInsertException.forTable(table);
     } else if (foundCount < expectedCount) {
       throw createMissingRowFailure();
     }
@@ -217,7 +249,7 @@ final class InsertPlan implements Plan.Write {
     return Arrays.asList(image.copyValues()).contains(Parameters.UNKNOWN_VALUE) ? null : image;
   }
 
-  private WriteResult executeAndFind(
+  private Outcome executeAndFind(
       Capture capture, SqlBuilder sql, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
     Session session = capture.getSession();
@@ -228,12 +260,23 @@ final class InsertPlan implements Plan.Write {
         finder.canFindAllRows() ? null : evaluateKeys(session, parameters);
     if (evaluated != null) {
       return new InsertPlan(evaluated.statement(), table, dialect)
-          .execute(capture, evaluated.parameters(), keyRequest);
+          .executeInsert(capture, evaluated.parameters(), keyRequest);
     }
     boolean insertsAllOrNone =
         statement.rows().size() == 1
             || (!statement.rows().isEmpty() && statement.conflictAction() == ConflictAction.FAIL);
-    List<Tuple> existing = insertsAllOrNone ? List.of() : finder.findKnownRows(session);
+    // Without a branch, the images only serve to compute locks.
+    boolean needsImages =
+        table.hasKey() || capture.getBranch() != null || table.getLockKeyFormat().hasValueKeys();
+    if (!needsImages) {
+      return new Outcome(
+          WriteExecutor.executeWithGeneratedKeys(capture, sql, table).selectKeys(keyRequest),
+          List.of());
+    }
+    List<Tuple> existing =
+        image != null || (insertsAllOrNone && table.hasKey())
+            ? List.of()
+            : finder.findKnownRows(session);
     finder.excludeLaterInserts(session);
     sql.appendFragment(
         " RETURNING ", statement.returningList(), parameters); // For the server's error.
@@ -248,7 +291,6 @@ final class InsertPlan implements Plan.Write {
       images.addAll(RowSets.subtractRows(table, generated, images));
     }
     checkRowCount(images.size(), result.updateCount());
-    recordInserts(capture, images);
-    return result.selectKeys(keyRequest);
+    return new Outcome(result.selectKeys(keyRequest), images);
   }
 }

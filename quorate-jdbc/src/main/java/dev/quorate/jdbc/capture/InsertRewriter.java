@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.ValueCodec;
-import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Parameters.Argument;
 import dev.quorate.jdbc.session.Session;
@@ -34,28 +34,21 @@ record InsertRewriter(Insert statement, Table table, InsertRows rows, Dialect di
   /** A statement with the parameters of one execution. */
   record BoundInsert(Insert statement, Parameters parameters) {}
 
-  /**
-   * Returns the statement for a replay, which stores the generated key that the application has
-   * received in {@code returned}: a sequence never yields it again. Null if it does not qualify.
-   */
-  @Nullable Insert assignGeneratedKey(BufferedRows returned) {
-    int keyIndex = InsertedRowFinder.findCounterColumn(table);
-    if (keyIndex < 0
-        || statement.conflictAction() != ConflictAction.FAIL
-        || statement.table().alias() != null
-        || statement.rows().size() != 1) {
-      return null;
+  /** Returns the statement for a replay, with the keys that a counter never yields again. */
+  Insert assignCounterValues(List<Long> keys) {
+    int columnIndex = InsertedRowFinder.findCounterColumn(table);
+    List<Map<Integer, Value>> replacements = new ArrayList<>();
+    for (Long key : keys) {
+      // Only the last value of all sets it, because the others may read it.
+      String text =
+          replacements.size() == keys.size() - 1 && dialect.hasDiagnosticsArea()
+              ? "LAST_INSERT_ID(" + keys.get(0) + ") + " + (key - keys.get(0))
+              : key.toString();
+      replacements.add(
+          Map.of(
+              columnIndex, new Value(new SqlFragment(text, List.of()), new Operand.Literal(key))));
     }
-    Column keyColumn = table.getColumn(keyIndex);
-    Long key = findKey(returned, keyColumn.name(), dialect.getGeneratedKeyLabel(keyColumn));
-    return key == null
-        ? null
-        : replaceValues(
-            List.of(
-                Map.of(
-                    keyIndex,
-                    new Value(
-                        new SqlFragment(key.toString(), List.of()), new Operand.Literal(key)))));
+    return replaceValues(replacements);
   }
 
   /** Evaluates the expressions and defaults in the key, such as {@code UUID()}, and binds them. */
@@ -130,7 +123,7 @@ record InsertRewriter(Insert statement, Table table, InsertRows rows, Dialect di
   /** Each element of {@code replacements} has one row's new values, for the same column indexes. */
   private Insert replaceValues(List<Map<Integer, Value>> replacements) {
     int valueCount = statement.rows().get(0).values().size();
-    // A value can refer to the columns before it, so their order stays.
+    // A value can refer to the columns before it, so only the counter moves, to the end.
     List<Integer> columnIndexes =
         IntStream.range(0, table.getColumnCount())
             .filter(
@@ -138,7 +131,12 @@ record InsertRewriter(Insert statement, Table table, InsertRows rows, Dialect di
                     replacements.get(0).containsKey(index)
                         || (rows.getPosition(index) >= 0 && rows.getPosition(index) < valueCount))
             .boxed()
-            .sorted(Comparator.comparingInt(rows::getPosition))
+            .sorted(
+                Comparator.comparingInt(
+                    index ->
+                        table.getColumn(index).hasTrait(Trait.AUTO_INCREMENT)
+                            ? valueCount
+                            : rows.getPosition(index)))
             .toList();
     List<InsertRow> newRows = new ArrayList<>();
     for (InsertRow row : statement.rows()) {
@@ -172,17 +170,5 @@ record InsertRewriter(Insert statement, Table table, InsertRows rows, Dialect di
         statement.conflictClause(),
         statement.conflictAssignments(),
         statement.returningList());
-  }
-
-  private static @Nullable Long findKey(BufferedRows returned, String name, String generatedLabel) {
-    for (int index = 0; returned.rows().size() == 1 && index < returned.columns().size(); index++) {
-      String label = returned.columns().get(index).label();
-      if ((label.equalsIgnoreCase(name) || label.equals(generatedLabel))
-          && Parameters.normalizeValue(returned.rows().get(0).get(index).value())
-              instanceof Long key) {
-        return key;
-      }
-    }
-    return null;
   }
 }

@@ -107,7 +107,11 @@ final class InsertRows {
 
       @Override
       public void appendValue(SqlBuilder sql, int columnIndex) throws SQLException {
-        SqlFragment value = row.valueTexts().get(positions[columnIndex]);
+        SqlFragment value =
+            getOperand(row, columnIndex) instanceof Operand.Literal literal
+                    && literal.value() instanceof Long number
+                ? new SqlFragment(number.toString(), List.of())
+                : row.valueTexts().get(positions[columnIndex]);
         String converted =
             table.getColumn(columnIndex).conversion().formatSql("(" + value.text() + ")");
         sql.appendFragment("", new SqlFragment(converted, value.parameterIndexes()), parameters);

@@ -45,7 +45,7 @@ final class InsertedRowFinder {
     hasConsecutiveKeys = generatedCount == rowCount && !statement.rows().isEmpty();
     boolean prefersCounter = generatedCount == rowCount && !InsertRows.isUpsert(statement);
     for (ProposedRow row : rows) {
-      if (!prefersCounter && hasKnownKey(row)) {
+      if (!prefersCounter && (!table.hasKey() || hasKnownKey(row))) {
         knownRows.add(row);
       } else if (isGenerated(row)) {
         generatedRows.add(row);
@@ -105,10 +105,9 @@ final class InsertedRowFinder {
           }
         }
       }
-      List<Tuple> found =
-          session.executeSelect(
-              query.appendText(session.getDialect().getLockingClause(null)),
-              table.getImageFormat()::readImages);
+      // Without a key, the query may scan the table, and would lock all of it.
+      query.appendText(table.hasKey() ? session.getDialect().getLockingClause(null) : "");
+      List<Tuple> found = session.executeSelect(query, table.getImageFormat()::readImages);
       images.addAll(RowSets.subtractRows(table, found, images));
     }
     return images;

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import java.sql.SQLException;
+import java.util.List;
 
 /** How to run one statement against one generation of the schema. Immutable. */
 public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Write, LockingReadPlan {
@@ -21,13 +22,19 @@ public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Writ
   non-sealed interface Write extends Plan {
     Table getTable();
 
+    /** Returns all tables that the statement names as its targets, from {@link #getTable} on. */
+    default List<Table> listTables() {
+      return List.of(getTable());
+    }
+
     /**
      * Adds the locks that the statement will probably need. They are only a forecast, which lets a
      * branch wait before it holds database locks; {@link #execute} determines the real ones.
      *
      * @param mayRead whether to query for rows that the parameters do not determine
      */
-    void predictLocks(Capture capture, Parameters parameters, boolean mayRead) throws SQLException;
+    default void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
+        throws SQLException {}
 
     /** Runs the statement in an open write transaction. */
     WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)

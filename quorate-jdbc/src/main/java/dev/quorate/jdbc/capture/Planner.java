@@ -16,7 +16,9 @@ import dev.quorate.jdbc.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.sql.ParsedStatement.LockingRead;
+import dev.quorate.jdbc.sql.ParsedStatement.Merge;
 import dev.quorate.jdbc.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
 import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.sql.SqlErrors;
@@ -27,10 +29,11 @@ import dev.quorate.jdbc.sql.Subqueries;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a statement once, and plans it once per generation of the schema. Thread-safe. */
@@ -53,10 +56,7 @@ public final class Planner {
       if (!(plan instanceof Plan.Write)) {
         return null;
       }
-      List<TableReference> targets =
-          statement instanceof Insert insert
-              ? List.of(insert.table())
-              : ((Modification) statement).targets();
+      List<TableReference> targets = listTargets(statement);
       return targets.size() == 1
           ? new RelationName(targets.get(0).schema(), targets.get(0).name())
           : null;
@@ -67,15 +67,11 @@ public final class Planner {
       if (!(plan instanceof Plan.Write write)) {
         return plan instanceof Plan.Uncaptured uncaptured ? uncaptured.construct() : null;
       }
-      Table table = write.getTable();
-      String missingPrivilege = table.getMetadata().missingPrivilege();
-      if (missingPrivilege != null) {
-        return "a write to " + table + ", because " + missingPrivilege;
-      } else if (writeRefusal != null) {
+      if (writeRefusal != null) {
         return writeRefusal;
       }
-      boolean mayUseDefault = statement instanceof Insert || calls.mentionsDefault();
-      return mayUseDefault ? table.getPolicy().defaultRefusal() : null;
+      boolean mayUseDefault = !(statement instanceof Modification) || calls.mentionsDefault();
+      return mayUseDefault ? write.getTable().getPolicy().defaultRefusal() : null;
     }
   }
 
@@ -115,7 +111,11 @@ public final class Planner {
     Plan plan = resolver.createPlan(statement);
     String writeRefusal =
         plan instanceof Plan.Write write
-            ? findWriteRefusal(schema, write.getTable(), statement, sql)
+            ? write.listTables().stream()
+                .map(table -> findWriteRefusal(schema, table, statement, sql))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null)
             : null;
     PlannedStatement planned =
         new PlannedStatement(statement, calls, namespace, schema, plan, writeRefusal);
@@ -125,13 +125,26 @@ public final class Planner {
     return planned;
   }
 
+  private static List<TableReference> listTargets(ParsedStatement write) {
+    if (write instanceof Modification modification) {
+      return modification.targets();
+    }
+    return List.of(write instanceof Merge merge ? merge.table() : ((Insert) write).table());
+  }
+
   private static @Nullable String findWriteRefusal(
       Schema schema, Table table, ParsedStatement statement, String sql) {
-    String reason =
-        table.findMissingUndoPrivilege(
-            statement instanceof Modification modification
-                ? modification.kind()
-                : WriteKind.INSERT);
+    String reason = table.getMetadata().missingPrivilege();
+    if (reason == null) {
+      reason =
+          table.findMissingUndoPrivilege(
+              statement instanceof Modification modification
+                  ? modification.kind()
+                  : WriteKind.INSERT);
+    }
+    if (reason == null && statement instanceof Merge merge && merge.mayDelete()) {
+      reason = table.findMissingUndoPrivilege(WriteKind.DELETE);
+    }
     return reason == null
         ? schema.getCallInspector().findImplicitCallRefusal(table, sql)
         : "a write to " + table + ", because " + reason;
@@ -158,10 +171,11 @@ public final class Planner {
       } else if (statement instanceof Unsupported unsupported) {
         return planUnsupported(unsupported);
       }
-      TableReference target =
-          statement instanceof Insert insert
-              ? insert.table()
-              : findTarget((Modification) statement);
+      Map<TableReference, List<Assignment>> targets = findTargets(statement);
+      if (targets.size() != 1) {
+        return planSeveralTargets((Modification) statement, targets);
+      }
+      TableReference target = targets.keySet().iterator().next();
       Table table = resolveTable(target).orElse(null);
       if (table == null) {
         return new Plan.Uncaptured("a write to " + target + ", because it is not a table", false);
@@ -174,22 +188,43 @@ public final class Planner {
         return action == ConflictAction.FAIL || action == ConflictAction.SKIP
             ? new InsertPlan(insert, table, dialect)
             : new UpsertPlan(insert, table, dialect);
+      } else if (statement instanceof Merge merge) {
+        RowSets.checkKeysAreUnassigned(table, merge.assignments(), "a MERGE");
+        return new MergePlan(merge, createSelector(table, target, merge.selection()));
       }
       Modification modification = (Modification) statement;
-      return ReservationPlan.createPlan(
-          modification,
-          new RowSelector(
-              table,
-              target,
-              Subqueries.addLocks(modification.selection(), dialect),
-              SqlFragment.EMPTY));
+      RowSelector selector = createSelector(table, target, modification.selection());
+      return table.hasKey()
+          ? ReservationPlan.createPlan(modification, selector)
+          : new KeylessModificationPlan(modification, selector);
+    }
+
+    private Plan planSeveralTargets(
+        Modification statement, Map<TableReference, List<Assignment>> targets) throws SQLException {
+      List<RowSelector> selectors = new ArrayList<>();
+      for (Map.Entry<TableReference, List<Assignment>> target : targets.entrySet()) {
+        Table table = resolveTable(target.getKey()).orElse(null);
+        String reason = table == null ? "it is not a table" : table.getPolicy().refusalReason();
+        if (table == null || reason != null) {
+          throw SqlErrors.createRefusal("a write to " + target.getKey() + ", because " + reason);
+        }
+        RowSets.checkKeysAreUnassigned(table, target.getValue(), "a write to several tables");
+        selectors.add(createSelector(table, target.getKey(), statement.selection()));
+      }
+      return new MultiTablePlan(statement, selectors);
+    }
+
+    private RowSelector createSelector(Table table, TableReference target, RowSelection selection)
+        throws SQLException {
+      return new RowSelector(
+          table, target, Subqueries.addLocks(selection, dialect), SqlFragment.EMPTY);
     }
 
     private Plan planLockingRead(LockingRead read) throws SQLException {
       List<RowSelector> selectors = new ArrayList<>();
       for (TableReference reference : read.selection().tables()) {
         Table table = resolveTable(reference).orElse(null);
-        if (table != null && table.getPolicy().refusalReason() == null) {
+        if (table != null && table.getPolicy().refusalReason() == null && table.hasKey()) {
           selectors.add(new RowSelector(table, reference, read.selection(), read.selectList()));
         }
       }
@@ -208,12 +243,16 @@ public final class Planner {
       return new Plan.Uncaptured(statement.construct(), true);
     }
 
-    /** Returns the one table whose columns the statement assigns. */
-    private TableReference findTarget(Modification statement) throws SQLException {
-      if (statement.targets().size() == 1) {
-        return statement.targets().get(0);
+    /** Returns the tables that a write changes, with their assignments if there may be several. */
+    private Map<TableReference, List<Assignment>> findTargets(ParsedStatement write)
+        throws SQLException {
+      Map<TableReference, List<Assignment>> targets = new LinkedHashMap<>();
+      if (!(write instanceof Modification statement)
+          || statement.kind() == WriteKind.DELETE
+          || statement.targets().size() == 1) {
+        listTargets(write).forEach(target -> targets.put(target, List.of()));
+        return targets;
       }
-      Set<TableReference> targets = new LinkedHashSet<>();
       for (Assignment assignment : statement.assignments()) {
         Identifier qualifier = assignment.column().qualifier();
         for (TableReference candidate : statement.targets()) {
@@ -226,14 +265,14 @@ public final class Planner {
                       .filter(table -> table.findColumn(assignment.column().name()) >= 0)
                       .isPresent();
           if (isTarget) {
-            targets.add(candidate);
+            targets.computeIfAbsent(candidate, absent -> new ArrayList<>()).add(assignment);
           }
         }
       }
-      if (targets.size() != 1) {
-        throw SqlErrors.createRefusal("an UPDATE that does not assign to exactly one table");
+      if (targets.isEmpty()) {
+        throw SqlErrors.createRefusal("an UPDATE that assigns to none of its tables");
       }
-      return targets.iterator().next();
+      return targets;
     }
 
     private Optional<Table> resolveTable(TableReference reference) throws SQLException {

@@ -138,6 +138,19 @@ final class RowSelector {
       Session session, Parameters parameters, String selectionSuffix, String imageSuffix)
       throws SQLException {
     boolean selectsImages = !selection.isJoin() && selectList.isEmpty();
+    if (!selectsImages && !table.hasKey()) {
+      SqlBuilder join =
+          new SqlBuilder("")
+              .appendFragment("", selection.prefix(), parameters)
+              .appendText(
+                  " SELECT "
+                      + table.getImageFormat().getSelection()
+                      + " FROM (SELECT "
+                      + getQualifier()
+                      + "*");
+      appendClauses(join, parameters).appendText(selectionSuffix + ") AS quorate_rows");
+      return session.executeSelect(join, table.getImageFormat()::readImages);
+    }
     ColumnList key = table.getKey();
     SqlBuilder query =
         new SqlBuilder("")

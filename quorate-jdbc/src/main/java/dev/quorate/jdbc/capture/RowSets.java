@@ -4,6 +4,7 @@ import dev.quorate.jdbc.catalog.ColumnList;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.ForeignKey;
+import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -31,8 +32,10 @@ final class RowSets {
     return remaining;
   }
 
-  private static Tuple getIdentity(Table table, Tuple image) {
-    return table.getKey().size() == 0 ? image : table.getKey().selectValues(image);
+  static Tuple getIdentity(Table table, Tuple image) {
+    return table.hasKey()
+        ? table.getKey().selectValues(image)
+        : table.getStoredColumns().selectValues(image);
   }
 
   /**
@@ -51,6 +54,21 @@ final class RowSets {
                   + ", which cascades to a foreign key");
         }
       }
+    }
+  }
+
+  /** Refuses a {@code construct} that assigns a key, or a column whose change would cascade. */
+  static void checkKeysAreUnassigned(Table table, List<Assignment> assignments, String construct)
+      throws SQLException {
+    for (int columnIndex : new Assignments(table, assignments, true).getValues().keySet()) {
+      String name = table.getColumn(columnIndex).name();
+      if (table.getPolicy().immutableColumns().contains(name)) {
+        throw SqlErrors.createRefusal(
+            construct + " that assigns the key column " + table + "." + name);
+      }
+    }
+    if (!table.hasKey()) {
+      throw SqlErrors.createRefusal(construct + " with " + table + ", which has no primary key");
     }
   }
 }

@@ -41,6 +41,9 @@ final class UpsertPlan implements Plan.Write {
   private final boolean returnsImages;
 
   UpsertPlan(Insert statement, Table table, Dialect dialect) throws SQLException {
+    if (!table.hasKey()) {
+      throw SqlErrors.createRefusal("an upsert into " + table + ", which has no primary key");
+    }
     this.statement = statement;
     this.table = table;
     this.dialect = dialect;

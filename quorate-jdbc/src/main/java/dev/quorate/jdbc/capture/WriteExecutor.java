@@ -72,7 +72,11 @@ final class WriteExecutor {
           session.executeQuery(
               sql,
               rows -> {
-                if (returnsImages) {
+                if (rows == null) { // MariaDB, if the predicate of a DELETE is constantly false.
+                  return new Outcome(
+                      new WriteResult(0, returningList.isEmpty() ? null : BufferedRows.EMPTY),
+                      List.of());
+                } else if (returnsImages) {
                   capture.markWritten();
                   table.getImageFormat().checkShape(rows, hasSeparator);
                 }

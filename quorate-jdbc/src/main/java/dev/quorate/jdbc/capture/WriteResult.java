@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * What an application observes of a write.
  *
  * @param rows the generated keys if they were requested, or else the result of RETURNING
+ * @param counterValues the auto-increment value of each row of VALUES, if a replay can repeat them
  */
-public record WriteResult(long updateCount, @Nullable BufferedRows rows) {
+public record WriteResult(long updateCount, @Nullable BufferedRows rows, List<Long> counterValues) {
+  public WriteResult(long updateCount, @Nullable BufferedRows rows) {
+    this(updateCount, rows, List.of());
+  }
+
   /** Combines the results of the parts of a statement or of a batch. */
   public static WriteResult combineResults(List<WriteResult> parts) {
     if (parts.size() == 1) {

@@ -76,7 +76,9 @@ public final class LockKeyFormat {
     rowShape =
         new KeyShape(
             metadata.name().toString(),
-            keyColumns.stream().map(name -> createComponent(name, metadata, name)).toList());
+            keyColumns.isEmpty()
+                ? listValueComponents()
+                : keyColumns.stream().map(name -> createComponent(name, metadata, name)).toList());
     Map<List<String>, KeyShape> shapes = new LinkedHashMap<>();
     List<List<String>> valueKeys = new ArrayList<>(metadata.uniqueKeys());
     for (ForeignKey foreignKey : metadata.foreignKeys()) {
@@ -90,7 +92,9 @@ public final class LockKeyFormat {
       }
     }
     // Where a new child leaves its parent's version unchanged, any key may be referenced already.
-    if (metadata.version() != null && metadata.version().referenceCheck() != null) {
+    if (!keyColumns.isEmpty()
+        && metadata.version() != null
+        && metadata.version().referenceCheck() != null) {
       valueKeys.add(keyColumns);
     }
     for (List<String> columns : valueKeys) {
@@ -159,6 +163,14 @@ public final class LockKeyFormat {
             .sorted(Comparator.comparing(ownerColumns::get))
             .map(index -> createComponent(columns.get(index), owner, ownerColumns.get(index)))
             .toList());
+  }
+
+  /** In a table without a key, equal rows share a lock. */
+  private List<Component> listValueComponents() {
+    return IntStream.range(0, metadata.columns().size())
+        .filter(index -> !metadata.columns().get(index).hasTrait(Trait.GENERATED))
+        .mapToObj(index -> new Component(index, index, metadata.columns().get(index).codec(), true))
+        .toList();
   }
 
   private Component createComponent(String columnName, TableMetadata owner, String ownerName) {

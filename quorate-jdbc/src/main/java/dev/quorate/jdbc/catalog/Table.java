@@ -141,6 +141,11 @@ public final class Table {
     return key;
   }
 
+  /** Returns false if only their values identify the rows; see {@link KeylessRows}. */
+  public boolean hasKey() {
+    return key.size() > 0;
+  }
+
   /** Returns the predicate that matches one key. */
   public String getKeyPredicate() {
     return keyPredicate;

@@ -50,12 +50,13 @@ public record TablePolicy(
     List<String> keyColumns = findKeyColumns(table);
     boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
     String refusalReason = table.refusalReason();
+    String keylessProblem = findKeylessProblem(table, declarations);
     if (isExcluded) {
       refusalReason = "it is excluded from global transactions";
     } else if (belongsToOtherResource) {
       refusalReason = "its schema belongs to another resource; use that resource's data source";
-    } else if (refusalReason == null && keyColumns.isEmpty()) {
-      refusalReason = "it has no primary key";
+    } else if (refusalReason == null && keyColumns.isEmpty() && keylessProblem != null) {
+      refusalReason = "it has no primary key and " + keylessProblem;
     } else if (refusalReason == null
         && !table.triggerNames().isEmpty()
         && !canFireDuringUndo(table, triggers, declarations)
@@ -145,6 +146,19 @@ public record TablePolicy(
         .filter(key -> key.stream().allMatch(name -> isNotNull(table, name)))
         .min((left, right) -> left.toString().compareTo(right.toString()))
         .orElse(List.of());
+  }
+
+  private static @Nullable String findKeylessProblem(
+      TableMetadata table, Declarations declarations) {
+    if (table.columns().size() == 1 && table.columns().get(0).hasTrait(Trait.EXACT_NUMERIC)) {
+      return "looks like a sequence, whose undo would issue ids twice";
+    } else if (!table.triggerNames().isEmpty()) {
+      return "has triggers";
+    } else if (table.foreignKeys().stream()
+        .anyMatch(key -> key.parentTable().equals(table.name()))) {
+      return "is referenced by a foreign key";
+    }
+    return declarations.findVersion(table.name()) == null ? null : "has a version column";
   }
 
   private static boolean isNotNull(TableMetadata table, String columnName) {

@@ -149,6 +149,9 @@ public interface Dialect {
 
   Assertion getAssertion();
 
+  /** Returns a statement that deletes any one of the rows that {@code predicateSql} matches. */
+  String formatSingleRowDelete(String tableSql, String predicateSql);
+
   /** Returns whether SQL can ask about the previous statement, as {@code ROW_COUNT()} does. */
   default boolean hasDiagnosticsArea() {
     return false;

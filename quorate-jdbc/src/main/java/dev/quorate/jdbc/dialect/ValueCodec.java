@@ -34,6 +34,11 @@ public interface ValueCodec {
     return "?";
   }
 
+  /** Returns a condition that the column has exactly the image value of its one parameter. */
+  default String formatExactComparison(String columnSql) {
+    return formatSelection(columnSql) + " = ?";
+  }
+
   /** Like {@link #getPlaceholder}, for a write that must restore exactly {@code value}. */
   default String formatPlaceholder(@Nullable Object value) {
     return getPlaceholder();

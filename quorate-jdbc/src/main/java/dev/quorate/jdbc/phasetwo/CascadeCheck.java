@@ -10,11 +10,13 @@ import dev.quorate.jdbc.undo.Change;
 import dev.quorate.jdbc.undo.Change.RowChange;
 import dev.quorate.jdbc.undo.References;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the rows of other writers that deleting a transaction's inserted rows would reach. */
 final class CascadeCheck {
@@ -78,6 +80,14 @@ final class CascadeCheck {
                 .filter(value -> !references.wasOrphaned(key, value))
                 .toList(),
             "");
+    if (!child.hasKey()) {
+      List<@Nullable Tuple> ownRows = new ArrayList<>();
+      changes.stream()
+          .filter(change -> change.layout().table().equals(child.getName()))
+          .forEach(change -> ownRows.add(change.after()));
+      children.removeIf(image -> ownRows.remove(child.getStoredColumns().selectValues(image)));
+      return children;
+    }
     // No change lists a generated column.
     boolean isGenerated = !child.getStoredColumns().getNames().containsAll(key.childColumns());
     Set<Tuple> ownKeys =

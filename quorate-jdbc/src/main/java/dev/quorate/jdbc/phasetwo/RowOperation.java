@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.phasetwo;
 
+import dev.quorate.jdbc.catalog.KeylessRows;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Dialect;
@@ -82,6 +83,21 @@ sealed interface RowOperation {
           });
       sql.appendText(assignments + " WHERE " + table.getKeyPredicate());
       return table.getKey().bindValues(sql, key);
+    }
+  }
+
+  /** Deletes one of the rows of a table without a key that equal the image {@code key}. */
+  record KeylessDelete(Table table, Tuple key) implements Write {
+    @Override
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      return sql.appendSql(new KeylessRows(table).composeDelete(key, dialect));
+    }
+
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      if (session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect())) != 1) {
+        throw new UndoConflictException("A row of " + table + " is not found by its own values");
+      }
     }
   }
 

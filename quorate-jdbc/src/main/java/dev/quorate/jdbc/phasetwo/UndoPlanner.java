@@ -43,6 +43,7 @@ final class UndoPlanner {
   private final boolean skipsMissingCounters;
   private final LayoutBindings bindings;
   private final VersionPlan versions;
+  private final KeylessPlan keylessRows;
   private final ConflictReport report = new ConflictReport();
 
   /** The existing rows of each table by key, as they are after the operations planned so far. */
@@ -55,6 +56,7 @@ final class UndoPlanner {
     this.skipsMissingCounters = skipsMissingCounters;
     bindings = new LayoutBindings(session, schema);
     versions = new VersionPlan(bindings, changes);
+    keylessRows = new KeylessPlan(bindings, report);
   }
 
   /**
@@ -75,6 +77,7 @@ final class UndoPlanner {
     UndoPlanner planner = new UndoPlanner(session, schema, changes, skipsMissingCounters);
     planner.lockRows(changes);
     List<RowChange> rowChanges = record.listChanges(RowChange.class);
+    planner.keylessRows.lockRows(session, rowChanges);
     References references = References.analyzeRecord(session, schema, record);
     CascadeCheck cascades =
         new CascadeCheck(session, schema, rowChanges, references, planner.report);
@@ -97,7 +100,7 @@ final class UndoPlanner {
   private void lockRows(List<Change> changes) throws SQLException {
     Map<Table, Set<Tuple>> keys = new LinkedHashMap<>();
     for (Change change : changes) {
-      if (change instanceof RowChange || skipsMissingCounters) {
+      if ((change instanceof RowChange || skipsMissingCounters) && !KeylessPlan.isKeyless(change)) {
         keys.computeIfAbsent(bindings.getBinding(change).table(), table -> new LinkedHashSet<>())
             .add(change.getKey());
       }
@@ -124,7 +127,8 @@ final class UndoPlanner {
     List<RowOperation> operations = new ArrayList<>();
     for (int index = changes.size() - 1; index >= 0; index--) {
       if (changes.get(index) instanceof RowChange change) {
-        revertRow(change).ifPresent(operations::add);
+        (KeylessPlan.isKeyless(change) ? keylessRows.revertRow(change) : revertRow(change))
+            .ifPresent(operations::add);
       } else if (changes.get(index) instanceof CounterChange change && !change.isDeferred()) {
         revertCounter(change).ifPresent(operations::add);
       }

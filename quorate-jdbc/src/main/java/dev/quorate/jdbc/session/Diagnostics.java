@@ -25,6 +25,7 @@ public final class Diagnostics {
   private @Nullable BufferedRows warningRows;
   private @Nullable Long rowCount;
   private @Nullable Long foundRowCount;
+  private boolean hasGeneratedKey;
 
   Diagnostics(Dialect dialect) {
     this.dialect = dialect;
@@ -49,6 +50,19 @@ public final class Diagnostics {
               ? Long.valueOf(Queries.queryString(statement.getConnection(), "SELECT FOUND_ROWS()"))
               : null;
     }
+  }
+
+  public void recordGeneratedKey() {
+    hasGeneratedKey = true;
+  }
+
+  /** Returns whether the open transaction has set the session's last generated key. */
+  public boolean hasGeneratedKey() {
+    return hasGeneratedKey;
+  }
+
+  void endTransaction() {
+    hasGeneratedKey = false;
   }
 
   /** {@code count} is -1 after a query or an error. */

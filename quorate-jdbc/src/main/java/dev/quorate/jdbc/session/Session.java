@@ -420,6 +420,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
       abortConnection();
     }
     writtenTables.endTransaction();
+    diagnostics.endTransaction();
     definitionLocks.endTransaction();
     deferredWrite = null;
   }

@@ -93,6 +93,21 @@ public sealed interface ParsedStatement {
       SqlFragment returningList)
       implements ParsedStatement {}
 
+  /**
+   * A MERGE.
+   *
+   * @param head the statement up to its first WHEN clause
+   * @param selection the join of the table with the source
+   */
+  record Merge(
+      SqlFragment head,
+      TableReference table,
+      RowSelection selection,
+      SqlFragment whenClauses,
+      List<Assignment> assignments,
+      boolean mayDelete)
+      implements ParsedStatement {}
+
   /** What an insert does with a row that has the same key as an existing one. */
   enum ConflictAction {
     FAIL,

@@ -5,6 +5,7 @@ import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.LockingRead;
+import dev.quorate.jdbc.sql.ParsedStatement.Merge;
 import dev.quorate.jdbc.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.sql.ParsedStatement.TableReference;
@@ -168,28 +169,76 @@ final class SelectionParser {
     Tokens usingSources = tokens.slice(usingIndex + 1, tailIndex);
     Tokens targetList =
         targetIndex < fromIndex ? tokens.slice(targetIndex, fromIndex) : fromSources;
-    if (TableParser.isJoin(targetList)) {
-      return StatementParser.createUnsupported("a DELETE from several tables");
-    }
-    TableReference target = TableParser.parseTable(targetList.slice(0, findStar(targetList)));
-    // In MySQL's forms the target is only a label of one of the sources.
+    // In MySQL's forms a target is only a label of one of the sources.
     Tokens labeledSources = targetIndex < fromIndex ? fromSources : usingSources;
-    List<TableReference> labeled =
-        TableParser.parseSources(labeledSources).stream()
-            .filter(table -> table.getLabel().text().equalsIgnoreCase(target.getLabel().text()))
-            .toList();
-    if (labeled.size() > 1 || (labeled.isEmpty() && targetIndex < fromIndex)) {
-      return StatementParser.createUnsupported("a DELETE whose target " + target + " is ambiguous");
-    }
-    return labeled.isEmpty()
-        ? createModification(
+    List<TableReference> targets = new ArrayList<>();
+    for (Tokens item : targetList.splitList()) {
+      TableReference target = TableParser.parseTable(item.slice(0, findStar(item)));
+      List<TableReference> labeled =
+          TableParser.parseSources(labeledSources).stream()
+              .filter(table -> table.getLabel().text().equalsIgnoreCase(target.getLabel().text()))
+              .toList();
+      if (labeled.isEmpty() && targetIndex == fromIndex && !TableParser.isJoin(targetList)) {
+        return createModification(
             WriteKind.DELETE,
             List.of(target),
             List.of(),
             List.of(fromSources, usingSources),
-            tailIndex)
-        : createModification(
-            WriteKind.DELETE, labeled, List.of(), List.of(labeledSources), tailIndex);
+            tailIndex);
+      } else if (labeled.size() != 1) {
+        return StatementParser.createUnsupported(
+            "a DELETE whose target " + target + " is ambiguous");
+      }
+      targets.addAll(labeled);
+    }
+    if (targets.isEmpty()) {
+      throw tokens.createSyntaxRefusal(tailIndex);
+    }
+    return createModification(
+        WriteKind.DELETE, targets, List.of(), List.of(labeledSources), tailIndex);
+  }
+
+  ParsedStatement parseMerge() throws SQLException {
+    int usingIndex = tokens.findKeyword(verbIndex, "USING");
+    Tokens target =
+        tokens.slice(verbIndex + (tokens.isKeyword(verbIndex + 1, "INTO") ? 2 : 1), usingIndex);
+    TableReference table = TableParser.parseTable(target);
+    int whenIndex = tokens.findIndex(usingIndex, this::isWhenClause);
+    List<Assignment> assignments = new ArrayList<>();
+    for (int index = tokens.findKeyword(whenIndex, "SET"); index < tokens.size(); ) {
+      int end = tokens.findIndex(index, this::isWhenClause);
+      assignments.addAll(ExpressionParser.parseAssignments(tokens.slice(index + 1, end)));
+      index = tokens.findKeyword(end, "SET");
+    }
+    Tokens source = tokens.slice(usingIndex + 1, whenIndex);
+    if (tokens.findKeyword(whenIndex, "BY", "RETURNING") < tokens.size() || isShadowed(table)) {
+      return new Unsupported(
+          "MERGE with BY SOURCE, BY TARGET, RETURNING or a WITH query of its table's name",
+          List.of(table));
+    }
+    SqlFragment join =
+        SqlFragment.joinFragments(" JOIN ", List.of(target.toFragment(), source.toFragment()));
+    return new Merge(
+        tokens.slice(0, whenIndex).toFragment(),
+        table,
+        new RowSelection(
+            tokens.slice(0, verbIndex).toFragment(),
+            List.of(join),
+            List.of(table),
+            true,
+            SqlFragment.EMPTY,
+            List.of(),
+            List.of(),
+            SqlFragment.EMPTY,
+            SqlFragment.EMPTY),
+        tokens.sliceFrom(whenIndex).toFragment(),
+        assignments,
+        tokens.findKeyword(whenIndex, "DELETE") < tokens.size());
+  }
+
+  private boolean isWhenClause(int index) {
+    return tokens.isKeyword(index, "WHEN")
+        && tokens.isKeyword(index + (tokens.isKeyword(index + 1, "NOT") ? 2 : 1), "MATCHED");
   }
 
   private ParsedStatement createModification(

@@ -57,6 +57,7 @@ public final class StatementParser {
       case "INSERT", "REPLACE" -> InsertParser.parseInsert(tokens, verbIndex);
       case "UPDATE" -> selectionParser.parseUpdate();
       case "DELETE" -> selectionParser.parseDelete();
+      case "MERGE" -> selectionParser.parseMerge();
       default -> classifyOther(tokens.sliceFrom(verbIndex), verb);
     };
   }
@@ -165,11 +166,7 @@ public final class StatementParser {
       case "BEGIN", "START", "COMMIT", "END", "ROLLBACK", "ABORT", "SAVEPOINT", "RELEASE" ->
           createUnsupported(verb + " as SQL text; use the Connection API");
       case "TRUNCATE" -> new Unsupported(verb, parseTruncatedTables(tokens));
-      case "MERGE" ->
-          new Unsupported(
-              verb,
-              List.of(
-                  TableParser.parseTable(tokens.sliceFrom(tokens.isKeyword(1, "INTO") ? 2 : 1))));
+
       default -> createUnsupported(verb);
     };
   }

@@ -201,7 +201,7 @@ public final class UndoEncoding {
       for (int columnCount = input.readUInt32(); columnCount > 0; columnCount--) {
         columns.add(input.readString());
       }
-      if (keyColumnCount < 1 || keyColumnCount > columns.size()) {
+      if (keyColumnCount < 0 || keyColumnCount > columns.size()) {
         throw new IOException("its keyColumnCount " + keyColumnCount + " is out of range");
       }
       layouts.add(new Layout(table, columns, keyColumnCount));

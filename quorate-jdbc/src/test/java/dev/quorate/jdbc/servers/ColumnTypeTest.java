@@ -74,6 +74,25 @@ class ColumnTypeTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+  void findsRowsWithoutKeyByEachType(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(engine, "")) {
+      ScratchDatabase database = wrapped.getDatabase();
+      int tableNumber = 0;
+      for (ColumnType type : ColumnType.installTypes(database)) {
+        String table = "keyless_" + tableNumber++;
+        database.execute(
+            "CREATE TABLE %s (owner INT, content %s)".formatted(table, type.definition()));
+        for (String value : type.values()) {
+          database.execute("INSERT INTO %s VALUES (1, %s)".formatted(table, value));
+        }
+        assertUndoneAcrossSessions(
+            wrapped, type, table, List.of("UPDATE " + table + " SET owner = 2"));
+      }
+    }
+  }
+
   private static void checkValues(WrappedDatabase wrapped, List<ColumnType> types)
       throws Exception {
     ScratchDatabase database = wrapped.getDatabase();

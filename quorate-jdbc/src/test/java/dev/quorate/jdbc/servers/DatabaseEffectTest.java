@@ -79,9 +79,9 @@ class DatabaseEffectTest extends EngineTest {
   void viewAndTableWithoutPrimaryKeyAreRefused() throws Exception {
     createStock();
     database.execute(
-        "CREATE VIEW stock_view AS SELECT * FROM stock", "CREATE TABLE note (content TEXT)");
+        "CREATE VIEW stock_view AS SELECT * FROM stock", "CREATE TABLE item_seq (next_val BIGINT)");
     wrapped.assertRefused("stock", "UPDATE stock_view SET quantity = 0", "view");
-    wrapped.assertRefused("note", "INSERT INTO note VALUES ('a')", "primary key");
+    wrapped.assertRefused("item_seq", "INSERT INTO item_seq VALUES (1)", "primary key");
   }
 
   @Test

@@ -33,6 +33,11 @@ class DriverEquivalenceTest extends EngineTest {
       "CREATE TABLE g# ({id}, sku VARCHAR(9) UNIQUE, amount INT) | "
           + "INSERT INTO g# (sku, amount) VALUES ('a', 1), ('b', 2)";
 
+  private static final String KEYLESS_SETUP =
+      "CREATE TABLE k# (owner INT, tag VARCHAR(9), price DECIMAL(6, 2) DEFAULT 1.5,"
+          + " FOREIGN KEY (owner) REFERENCES t# (id) ON DELETE CASCADE) | "
+          + "INSERT INTO k# (owner, tag) VALUES (1, 'a'), (1, 'a'), (1, 'A'), (2, NULL), (NULL, 'b')";
+
   @BeforeEach
   @Override
   void createDatabase() throws Exception {
@@ -85,6 +90,7 @@ class DriverEquivalenceTest extends EngineTest {
           script
               .replace("{t}", STOCK_SETUP)
               .replace("{g}", GENERATED_KEY_SETUP)
+              .replace("{k}", KEYLESS_SETUP)
               .replace("#", suffix)
               .split(" => ", -1);
       tables = CREATED_TABLE.matcher(parts[0]).results().map(match -> match.group(1)).toList();

@@ -90,9 +90,9 @@ final class MysqlCodecs {
           "multilinestring",
           "multipolygon",
           "geometrycollection",
-          "geomcollection",
-          "vector" ->
+          "geomcollection" ->
           BinaryCodec.createOpaque(SqlTemplate.IDENTITY);
+      case "vector" -> BinaryCodec.createOpaque(new SqlTemplate("CAST({} AS BINARY)"));
       case "char", "varchar", "tinytext", "text", "mediumtext", "longtext", "enum", "set" ->
           createStringCodec(type, isKeyColumn);
       default -> null;

@@ -231,6 +231,11 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public String formatSingleRowDelete(String tableSql, String predicateSql) {
+    return "DELETE FROM %s WHERE %s LIMIT 1".formatted(tableSql, predicateSql);
+  }
+
+  @Override
   public Assertion getAssertion() {
     return Assertion.create("%s + IF({}, 0, 1)", Long.toUnsignedString(-1));
   }

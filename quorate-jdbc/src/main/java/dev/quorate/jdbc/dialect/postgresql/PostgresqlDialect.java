@@ -208,6 +208,12 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
+  public String formatSingleRowDelete(String tableSql, String predicateSql) {
+    return "DELETE FROM %1$s WHERE (tableoid, ctid) = (SELECT tableoid, ctid FROM %1$s WHERE %2$s LIMIT 1)"
+        .formatted(tableSql, predicateSql);
+  }
+
+  @Override
   public Assertion getAssertion() {
     return Assertion.create(
         "CAST(CASE WHEN {} THEN 'true' ELSE '%s' END AS boolean)", "quorate_assertion_failed");

@@ -34,6 +34,13 @@ record PostgresqlTextCodec(
     return placeholder;
   }
 
+  /** Unlike a cast, {@code concat} keeps the trailing spaces of a {@code char}. */
+  @Override
+  public String formatExactComparison(String columnSql) {
+    return "%1$s IS NOT NULL AND pg_catalog.concat(%1$s) COLLATE \"C\" = ?"
+        .formatted(formatSelection(columnSql));
+  }
+
   @Override
   public @Nullable Object readValue(ResultSet row, int columnIndex) throws SQLException {
     return row.getString(columnIndex);

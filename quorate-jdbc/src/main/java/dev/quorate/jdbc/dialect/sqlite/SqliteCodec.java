@@ -55,6 +55,11 @@ record SqliteCodec(Affinity affinity, boolean isCaseFolded, boolean isRightTrimm
   }
 
   @Override
+  public String formatExactComparison(String columnSql) {
+    return "quote(" + columnSql + ") = quote(?)";
+  }
+
+  @Override
   public @Nullable Object readValue(ResultSet row, int columnIndex) throws SQLException {
     Object value = Parameters.normalizeValue(row.getObject(columnIndex));
     if (value instanceof String text

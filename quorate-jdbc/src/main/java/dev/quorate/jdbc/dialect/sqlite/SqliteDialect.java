@@ -182,6 +182,12 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
+  public String formatSingleRowDelete(String tableSql, String predicateSql) {
+    return "DELETE FROM %1$s WHERE _rowid_ = (SELECT _rowid_ FROM %1$s WHERE %2$s LIMIT 1)"
+        .formatted(tableSql, predicateSql);
+  }
+
+  @Override
   public Assertion getAssertion() {
     return Assertion.create(
         "json_extract('1', CASE WHEN {} THEN '$' ELSE '%s' END)", "quorate_assertion_failed");
