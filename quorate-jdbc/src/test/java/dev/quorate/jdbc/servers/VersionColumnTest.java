@@ -6,8 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -132,6 +138,57 @@ final class VersionColumnTest extends EngineTest {
 
     wrapped.assertRefused(
         "note", "INSERT INTO note VALUES (1, NULL)", "version column note.version");
+  }
+
+  @Test
+  void savesOfEarlierReadsLoseNoAmountAndKeepNoUndoneOne() throws Exception {
+    database.execute("UPDATE item SET quantity = 1000000");
+    List<CompletableFuture<Integer>> writers = new ArrayList<>();
+    for (int seed = 0; seed < 4; seed++) {
+      Random random = new Random(seed);
+      writers.add(
+          CompletableFuture.supplyAsync(
+              () -> IntStream.range(0, 40).map(index -> changeQuantity(random)).sum(),
+              task -> new Thread(task).start()));
+    }
+    int committedSum = writers.stream().mapToInt(CompletableFuture::join).sum();
+    wrapped.waitUntilSettled();
+
+    assertThat(readItem()).startsWith("100," + (1_000_000 + committedSum) + ",");
+  }
+
+  /**
+   * Returns the committed amount. The read precedes the transaction, so only its version counts.
+   */
+  private int changeQuantity(Random random) {
+    int amount = random.nextInt(200) - 100;
+    try (Connection reader = wrapped.getInstance().getPool().getConnection();
+        GlobalTransaction transaction = wrapped.beginTransaction()) {
+      String save =
+          Queries.queryRows(
+                  reader,
+                  "SELECT quantity, version FROM item",
+                  row ->
+                      "UPDATE item SET quantity = %d, version = version + 1 WHERE id = 1 AND version = %d"
+                          .formatted(row.getInt(1) + amount, row.getInt(2)))
+              .get(0);
+      reader.close();
+      String sql =
+          random.nextBoolean()
+              ? save
+              : "UPDATE item SET quantity = quantity + " + amount + " WHERE id = 1";
+      List<Integer> counts = new ArrayList<>();
+      wrapped.runInTransaction(
+          transaction, connection -> counts.addAll(SqlWrite.createSingle(sql).execute(connection)));
+      if (random.nextInt(3) == 0) {
+        return 0;
+      }
+      transaction.commit();
+      return counts.get(0) * amount;
+    } catch (SQLException failure) {
+      assertThat(failure.getSQLState()).as("%s", failure).isEqualTo("40001");
+      return 0;
+    }
   }
 
   private void commitStatement(String sql, String expectedItem) throws SQLException {
