@@ -45,3 +45,11 @@ timestamp would be wrong for `expires_at` or `last_withdrawal_at`, so the column
 Adding the credit to results would need a query engine for predicates, aggregates and views. So a statement that may observe a credit applies it first, under
 the write lock. The credit may be in another instance's branch, so this needs a query of the undo table. A debit whose only use of the counter is a guard such
 as `quantity >= ?` skips that query unless it matches no row: a credit cannot turn its success into a failure.
+
+## What an independent trial found
+
+- A credit with an undeclared `version = version + 1` advanced the version at once and the amount later, so a save in between passed its check and
+  lost the credit. A credit with an addition to an undeclared column now takes the write lock.
+- Readers of `frozen` in `cents = cents - 30, frozen = frozen + 30` did not depend on the debit, although only `cents` was declared. Such a debit now has ordinary marks.
+- With one thread, a load and save directly after a committed credit overwrote it: 100 instead of 300. A confirm changes a row after the decision, as an undo does, so it
+  now makes reads of its counter marks stale. Doing so for all its marks would have failed readers of unrelated rows; a prefix of the hash tells them apart without a new log field.

@@ -14,6 +14,11 @@ public record Mark(long hash) {
     return new Mark(MarkHashes.hashValue(value));
   }
 
+  /** Like {@link #ofValue}, but a read also becomes stale when the holder's confirm is applied. */
+  public static Mark ofCounter(LockKey value) {
+    return new Mark(MarkHashes.hashCounter(value));
+  }
+
   /**
    * Marks a written table.
    *

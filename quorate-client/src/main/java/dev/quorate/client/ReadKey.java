@@ -21,6 +21,11 @@ public sealed interface ReadKey {
     return new MarkPattern(MarkHashes.hashValue(value));
   }
 
+  /** Matches the holders of {@link Mark#ofCounter} for {@code value}. */
+  static ReadKey ofCounter(LockKey value) {
+    return new MarkPattern(MarkHashes.hashCounter(value));
+  }
+
   /** Matches the holders of {@link Mark#ofTable} for {@code table}, with any index list. */
   static ReadKey ofTable(LockKey table) {
     return new MarkPattern(MarkHashes.hashTable(table));

@@ -17,11 +17,23 @@ public final class MarkHashes {
   /** The mark of a branch that declares none. Every pattern matches it. */
   public static final long UNDECLARED = 1;
 
+  private static final long COUNTER_PREFIX = 0x7FFFL << 48;
+
   private MarkHashes() {}
 
   public static long hashValue(LockKey value) {
     byte[] digest = Digests.computeSha256(value.encoded().toByteArray());
     return ByteBuffer.wrap(digest).getLong() & Long.MAX_VALUE;
+  }
+
+  /** Returns a value mark whose row also changes when a commit's deferred work is applied. */
+  public static long hashCounter(LockKey value) {
+    return COUNTER_PREFIX | hashValue(value);
+  }
+
+  /** Another value mark that has the prefix by chance can only make a read needlessly stale. */
+  public static boolean isCounter(long markOrPattern) {
+    return markOrPattern >= COUNTER_PREFIX;
   }
 
   /** Returns the pattern that matches all marks of {@code table}. */

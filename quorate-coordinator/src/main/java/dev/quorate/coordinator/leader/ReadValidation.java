@@ -31,7 +31,7 @@ final class ReadValidation {
   private final List<ReadState> reads;
 
   /** The dependencies of a check's keys, which have no result of their own. */
-  private final ReadState keyHolders = new ReadState();
+  private final ReadState keyHolders = new ReadState(Read.getDefaultInstance());
 
   private int dependencyCount;
   private boolean isAnyReadStale;
@@ -119,7 +119,7 @@ final class ReadValidation {
 
   private ReadState validateRead(Read read) {
     long position = read.getPosition();
-    ReadState state = new ReadState();
+    ReadState state = new ReadState(read);
     UndoHistory history = resource.state.getUndoHistory();
     // A position beyond the log precedes a forced recovery.
     boolean isStale =
@@ -149,8 +149,13 @@ final class ReadValidation {
 
   private final class ReadState implements DependencyWaits.Listener {
     private final List<Dependency> dependencies = new ArrayList<>();
+    private final Read read;
     private int undecidedCount;
     private boolean isStale;
+
+    ReadState(Read read) {
+      this.read = read;
+    }
 
     void addDependency(KeyMode mode, long key) {
       int holderCount = resource.state.getLocks().countOtherHolders(mode, key, transactionId);
@@ -174,7 +179,7 @@ final class ReadValidation {
       if (isStale || !isWaiting) {
         return;
       }
-      if (isUndone && !equals(keyHolders)) {
+      if (isUndone ? !equals(keyHolders) : hasMissedConfirm()) {
         markStale();
       } else if (isLastHolder) {
         undecidedCount--;
@@ -184,6 +189,18 @@ final class ReadValidation {
         endWait();
         onDecided.run();
       }
+    }
+
+    private boolean hasMissedConfirm() {
+      UndoHistory history = resource.state.getUndoHistory();
+      for (int index = 0; index < read.getMarkPatternsCount(); index++) {
+        long pattern = read.getMarkPatterns(index);
+        if (MarkHashes.isCounter(pattern)
+            && history.isKeyUndoneAfter(pattern, read.getPosition())) {
+          return true;
+        }
+      }
+      return false;
     }
 
     ReadResult getResult() {

@@ -328,6 +328,8 @@ public final class Resource {
     boolean isUndone = holder instanceof Pending settled && !settled.isCommitted();
     if (isUndone) {
       undoHistory.recordUndo(holder, clock.getIndex());
+    } else if (holder instanceof Pending) {
+      undoHistory.recordConfirm(holder, clock.getIndex());
     }
     observer.onKeysReleased(this, holder, isUndone);
     markChanged(holder.writeKeys());

@@ -1,9 +1,11 @@
 package dev.quorate.coordinator.resource;
 
+import dev.quorate.protocol.MarkHashes;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 
 /**
- * The log index at which an undo last released each write lock and mark of one resource (V5).
+ * The log index at which an undo last released each write lock and mark of one resource (V5). A
+ * confirm counts as an undo of its counter marks, because it too changes rows after the decision.
  *
  * <p>Every replica keeps it, so that a change of leader makes no read stale. It is not in snapshots
  * and differs between replicas, so no applied result may depend on it.
@@ -49,6 +51,14 @@ public final class UndoHistory {
       raiseFloor(logIndexByKey.removeFirstLong());
     }
     return evictedCount;
+  }
+
+  void recordConfirm(Participation confirmed, long logIndex) {
+    for (long mark : confirmed.marks()) {
+      if (MarkHashes.isCounter(mark)) {
+        logIndexByKey.putAndMoveToLast(mark, logIndex);
+      }
+    }
   }
 
   void recordUndo(Participation undone, long logIndex) {

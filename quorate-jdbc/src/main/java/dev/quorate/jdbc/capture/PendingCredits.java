@@ -34,8 +34,12 @@ public final class PendingCredits {
     this.capture = capture;
   }
 
-  public static void applyCredits(Capture capture, TableName table) throws SQLException {
-    capture.getPendingCredits().applyCredits(getTable(capture, table));
+  /** Leaves the credits deferred if DDL has since made a write to the table impossible to undo. */
+  public static void applyCredits(Capture capture, TableName name) throws SQLException {
+    Table table = getTable(capture, name);
+    if (table.getPolicy().refusalReason() == null) {
+      capture.getPendingCredits().applyCredits(table);
+    }
   }
 
   /** Applies the credits of all rows of {@code table}, and returns whether there were any. */

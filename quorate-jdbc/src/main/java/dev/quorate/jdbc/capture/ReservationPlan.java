@@ -165,8 +165,9 @@ final class ReservationPlan implements Plan.Write {
 
   private void addLocks(Capture capture, Reservation reservation) {
     capture.getLocks().addReservationKey(reservation.lockKey);
-    if (writesRow(reservation)) {
-      table.getMarkFormat().addDebitMarks(reservation.image, capture.getLocks());
+    table.getMarkFormat().addDebitMarks(reservation.image, capture.getLocks());
+    if (shape.addsToOtherColumn()) {
+      table.getMarkFormat().addAdditionMarks(reservation.image, capture.getLocks());
     }
   }
 

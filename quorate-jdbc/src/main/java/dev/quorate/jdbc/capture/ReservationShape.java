@@ -73,6 +73,10 @@ final class ReservationShape {
     return counters.stream().anyMatch(counter -> counter.lowerBound != null);
   }
 
+  boolean addsToOtherColumn() {
+    return counters.stream().anyMatch(counter -> counter.lowerBound == null);
+  }
+
   /** Returns whether the statement must run now, even if it has no debit. */
   boolean assignsOtherColumn() {
     return assignsOtherColumn;
@@ -124,6 +128,11 @@ final class ReservationShape {
         reason = "its amount for " + name + " is not a number that the column stores exactly";
       } else if (counter.lowerBound == null && value.signum() < 0) {
         reason = "it subtracts from " + name + ", which is not reservable";
+      } else if (new Amount(counter, value).isCredit() && addsToOtherColumn()) {
+        reason =
+            "its credit to "
+                + name
+                + " would follow its addition to a column that is not reservable";
       } else if (new Amount(counter, value).isCredit()
           && (!statement.returningList().isEmpty()
               || streamPredicateCounters().anyMatch(each -> each == counter.columnIndex))) {
@@ -159,6 +168,12 @@ final class ReservationShape {
     }
     if (value instanceof Delta delta) {
       String problem = TablePolicy.findAdditionProblem(table.getMetadata(), column);
+      // Its readers need marks of both values, which a reservation does not know.
+      if (lowerBound == null
+          && table.getMarkFormat().getIndexes().stream()
+              .anyMatch(index -> index.getColumns().contains(columnIndex))) {
+        problem = "it is indexed and not reservable";
+      }
       if (problem == null) {
         counters.add(
             new Counter(columnIndex, delta, Counters.createLayout(table, columnIndex), lowerBound));

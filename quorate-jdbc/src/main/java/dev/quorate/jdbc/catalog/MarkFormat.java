@@ -73,10 +73,10 @@ public final class MarkFormat {
     incompleteTableKey = ReadKey.ofOtherIndexLists(name, indexListHash);
     LockKey debit = LockKey.inNamespace("debit of " + table).build();
     LockKey incompleteDebit = LockKey.inNamespace("incomplete debit of " + table).build();
-    debitMark = Mark.ofValue(debit);
-    incompleteDebitMark = Mark.ofValue(incompleteDebit);
-    debitKey = ReadKey.ofValue(debit);
-    incompleteDebitKey = ReadKey.ofValue(incompleteDebit);
+    debitMark = Mark.ofCounter(debit);
+    incompleteDebitMark = Mark.ofCounter(incompleteDebit);
+    debitKey = ReadKey.ofCounter(debit);
+    incompleteDebitKey = ReadKey.ofCounter(incompleteDebit);
   }
 
   /** Returns the indexes from the most selective one. */
@@ -121,7 +121,7 @@ public final class MarkFormat {
     }
   }
 
-  /** Adds the marks of a debit. At least the key of {@code image} must be known. */
+  /** Adds the marks of a reservation. At least the key of {@code image} must be known. */
   public void addDebitMarks(Tuple image, LockSet locks) {
     boolean isComplete = true;
     for (MarkedIndex index : indexes) {
@@ -132,6 +132,18 @@ public final class MarkFormat {
       }
     }
     locks.addMark(isComplete ? debitMark : incompleteDebitMark);
+  }
+
+  /** Marks a change that every reader depends on, although it has no write lock on its row. */
+  public void addAdditionMarks(Tuple image, LockSet locks) {
+    addMarks(image, image, locks);
+    for (MarkedIndex index : indexes) {
+      List<Object> values =
+          index.getKind() == Kind.ROW_KEY ? readKeyValues(index, image, null) : null;
+      if (values != null) {
+        locks.addMark(index.createMark(values));
+      }
+    }
   }
 
   /** Returns whether every value is marked. */

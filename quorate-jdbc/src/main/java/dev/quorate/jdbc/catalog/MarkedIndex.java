@@ -68,9 +68,14 @@ public final class MarkedIndex {
     return ReadKey.ofLock(createKey(valueNamespace, sortedPositions, keyValues));
   }
 
-  /** Like {@link #createReadKey}, for debits under a reservation. */
+  /** Like {@link #createReadKey}, for debits and credits under a reservation. */
   public ReadKey createDebitReadKey(List<Object> keyValues) {
-    return ReadKey.ofValue(createKey(debitNamespace, positions, keyValues));
+    return ReadKey.ofCounter(createKey(debitNamespace, positions, keyValues));
+  }
+
+  /** Matches the reservations that also add to a column that is not reservable. */
+  public ReadKey createAdditionReadKey(List<Object> keyValues) {
+    return ReadKey.ofValue(createKey(namespace, positions, keyValues));
   }
 
   Mark createMark(List<Object> keyValues) {
@@ -78,7 +83,7 @@ public final class MarkedIndex {
   }
 
   Mark createDebitMark(List<Object> keyValues) {
-    return Mark.ofValue(createKey(debitNamespace, positions, keyValues));
+    return Mark.ofCounter(createKey(debitNamespace, positions, keyValues));
   }
 
   private LockKey createKey(String keyNamespace, List<Integer> order, List<Object> keyValues) {

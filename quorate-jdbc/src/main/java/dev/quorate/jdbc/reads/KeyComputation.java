@@ -126,6 +126,8 @@ final class KeyComputation {
       keys.addDebitKey(table.getName(), index.createDebitReadKey(tuple));
       if (usesMarks) {
         keys.addDebitKey(table.getName(), table.getMarkFormat().getIncompleteDebitKey());
+      } else {
+        keys.addKey(index.createAdditionReadKey(tuple));
       }
     }
   }

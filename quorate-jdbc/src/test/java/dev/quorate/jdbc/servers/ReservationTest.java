@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reservable columns. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listAll")
@@ -172,18 +174,69 @@ final class ReservationTest extends EngineTest {
         "CREATE TABLE quota (id INT PRIMARY KEY, used INT, held INT, sold INT, updated_at TIMESTAMP NULL, expires_at TIMESTAMP NULL)",
         "INSERT INTO quota VALUES (1, 10, 0, 0, NULL, NULL)");
     String debit = "UPDATE quota SET used = used - 1, %s WHERE id = 1 AND used >= 1";
-    String sale =
-        debit.formatted("held = held + 1, sold = sold + 1, updated_at = CURRENT_TIMESTAMP");
+    String sale = debit.formatted("sold = sold + 1, updated_at = CURRENT_TIMESTAMP");
     GlobalTransaction undone = executeInNewTransaction(sale);
     GlobalTransaction committed = executeInNewTransaction(sale);
-    assertThat(database.queryRows("SELECT used, held, sold FROM quota")).containsExactly("8,0,2");
+    GlobalTransaction hold = executeInNewTransaction(debit.formatted("held = held + 1"));
+    assertThat(database.queryRows("SELECT used, held, sold FROM quota")).containsExactly("7,0,2");
+    hold.commit();
     committed.commit();
     wrapped.rollBack(undone);
 
     wrapped.assertWaits(sale, debit.formatted("expires_at = CURRENT_TIMESTAMP"));
     wrapped.assertWaits(sale, debit.formatted("sold = sold - 1"));
+    wrapped.assertWaits(sale, debit.formatted("held = held + 1, sold = sold + 1"));
     assertThat(database.queryRows("SELECT used, held, sold, expires_at FROM quota"))
-        .containsExactly("9,1,1,null");
+        .containsExactly("8,1,1,null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveDoesNotOverwriteCreditThatItsReadMissed(boolean isAppliedBeforeSave) throws Exception {
+    GlobalTransaction credit = executeInNewTransaction(CREDIT);
+    assertStale(
+        "SELECT cents FROM wallet WHERE id = 1",
+        "UPDATE wallet SET note = 1, cents = 10 WHERE id = 1",
+        credit::commit,
+        isAppliedBeforeSave);
+    assertThat(readCents()).isEqualTo(110);
+  }
+
+  @Test
+  void readerDependsOnAdditionToColumnThatIsNotReservable() throws Exception {
+    createStock();
+    GlobalTransaction debit =
+        executeInNewTransaction(
+            "UPDATE wallet SET cents = cents - 4, note = note + 4 WHERE id = 1");
+    assertStale(
+        "SELECT note FROM wallet WHERE id = 1",
+        "UPDATE stock SET depot = 4 WHERE id = 1",
+        debit::rollback,
+        true);
+  }
+
+  private void assertStale(
+      String query, String update, Runnable decision, boolean isSettledBeforeUpdate) {
+    GlobalTransaction reader = wrapped.beginTransaction();
+    CompletableFuture<Void> save =
+        wrapped.runAsync(
+            reader,
+            connection -> {
+              connection.setAutoCommit(false);
+              queryString(connection, query);
+              if (isSettledBeforeUpdate) {
+                decision.run();
+                wrapped.waitUntilSettled();
+              }
+              executeSql(connection, update);
+              connection.commit();
+            });
+    if (!isSettledBeforeUpdate) {
+      createWait().until(() -> save.isDone() || wrapped.readStatus().waiterCount() > 0);
+      decision.run();
+    }
+    assertThatThrownBy(save::join).cause().extracting("SQLState").isEqualTo("40001");
+    wrapped.rollBack(reader);
   }
 
   @Test
