@@ -20,12 +20,18 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Runs the statements of one call that reach the database as written. */
 record DirectRunner(
     StatementRouter router, List<Command> commands, List<UsedNames> usedNames, boolean isBatch) {
   /** PostgreSQL's errors for a statement that cannot run in, or that ends, a transaction block. */
   private static final Set<String> NEEDS_AUTOCOMMIT_STATES = Set.of("25001", "2D000");
+
+  /** No isolation level makes the time, a random value or a sequence's next value repeatable. */
+  private static final Pattern UNREPEATABLE_VALUE =
+      Pattern.compile(
+          "(?i)\\b(?:nextval|next\\s+value|now|\\w*(?:timestamp|uuid)\\w*|rand|random)\\b");
 
   Execution runStatement(PlannedStatement planned) throws SQLException {
     try {
@@ -131,10 +137,13 @@ record DirectRunner(
     if (getHolder().isSessionModified() || planned.calls().sessionUse() != SessionUse.NONE) {
       return Comparison.CONCLUSIVE;
     }
-    // No isolation level makes the time or a sequence's next value repeatable.
-    boolean readsNoData = plan.isEmpty() && planned.calls().relations().isEmpty();
+    if (plan.isEmpty() && planned.calls().relations().isEmpty()) {
+      return UNREPEATABLE_VALUE.matcher(commands.get(0).sql()).find()
+          ? Comparison.OPTIONAL
+          : Comparison.CONCLUSIVE;
+    }
     LogicalConnection connection = getConnection();
-    return readsNoData || (connection.getTransaction().isReadOnly() && connection.isReadCommitted())
+    return connection.getTransaction().isReadOnly() && connection.isReadCommitted()
         ? Comparison.OPTIONAL
         : Comparison.CONCLUSIVE;
   }

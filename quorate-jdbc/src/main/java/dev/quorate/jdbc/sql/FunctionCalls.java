@@ -76,7 +76,8 @@ public record FunctionCalls(
     SessionUse sessionUse = SessionUse.NONE;
     if (assignsVariable || !Collections.disjoint(STATE_FUNCTIONS, names)) {
       sessionUse = SessionUse.CHANGES_STATE;
-    } else if (!Collections.disjoint(GENERATED_KEY_FUNCTIONS, names)) {
+    } else if (!Collections.disjoint(GENERATED_KEY_FUNCTIONS, names)
+        || tokens.containsMatch(index -> isGeneratedKeyVariable(tokens, index))) {
       sessionUse = SessionUse.READS_GENERATED_KEY;
     }
     return new FunctionCalls(
@@ -100,6 +101,12 @@ public record FunctionCalls(
   private boolean hasCall(Predicate<String> test) {
     return !calls.isEmpty()
         && calls.stream().anyMatch(call -> test.test(call.name.text().toLowerCase(Locale.ROOT)));
+  }
+
+  /** Matches MySQL's {@code @@identity} and {@code @@session.last_insert_id}. */
+  private static boolean isGeneratedKeyVariable(Tokens tokens, int index) {
+    return tokens.isKeyword(index, "IDENTITY", "LAST_INSERT_ID")
+        && tokens.isSymbol(tokens.isSymbol(index - 1, ".") ? index - 3 : index - 1, "@");
   }
 
   /** Returns whether the word before a parenthesis belongs to the grammar. */

@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
@@ -151,6 +152,31 @@ final class LockWaitTest extends EngineTest {
     assertThat(database.queryRows("SELECT * FROM purchase")).isEqualTo(keys);
     wrapped.rollBack(waiter);
     assertThat(database.queryRows("SELECT * FROM purchase")).isEmpty();
+  }
+
+  @Test
+  void replayNeverCommitsAnotherKeyThanSessionHasReported() throws Exception {
+    database.execute("CREATE TABLE purchase (" + getGeneratedKeyDefinition() + ", note INT)");
+    String lastKey = chooseSql("last_insert_rowid()", "lastval()", "@@identity");
+    List<String> keys = new ArrayList<>();
+    Throwable failure =
+        catchThrowable(
+            () ->
+                undoHolderDuring(
+                    wrapped.beginTransaction(),
+                    connection -> {
+                      connection.setAutoCommit(false);
+                      executeSql(connection, "INSERT INTO purchase (note) VALUES (0)");
+                      String key = queryString(connection, "SELECT " + lastKey);
+                      executeSql(connection, DEBIT_FIRST_ROW);
+                      connection.commit();
+                      keys.add(key);
+                    }));
+
+    if (failure != null) {
+      assertThat(failure).cause().extracting("SQLState").isEqualTo("40001");
+    }
+    assertThat(database.queryRows("SELECT id FROM purchase")).isEqualTo(keys);
   }
 
   @Test
