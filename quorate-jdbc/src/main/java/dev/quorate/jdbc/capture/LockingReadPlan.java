@@ -64,16 +64,26 @@ public final class LockingReadPlan implements Plan {
     }
   }
 
-  /** Runs after the query, whose database locks keep its rows among the matching ones. */
-  public void collectLocks(Capture capture, Parameters parameters) throws SQLException {
+  /**
+   * Runs after the query, whose database locks keep its rows among the matching ones.
+   *
+   * @return the number of locked rows, or -1 if a lock may be that of a row that does not exist
+   */
+  public int collectLocks(Capture capture, Parameters parameters) throws SQLException {
+    int rowCount = 0;
+    boolean isCountKnown = true;
     for (RowSelector selector : selectors) {
       List<Tuple> keys = selector.computeKeys(parameters);
       if (keys != null) {
         selector.addKeyLocks(capture, keys);
+        isCountKnown = false;
       } else {
-        addLocks(capture, selector.getTable(), queryRows(capture, selector, parameters));
+        List<Tuple> images = queryRows(capture, selector, parameters);
+        addLocks(capture, selector.getTable(), images);
+        rowCount += images.size();
       }
     }
+    return isCountKnown ? rowCount : -1;
   }
 
   List<Tuple> queryRows(Capture capture, RowSelector selector, Parameters parameters)

@@ -105,12 +105,11 @@ final class LockingReadStep implements Step {
     } else {
       query.execute(capture);
     }
-    if (confined == null) {
-      plan.collectLocks(capture, parameters);
-    }
-    lockedKeys = capture.getLocks().getWriteKeys();
-    if (query.getPlan().readsOnlyLockedRows() && lockedKeys.equals(previousKeys)) {
-      getRead().keepValidation();
+    if (confined == null && plan.collectLocks(capture, parameters) >= 0) {
+      lockedKeys = capture.getLocks().getWriteKeys();
+      if (query.getPlan().readsOnlyLockedRows() && lockedKeys.equals(previousKeys)) {
+        getRead().keepValidation();
+      }
     }
     return isSame;
   }
