@@ -139,7 +139,7 @@ final class ConditionParser {
         : ExpressionParser.parseColumn(tokens);
   }
 
-  private @Nullable Operand parseValue(Tokens tokens) {
+  @Nullable Operand parseValue(Tokens tokens) {
     if (tokens.isParenthesized()) {
       return parseValue(tokens.getGroup(0));
     } else if (tokens.size() == 1 && tokens.isKeyword(0, "TRUE", "FALSE")) {

@@ -2,6 +2,9 @@ package dev.quorate.jdbc.sql;
 
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
+import dev.quorate.jdbc.sql.QueryBlock.Filter;
+import dev.quorate.jdbc.sql.QueryBlock.Join;
+import dev.quorate.jdbc.sql.QueryBlock.JoinType;
 import dev.quorate.jdbc.sql.QueryBlock.Output;
 import dev.quorate.jdbc.sql.QueryBlock.Placement;
 import dev.quorate.jdbc.sql.QueryBlock.Subquery;
@@ -31,6 +34,9 @@ final class QueryParser {
 
   /** Returns the block that {@code tokens} consist of, or null if they are anything else. */
   @Nullable QueryBlock parseBlock(Tokens tokens) throws SQLException {
+    if (tokens.isKeyword(0, "MERGE") && findSeparator(tokens, 0) == tokens.size()) {
+      return parseMerge(tokens.sliceFrom(2));
+    }
     int verbIndex =
         tokens.findIndex(
             0,
@@ -99,6 +105,43 @@ final class QueryParser {
       start = end + 1;
     }
     return blocks;
+  }
+
+  /** Parses what follows MERGE INTO as the outer join that the database runs. */
+  private @Nullable QueryBlock parseMerge(Tokens merge) throws SQLException {
+    int usingIndex = merge.findKeyword(0, "USING");
+    int onIndex = merge.findKeyword(usingIndex, "ON");
+    int whenIndex = merge.findKeyword(onIndex, "WHEN");
+    if (merge.findKeyword(0, "JOIN", "CASE") < whenIndex
+        || merge.containsMatch(
+            index -> merge.isKeyword(index, "BY") && merge.isKeyword(index + 1, "SOURCE"))) {
+      return null;
+    }
+    Tokens source = merge.slice(usingIndex + 1, onIndex);
+    FromParser from = new FromParser(conditionParser);
+    from.parseList(merge.slice(0, usingIndex), 0);
+    from.parseList(source, 1);
+    Filter on = from.parseFilter(merge.slice(onIndex + 1, whenIndex));
+    ConstantSource constants = new ConstantSource(source, conditionParser);
+    Filter substituted =
+        new Filter(
+            on.conditions().stream().map(constants::substituteValues).toList(), false, on.names());
+    from.getJoins()
+        .add(new Join(JoinType.RIGHT, 0, 1, from.getSources().size(), substituted, false));
+    if (!from.isUnderstood()) {
+      return null;
+    }
+    nameTokens.addAll(from.getNameTokens());
+    List<Subquery> subqueries = new ArrayList<>();
+    addSubqueries(List.of(merge), Placement.OTHER, subqueries);
+    return new QueryBlock(
+        from.getSources(),
+        from.getJoins(),
+        from.parseFilter(merge.slice(0, 0)),
+        List.of(),
+        false,
+        Output.NONE,
+        subqueries);
   }
 
   private List<QueryBlock> findNestedBlocks(Tokens tokens) throws SQLException {

@@ -19,6 +19,7 @@ import dev.quorate.jdbc.sql.StatementParser;
 import dev.quorate.protocol.MarkHashes;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,7 +56,7 @@ final class KeyMatcher implements AutoCloseable {
     dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
     namespace = dialect.readNamespace(connection);
     session =
-        new SessionSource(database.createDataSource(""), dialect, TestCluster.TIMEOUT)
+        new SessionSource(database.createDataSource(""), dialect, Duration.ofMinutes(1))
             .openSession();
     catalog =
         new Catalog(

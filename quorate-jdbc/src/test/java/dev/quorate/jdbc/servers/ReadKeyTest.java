@@ -79,6 +79,12 @@ class ReadKeyTest {
           "product",
           "select * from product p1_0 where p1_0.id = any (?)",
           database.getConnection().createArrayOf("int4", new Integer[] {1, 9, null}));
+      String merge =
+          "merge into gift as t using %s on (t.id=s.id) when matched then update set amount=3";
+      assertSelective("gift", merge.formatted("(select cast(? as bigint) id, 3 amount) as s"), 1);
+      assertSelective("gift", merge.formatted("(values (?), (9)) s (id)"), 1);
+      assertThat(listDependencies(observeCall(merge.formatted("line s")).keys()))
+          .containsExactly("line 1", "line 2", "gift 1", "gift 2");
     }
   }
 
@@ -114,6 +120,32 @@ class ReadKeyTest {
     assertSelective(
         "purchase line",
         "SELECT p.*, l.id line_id FROM purchase p LEFT JOIN line l ON p.id = l.purchase_id WHERE p.state = 'new'");
+  }
+
+  /** Purchase 2 is not returned, but a write to its line could bring it into the result. */
+  @Test
+  void resultDoesNotLimitAJoinThatCanRemoveOrMoveRows() throws SQLException {
+    String select = "select p.id, l.id from purchase p ";
+    String join = "join line l on l.purchase_id = p.id ";
+    String where = "where p.customer_id in (1, 2) ";
+    List<SqlCall> calls = new ArrayList<>();
+    for (String clauses :
+        List.of(
+            join + "and l.id + l.amount = 1 " + where,
+            "left " + join + where + "and l.id + l.amount = 1",
+            "left " + join + "join gift g on g.id = 1 and g.id = l.id + l.amount " + where,
+            "left " + join + where + "order by l.id - l.amount limit 1",
+            "left " + join + where + "order by p.id desc limit 1 offset 1",
+            "left " + join + where + "group by p.id, l.id having sum(l.id + l.amount) = 1")) {
+      calls.add(SqlCall.of(select + clauses));
+    }
+    calls.add(
+        new SqlCall(select + "left " + join + where + "order by l.id - l.amount", List.of(), 1));
+    for (SqlCall call : calls) {
+      KeyMatcher.Observation observation = matcher.observeCall(call, TABLES, false);
+      assertThat(observation.rows()).as("%s", call).containsExactly("1,1");
+      assertThat(listDependencies(observation.keys())).as("%s", call).contains("line 2");
+    }
   }
 
   @Test

@@ -23,7 +23,7 @@ record SqlCall(String sql, List<Object> values, int maxRowCount) {
   }
 
   boolean isWrite() {
-    return sql.matches("(?is)(INSERT|UPDATE|DELETE).*");
+    return sql.matches("(?is)(INSERT|UPDATE|DELETE|MERGE).*");
   }
 
   Parameters getParameters() {

@@ -12,6 +12,7 @@ import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Generates deterministic queries and writes on a {@link ReadSchema}. */
 final class StatementGenerator {
@@ -62,6 +63,7 @@ final class StatementGenerator {
                           pickElement(TABLES),
                           formatPredicate("t"));
               case 3 -> "SELECT v.amount FROM filtered v WHERE " + formatPredicate("v");
+              case 4, 5, 6, 7 -> formatFetchQuery();
               default -> formatJoinQuery();
             });
   }
@@ -232,6 +234,17 @@ final class StatementGenerator {
       items.add("(" + formatSubquery("count(*)", sources) + ")");
     }
     return "SELECT " + items + clauses + (random.nextInt(3) == 0 ? formatOrder(sources) : "");
+  }
+
+  /** Starts from several rows, and selects every join column, so that keys come from the result. */
+  private String formatFetchQuery() {
+    List<Source> sources = new ArrayList<>();
+    String from = formatJoins(sources, random.nextInt(1, 3));
+    String ids =
+        Stream.generate(() -> formatValue("id")).limit(5).collect(Collectors.joining(", "));
+    return "SELECT * FROM %s WHERE %s.id IN (%s)".formatted(from, sources.get(0).alias, ids)
+        + (random.nextInt(4) == 0 ? " AND " + sources.get(1).alias + ".amount < 3" : "")
+        + (random.nextInt(4) > 0 ? formatOrder(sources) : "");
   }
 
   /** The order is total, so that a limit gives one result. */
