@@ -45,9 +45,12 @@ public record PhaseTwoBatch(
    *
    * @param serverId see {@link DatabaseIdentity#computeId}
    * @param newCheckpoint to be stored durably, if it is above the stored one
+   * @param isBacklogRecent true if no order that awaits a report is a minute old, so that no older
+   *     barrier stands for an applied record
    */
-  public record Binding(long serverId, long minCheckpoint, long newCheckpoint) {
-    public static final Binding NONE = new Binding(0, 0, 0);
+  public record Binding(
+      long serverId, long minCheckpoint, long newCheckpoint, boolean isBacklogRecent) {
+    public static final Binding NONE = new Binding(0, 0, 0, false);
   }
 
   /**

@@ -79,6 +79,20 @@ class DatabaseBindingTest {
   }
 
   @Test
+  void backlogIsNotRecentWhileAnInheritedOrderIsPending() {
+    long checkpoint = bindDatabase();
+    cluster.rollBack(stock.prepare(1));
+    stock.group.electLeader();
+    cluster.runFor(100);
+    TestInstance instance = cluster.connectInstance(1);
+    claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint);
+
+    assertThat(instance.applyOrders().getIsBacklogRecent()).isFalse();
+    assertThat(instance.applyOrders().getUndosList()).hasSize(1);
+    assertThat(instance.applyOrders().getIsBacklogRecent()).isTrue();
+  }
+
+  @Test
   void idleDatabaseStoresNoCheckpoints() {
     bindDatabase();
 

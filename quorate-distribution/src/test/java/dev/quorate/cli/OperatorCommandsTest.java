@@ -3,6 +3,7 @@ package dev.quorate.cli;
 import static dev.quorate.cli.InProcessCommands.runCommand;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.ClientConfig;
+import dev.quorate.client.DatabaseIdentity;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
@@ -106,6 +108,7 @@ class OperatorCommandsTest {
       await().atMost(TIMEOUT).until(() -> readJson("transactions", "conflicts").size() == 1);
       assertThat(runOnCluster(0, "transactions", "conflicts"))
           .contains(id, "PARKED", "row  [31m differs");
+      assertThat(runOnCluster(0, "status")).contains("is unhealthy", "stock-1 has 1 parked");
       runOnCluster(0, "transactions", "resolve", id, "stock-1", "restore", "--note", "ticket 7");
 
       assertThat(grant).succeedsWithin(TIMEOUT);
@@ -117,6 +120,31 @@ class OperatorCommandsTest {
       assertThat(readJson("transactions", "show", id).get("outcome").asText())
           .isEqualTo("ROLLED_BACK");
     }
+  }
+
+  @Test
+  void resourceIsReboundAndRetired() throws IOException {
+    ResourceName name = new ResourceName("stock-1");
+    DatabaseIdentity copy =
+        new DatabaseIdentity("copy", "second", 0, DatabaseIdentity.Role.PRIMARY);
+    String copyId = "%016x".formatted(DatabaseIdentity.computeId(copy.server()));
+    try (QuorateClient client = connectClient(ClientConfig.load(files.getClientFile()).tls())) {
+      client.claimDatabase(
+          name, new DatabaseIdentity("original", "first", 0, DatabaseIdentity.Role.PRIMARY));
+      assertThatThrownBy(() -> client.claimDatabase(name, copy))
+          .hasMessageContaining("rebind stock-1 " + copyId);
+
+      assertThat(runOnCluster(2, "resources", "rebind", name, "copy")).contains("hexadecimal");
+      assertThat(runOnCluster(1, "resources", "rebind", "stock-2", copyId))
+          .contains("no resource stock-2");
+      runOnCluster(0, "resources", "rebind", name, copyId);
+      client.claimDatabase(name, copy);
+      assertThat(runOnCluster(1, "resources", "retire", name)).contains("stop its service");
+      assertThat(runOnCluster(0, "resources", "list")).contains("stock-1");
+    }
+
+    await().atMost(TIMEOUT).untilAsserted(() -> runOnCluster(0, "resources", "retire", name));
+    assertThat(readJson("resources", "list")).isEmpty();
   }
 
   @Test

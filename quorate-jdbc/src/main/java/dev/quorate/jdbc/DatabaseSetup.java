@@ -54,7 +54,9 @@ record DatabaseSetup(
         DurabilityCheck.checkDatabase(connection, dialect, name);
       }
       provider.getServerInspector().checkReplicationFormat(connection);
-      guard = new DatabaseGuard(client, name, UndoTable.NAME, dialect, connection.getMetaData());
+      guard =
+          new DatabaseGuard(
+              client, name, UndoTable.NAME, dialect, connection.getMetaData(), "payload IS NULL");
       ensureTables(connection, provider, dialect, options.createsTables());
       poolDefaults =
           new PoolDefaults(
@@ -84,12 +86,14 @@ record DatabaseSetup(
   private static void ensureTables(
       Connection connection, DialectProvider provider, Dialect dialect, boolean createsTables)
       throws SQLException {
-    for (int attemptCount = 1; !hasTables(connection, dialect); attemptCount++) {
+    for (int attemptCount = 1; !listMissingTables(connection, dialect).isEmpty(); attemptCount++) {
       if (!createsTables || attemptCount > MAX_CREATE_ATTEMPT_COUNT) {
         throw new SQLNonTransientException(
             String.format(
-                "Schema %s lacks one of %s; `quorate schema %s` prints their definitions",
-                dialect.getHomeSchema(), TABLE_NAMES, provider.getNames().get(0)),
+                "Schema %s lacks %s; `quorate schema %s` prints the definitions. After an upgrade, see the steps in CHANGELOG.md",
+                dialect.getHomeSchema(),
+                listMissingTables(connection, dialect),
+                provider.getNames().get(0)),
             "42S02");
       }
       try {
@@ -104,14 +108,16 @@ record DatabaseSetup(
     }
   }
 
-  private static boolean hasTables(Connection connection, Dialect dialect) throws SQLException {
+  private static List<String> listMissingTables(Connection connection, Dialect dialect)
+      throws SQLException {
     String schema = dialect.getHomeSchema();
+    List<String> missingNames = new ArrayList<>();
     for (String tableName : TABLE_NAMES) {
       if (dialect.loadTable(connection, new TableName(schema, tableName)).isEmpty()) {
-        return false;
+        missingNames.add(tableName);
       }
     }
-    return true;
+    return missingNames;
   }
 
   static Declarations createDeclarations(DataSourceOptions options) {

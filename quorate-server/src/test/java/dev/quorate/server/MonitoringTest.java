@@ -5,11 +5,17 @@ import static dev.quorate.server.CheckoutDriver.configureClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +88,37 @@ class MonitoringTest {
                 });
       }
     }
+  }
+
+  @Test
+  void orderWithoutAnInstanceIsUnhealthyAndFailsNoProbe() throws IOException {
+    try (QuorateClient client = QuorateClient.connect(configureClient(cluster.getSeeds()).build());
+        GlobalTransaction transaction = client.begin(TIMEOUT)) {
+      Branch branch =
+          client
+              .openResource(new ResourceName("stock"), batch -> new CompletableFuture<>())
+              .openBranch(transaction.getContext());
+      branch.acquire(List.of(), List.of());
+      branch.vote(BranchVote.PREPARED);
+      transaction.commit();
+    }
+
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              assertThat(getPage(1, "/api/status"))
+                  .contains(
+                      "\"health\":\"unhealthy\"", "stock has 1 pending orders and no instance");
+              assertThat(
+                      List.of(
+                          getPage(1, "/health"),
+                          getPage(2, "/health"),
+                          getPage(3, "/health"),
+                          getPage(1, "/ready")))
+                  .allMatch(page -> page.startsWith("HTTP/1.1 200"))
+                  .anyMatch(page -> page.contains("unhealthy: 1 resource"));
+            });
   }
 
   @Test

@@ -77,7 +77,10 @@ final class WireConversions {
                 .toList(),
         orders.getIsFirstDelivery(),
         new PhaseTwoBatch.Binding(
-            orders.getServerId(), orders.getMinCheckpoint(), orders.getNewCheckpoint()));
+            orders.getServerId(),
+            orders.getMinCheckpoint(),
+            orders.getNewCheckpoint(),
+            orders.getIsBacklogRecent()));
   }
 
   static OrderReport.Builder convertReport(PhaseTwoReport report) {

@@ -56,6 +56,7 @@ final class TryExecutor {
 
   private BranchRecord registerBranch(Object request) {
     String requestJson = action.encodeRequest(request);
+    long deadline = store.computeDeadline();
     branch.acquire(List.of(), List.of());
     int lastSequenceNumber =
         store.readRecords(branch.getTransactionId()).stream()
@@ -74,7 +75,7 @@ final class TryExecutor {
             null,
             BranchRecord.Progress.INITIAL);
     vote = null;
-    if (!store.insertRecord(record)) {
+    if (!store.insertRecord(record, deadline)) {
       vote = BranchVote.FAILED;
       throw createRolledBackFailure("before");
     }

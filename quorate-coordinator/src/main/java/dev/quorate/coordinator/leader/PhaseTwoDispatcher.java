@@ -225,7 +225,9 @@ final class PhaseTwoDispatcher {
     Claim content = isEmpty ? null : claim;
     OrderBatch.Builder message =
         content == null
-            ? OrderBatch.newBuilder().setNewCheckpoint(binder.getNewCheckpoint())
+            ? OrderBatch.newBuilder()
+                .setNewCheckpoint(binder.getNewCheckpoint())
+                .setIsBacklogRecent(backlog.orders.areAllOrdersRecent(context.nowMs))
             : backlog.encodeClaim(content);
     return new SentBatch(
         binder.addBinding(message).setBatchId(nextBatchId++).setTerm(context.term), content);

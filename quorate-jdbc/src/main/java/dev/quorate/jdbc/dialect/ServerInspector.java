@@ -5,13 +5,23 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
 
-/** Reads which server a connection reaches, and how it replicates. It needs no privilege. */
+/**
+ * Reads which server a connection reaches, its clock, and how it replicates. It needs no privilege.
+ */
 public interface ServerInspector {
   /**
    * Returns a text that is equal for all connections to one running server, and differs for a
    * replica or a copy. It may change with a restart.
    */
   String describeServer(Connection connection) throws SQLException;
+
+  /** Returns an expression for the server's current time, in seconds since 1970. */
+  String getTimeSql();
+
+  /** Returns an expression of a deadline and a value, which is NULL from that deadline on. */
+  default String getExpiringValueSql() {
+    return "CASE WHEN " + getTimeSql() + " < ? THEN ? END";
+  }
 
   default Role readRole(Connection connection) throws SQLException {
     return Role.PRIMARY;

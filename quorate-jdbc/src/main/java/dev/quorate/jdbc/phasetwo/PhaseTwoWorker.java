@@ -103,6 +103,10 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
       session.beginWrite(JdbcBranchStore.WRITER_TIMEOUT);
     }
     guard.applyBinding(session.getConnection(), binding);
+    if (binding.isBacklogRecent()) {
+      undoTable.deleteBarriers(
+          session, guard.getBarrierExpiry().takeExpiredBarriers(session.getConnection()));
+    }
     session.commit();
   }
 

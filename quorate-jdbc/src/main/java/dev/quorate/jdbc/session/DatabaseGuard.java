@@ -10,6 +10,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Dialects;
 import dev.quorate.jdbc.dialect.ServerInspector;
+import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -32,6 +33,7 @@ public final class DatabaseGuard {
   private final String endpoint;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
+  private final BarrierExpiry barrierExpiry;
   private final Cache<Connection, String> serversByDriverConnection =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private volatile @Nullable String acceptedServer;
@@ -43,13 +45,20 @@ public final class DatabaseGuard {
       ResourceName resourceName,
       String tableName,
       Dialect dialect,
-      DatabaseMetaData database)
+      DatabaseMetaData database,
+      String barrierPredicate)
       throws SQLException {
     this.client = client;
     this.resourceName = resourceName;
     contentName = dialect.getHomeSchema() + "." + tableName + " in ";
     endpoint = contentName + String.valueOf(database.getURL()).replaceFirst("\\?.*", "");
     inspector = Dialects.findProvider(database).getServerInspector();
+    String sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), tableName));
+    barrierExpiry =
+        new BarrierExpiry(
+            inspector,
+            "SELECT transaction_id, branch_id FROM " + sqlName + " WHERE " + barrierPredicate,
+            System::nanoTime);
     checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
   }
 
@@ -105,6 +114,15 @@ public final class DatabaseGuard {
     verifiedCheckpoint = Math.max(checkpoint, binding.newCheckpoint());
   }
 
+  public BarrierExpiry getBarrierExpiry() {
+    return barrierExpiry;
+  }
+
+  /** Makes the next write on each connection read its server and that server's clock again. */
+  public void invalidateConnections() {
+    serversByDriverConnection.invalidateAll();
+  }
+
   public boolean isReadOnlyFailure(SQLException failure) {
     return inspector.isReadOnlyFailure(failure);
   }
@@ -115,6 +133,7 @@ public final class DatabaseGuard {
 
   private String readServer(Connection connection) throws SQLException {
     String server = "[" + contentName + inspector.describeServer(connection) + "]";
+    barrierExpiry.readTimeS(connection);
     serversByDriverConnection.put(connection.unwrap(Connection.class), server);
     return server;
   }

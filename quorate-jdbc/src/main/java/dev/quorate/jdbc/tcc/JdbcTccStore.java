@@ -13,6 +13,7 @@ import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.DialectProvider;
 import dev.quorate.jdbc.dialect.Dialects;
 import dev.quorate.jdbc.dialect.FailureKind;
+import dev.quorate.jdbc.dialect.ServerInspector;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.support.Queries;
 import dev.quorate.jdbc.dialect.support.Queries.RowMapper;
@@ -47,10 +48,11 @@ public final class JdbcTccStore implements TccStore {
       " WHERE resource_name = ? AND transaction_id = ? AND branch_id = ? AND version = ?";
   private static final String TERM_SQL =
       "SELECT term FROM quorate_tcc_resource WHERE resource_name = ?";
-  private static final String INSERT_SQL =
-      "INSERT INTO quorate_tcc_branch (%s, resource_name, transaction_id, branch_id,"
+  private static final String INSERT_PREFIX =
+      "INSERT INTO quorate_tcc_branch (%s, resource_name, transaction_id,"
               .formatted(String.join(", ", TccTables.MUTABLE_COLUMNS))
-          + " sequence_number, action_name, request) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+          + " sequence_number, action_name, request, branch_id) VALUES ("
+          + "?, ".repeat(12);
   private static final String REPLACE_SQL =
       "UPDATE quorate_tcc_branch SET %s = ?%s AND (%s) <= ?"
           .formatted(String.join(" = ?, ", TccTables.MUTABLE_COLUMNS), VERSION_PREDICATE, TERM_SQL);
@@ -59,9 +61,12 @@ public final class JdbcTccStore implements TccStore {
   private final String name;
   private final DataSource pool;
   private final Dialect dialect;
+  private final String insertSql;
   private volatile @Nullable DatabaseGuard guard;
 
-  private JdbcTccStore(ResourceName resourceName, DataSource pool, Dialect dialect) {
+  private JdbcTccStore(
+      ResourceName resourceName, DataSource pool, Dialect dialect, ServerInspector inspector) {
+    this.insertSql = INSERT_PREFIX + inspector.getExpiringValueSql() + ")";
     this.resourceName = resourceName;
     this.name = resourceName.value();
     this.pool = pool;
@@ -83,9 +88,14 @@ public final class JdbcTccStore implements TccStore {
   public static JdbcTccStore open(String resourceName, DataSource pool, DataSourceOptions options)
       throws SQLException {
     ResourceName validName = new ResourceName(resourceName);
-    Dialect dialect =
-        runInAutocommit(pool, connection -> prepareDatabase(connection, validName, options));
-    return new JdbcTccStore(validName, pool, dialect);
+    return runInAutocommit(
+        pool,
+        connection ->
+            new JdbcTccStore(
+                validName,
+                pool,
+                prepareDatabase(connection, validName, options),
+                Dialects.findProvider(connection.getMetaData()).getServerInspector()));
   }
 
   /** Returns the idempotent DDL of the store's tables, for a name that QuorateSchema lists. */
@@ -128,7 +138,8 @@ public final class JdbcTccStore implements TccStore {
                       resourceName,
                       "quorate_tcc_branch",
                       dialect,
-                      connection.getMetaData());
+                      connection.getMetaData(),
+                      "try_state = 'BARRIER' AND resource_name = '" + name + "'");
               created.verifyConnection(connection);
               return created;
             });
@@ -138,11 +149,14 @@ public final class JdbcTccStore implements TccStore {
   public void applyBinding(PhaseTwoBatch.Binding binding) {
     DatabaseGuard current = guard;
     if (current != null && !current.isCurrent(binding)) {
-      useConnection(
-          connection -> {
-            current.applyBinding(connection, binding);
-            return true;
-          });
+      deleteBarriers(
+          useConnection(
+              connection -> {
+                current.applyBinding(connection, binding);
+                return binding.isBacklogRecent()
+                    ? current.getBarrierExpiry().takeExpiredBarriers(connection)
+                    : List.of();
+              }));
     }
   }
 
@@ -168,12 +182,24 @@ public final class JdbcTccStore implements TccStore {
   }
 
   @Override
+  public long computeDeadline() {
+    DatabaseGuard current = guard;
+    return current == null ? Long.MAX_VALUE : current.getBarrierExpiry().computeDeadlineS();
+  }
+
+  @Override
   public boolean insertRecord(BranchRecord record) {
+    return insertRecord(record, Long.MAX_VALUE);
+  }
+
+  @Override
+  public boolean insertRecord(BranchRecord record, long deadline) {
     List<@Nullable Object> parameters = new ArrayList<>(TccTables.listMutableValues(record));
-    parameters.addAll(List.of(name, record.transactionId(), record.branchId()));
+    parameters.addAll(List.of(name, record.transactionId()));
     parameters.addAll(
         List.of(record.sequenceNumber(), record.actionName(), record.request().getBytes(UTF_8)));
-    return insertRow(INSERT_SQL, parameters);
+    parameters.addAll(List.of(deadline, record.branchId()));
+    return insertRow(insertSql, parameters);
   }
 
   @Override

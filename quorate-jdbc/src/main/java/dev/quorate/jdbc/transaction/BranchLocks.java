@@ -14,6 +14,7 @@ import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.FailureKind;
 import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.jdbc.session.DatabaseGuard;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.undo.UndoRecord;
@@ -35,6 +36,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final TransactionContext context;
   private final Branch branch;
   private final UndoTable undoTable;
+  private final DatabaseGuard guard;
+  private final long deadlineS;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
   private final Set<TableName> assignedKeyTables = new HashSet<>();
@@ -44,6 +47,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     this.context = context;
     branch = participant.resource().openBranch(context);
     undoTable = participant.undoTable();
+    guard = participant.guard();
+    deadlineS = guard.getBarrierExpiry().computeDeadlineS();
   }
 
   TransactionContext getContext() {
@@ -114,9 +119,16 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   void writeUndoRecord(Session session, Checks checks) throws SQLException {
     try {
-      undoTable.insertRecord(session, getTransactionId(), branch.getBranchId(), undoRecord, checks);
+      undoTable.insertRecord(
+          session, getTransactionId(), branch.getBranchId(), deadlineS, undoRecord, checks);
     } catch (SQLException failure) {
-      if (session.getDialect().classifyFailure(failure) != FailureKind.DUPLICATE_KEY) {
+      FailureKind kind = session.getDialect().classifyFailure(failure);
+      if (kind == FailureKind.CONSTRAINT
+          && String.valueOf(failure.getMessage()).contains("branch_id")) {
+        guard.invalidateConnections(); // A clock may have stepped.
+        throw new SQLTransactionRollbackException(
+            "The branch is over an hour old by the database's clock", "40000", failure);
+      } else if (kind != FailureKind.DUPLICATE_KEY) {
         throw failure;
       }
       throw new SQLTransactionRollbackException(

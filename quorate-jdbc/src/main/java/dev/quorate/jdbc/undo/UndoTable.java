@@ -59,11 +59,16 @@ public final class UndoTable {
   }
 
   /**
-   * Fails with a duplicate key if an undo has written the branch's barrier. {@code checks} run
-   * first.
+   * Fails with a duplicate key if an undo has written the branch's barrier, and with a NULL {@code
+   * branch_id} from {@code deadlineS} on. {@code checks} run first.
    */
   public void insertRecord(
-      Session session, long transactionId, long branchId, UndoRecord record, Checks checks)
+      Session session,
+      long transactionId,
+      long branchId,
+      long deadlineS,
+      UndoRecord record,
+      Checks checks)
       throws SQLException {
     byte[] payload = UndoEncoding.encodeRecord(record);
     if (payload.length > dialect.getMaxUndoPayloadBytes()) {
@@ -79,6 +84,7 @@ public final class UndoTable {
       session.executeUpdate(
           beginInsert(write, checks, session.getUndoCommit())
               .addLong(transactionId)
+              .addLong(deadlineS)
               .addLong(branchId)
               .addBinding((statement, index) -> statement.setBytes(index, payload)));
       session.recordUndoInsert();

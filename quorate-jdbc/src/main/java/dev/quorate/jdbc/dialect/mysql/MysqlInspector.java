@@ -34,6 +34,11 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
   }
 
   @Override
+  public String getTimeSql() {
+    return "UNIX_TIMESTAMP()";
+  }
+
+  @Override
   public Role readRole(Connection connection) throws SQLException {
     if (hasRow(connection, "SELECT 1 FROM DUAL WHERE CONCAT(@@read_only) NOT IN ('0', 'OFF')")) {
       return Role.READ_ONLY;

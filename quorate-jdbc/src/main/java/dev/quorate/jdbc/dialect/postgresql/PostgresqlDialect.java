@@ -244,7 +244,9 @@ final class PostgresqlDialect implements Dialect {
     return "INSERT INTO "
         + undoTable
         + " (transaction_id, branch_id, payload, sequence_number)"
-        + " VALUES (?, ?, ?, CASE WHEN current_setting('synchronous_commit') <> 'off'"
+        + " VALUES (?, "
+        + new PostgresqlInspector().getExpiringValueSql()
+        + ", ?, CASE WHEN current_setting('synchronous_commit') <> 'off'"
         + " OR set_config('synchronous_commit', NULL, true) <> '' THEN pg_current_wal_insert_lsn() - '0/0' END)";
   }
 

@@ -21,6 +21,11 @@ final class PostgresqlInspector implements ServerInspector {
   }
 
   @Override
+  public String getTimeSql() {
+    return "date_part('epoch', clock_timestamp())";
+  }
+
+  @Override
   public Role readRole(Connection connection) throws SQLException {
     return Role.valueOf(
         Queries.queryString(

@@ -24,4 +24,9 @@ final class SqliteInspector implements ServerInspector {
       throw new SQLException("The attributes of " + file + " are unreadable", "08006", failure);
     }
   }
+
+  @Override
+  public String getTimeSql() {
+    return "(julianday('now') - 2440587.5) * 86400";
+  }
 }
