@@ -209,7 +209,9 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   /** Returns whether a replay would give the current statement another last generated key. */
   public boolean readsUnrepeatableKey(boolean isWrite) {
-    return readsGeneratedKey && (hasReturnedKey || (isWrite && !isKeyReplayable));
+    Session current = session;
+    boolean hasGeneratedKey = current != null && current.getDiagnostics().hasGeneratedKey();
+    return readsGeneratedKey && (hasReturnedKey || (isWrite && !hasGeneratedKey));
   }
 
   /** Follows a replay. An insert with an explicit key does not set the last generated key. */
