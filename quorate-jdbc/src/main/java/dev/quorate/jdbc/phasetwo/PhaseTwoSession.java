@@ -102,7 +102,7 @@ public final class PhaseTwoSession implements AutoCloseable {
    */
   void discardSession() {
     long nowNanos = System.nanoTime();
-    if (NANOSECONDS.toMillis(nowNanos - lastUseNanos) >= networkTimeoutMs) {
+    if (retained != null && NANOSECONDS.toMillis(nowNanos - lastUseNanos) >= networkTimeoutMs) {
       networkTimeoutMs = (int) Math.min(2L * networkTimeoutMs, Integer.MAX_VALUE);
       lastTimeoutNanos = nowNanos;
     }

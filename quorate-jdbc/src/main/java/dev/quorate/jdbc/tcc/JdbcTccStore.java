@@ -334,6 +334,9 @@ public final class JdbcTccStore implements TccStore {
             connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MS);
             try {
               return work.apply(connection);
+            } catch (SQLException failure) {
+              closeIfOnWrongServer(connection, failure);
+              throw failure;
             } finally {
               if (!connection.isClosed()) {
                 connection.setNetworkTimeout(Runnable::run, poolTimeoutMs);
@@ -343,6 +346,22 @@ public final class JdbcTccStore implements TccStore {
     } catch (SQLException failure) {
       throw new TccStoreException(
           "The store of " + name + " failed: " + failure.getMessage(), failure);
+    }
+  }
+
+  /** After a switchover the pool would lend a connection to the old primary again and again. */
+  private void closeIfOnWrongServer(Connection connection, SQLException failure) {
+    DatabaseGuard current = guard;
+    try {
+      if (current != null
+          && dialect.getSingleWriter().isEmpty()
+          && (current.isReadOnlyFailure(failure) || current.isOnFormerServer(connection))) {
+        connection.unwrap(Connection.class).close();
+        Queries.executeSql(
+            connection, "SELECT 1"); // Its failure makes the pool evict the connection.
+      }
+    } catch (SQLException closed) {
+      failure.addSuppressed(closed);
     }
   }
 
