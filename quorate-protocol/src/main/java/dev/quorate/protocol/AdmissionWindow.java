@@ -63,6 +63,7 @@ public final class AdmissionWindow<T> {
   private int peakInFlightCount;
   private int limit = IDLE_LIMIT;
   private boolean isGrowingQuickly = true;
+  private long congestedMs;
   private long overloadEndMs = Long.MIN_VALUE;
 
   public AdmissionWindow(Listener<T> listener, long nowMs) {
@@ -78,7 +79,7 @@ public final class AdmissionWindow<T> {
   /** Refuses the requests that have waited too long, and starts as many others as fit. */
   public void serveRequests(long nowMs) {
     if (nowMs / INTERVAL_MS > intervalIndex) {
-      adjustLimit(nowMs < overloadEndMs ? OVERLOAD_GAIN : 1);
+      adjustLimit(nowMs < overloadEndMs);
       advanceToInterval(nowMs / INTERVAL_MS);
     }
     while (!waiters.isEmpty() && inFlightCount < limit) {
@@ -125,15 +126,18 @@ public final class AdmissionWindow<T> {
   }
 
   /** Scales what is in flight and not the limit, which therefore never runs far ahead of it. */
-  private void adjustLimit(double gain) {
+  private void adjustLimit(boolean isOverloaded) {
+    double gain = isOverloaded ? OVERLOAD_GAIN : 1;
     double level = listener.takeCongestionLevel();
     isGrowingQuickly = level < CongestionMeter.TARGET_LEVEL / 2;
     double factor = Math.pow(2, gain * (1 - level / CongestionMeter.TARGET_LEVEL));
-    if (factor < 1) {
-      limit = Math.max(MIN_LIMIT, (int) (factor * Math.min(limit, peakInFlightCount)));
-    } else {
+    congestedMs = factor < 1 ? congestedMs + INTERVAL_MS : 0;
+    if (factor >= 1) {
       limit = Math.max(limit, Math.min(IDLE_LIMIT, (int) (factor * limit)));
       limit = Math.max(limit, (int) (factor * peakInFlightCount));
+    } else if (isOverloaded || congestedMs >= BURST_TOLERANCE_MS / 2) {
+      // Shrinking for a mere pause would block new work until enough slow work has left the window.
+      limit = Math.max(MIN_LIMIT, (int) (factor * Math.min(limit, peakInFlightCount)));
     }
   }
 

@@ -15,7 +15,7 @@ public final class Batching {
   public static final int MAX_ROUND_TRIP_US = 4_000;
 
   private static final int ROUND_TRIPS_PER_FRAME = 2;
-  private static final int TURNS_PER_ROUND_TRIP = 4;
+  private static final int TURNS_PER_ROUND_TRIP = 8;
 
   private Batching() {}
 

@@ -57,6 +57,18 @@ class AdmissionWindowTest implements AdmissionWindow.Listener<Long> {
   }
 
   @Test
+  void briefCongestionDelaysNothingBehindSlowWork() {
+    runFor(3_000, 2, 0);
+    for (int count = 0; count < 2; count++) {
+      meter.recordDelay(1_000, 1);
+      runFor(100, 2, 0);
+    }
+    runFor(1_000, 2, 0);
+
+    assertThat(maxAnswerMs).isZero();
+  }
+
+  @Test
   void pauseOfTheServerRefusesNothing() {
     runFor(1_000, 5, 15);
     runFor(300, 5, 0);
