@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Computes read keys and marks on a bare database, and matches them as the coordinator does. */
 final class KeyMatcher implements AutoCloseable {
@@ -161,10 +162,13 @@ final class KeyMatcher implements AutoCloseable {
   }
 
   private Map<Tuple, Tuple> readImages(Table table) throws SQLException {
-    return table.indexImages(
+    List<Tuple> images =
         Queries.queryRows(
             database.getConnection(),
             table.getImageQueryPrefix() + "1 = 1",
-            table.getImageFormat()::readImage));
+            table.getImageFormat()::readImage);
+    return table.hasKey()
+        ? table.indexImages(images)
+        : images.stream().collect(Collectors.toMap(image -> image, image -> image));
   }
 }

@@ -37,11 +37,17 @@ record ReadSchema(boolean hasTextIds, List<String> definitions) {
               ? textType
               : engine.isMysqlFamily() ? textType.replaceFirst("_.*", "_bin") : "TEXT";
       StringJoiner elements = new StringJoiner(", ", "CREATE TABLE " + table + " (", ")");
-      elements.add("id " + idType + " NOT NULL");
+      // A unique column that can be NULL is no key.
+      boolean isKeyless = index == TABLES.size() - 1 && random.nextInt(3) == 0;
+      elements.add("id " + idType + (isKeyless ? "" : " NOT NULL"));
       elements.add("parent_id " + idType + (requiresParent ? " NOT NULL" : ""));
       elements.add("category INT, code " + codeType + ", amount INT NOT NULL, tenant INT NOT NULL");
       elements.add(
-          random.nextInt(3) == 0 ? "PRIMARY KEY (tenant, id), UNIQUE (id)" : "PRIMARY KEY (id)");
+          isKeyless
+              ? "UNIQUE (id)"
+              : random.nextInt(3) == 0
+                  ? "PRIMARY KEY (tenant, id), UNIQUE (id)"
+                  : "PRIMARY KEY (id)");
       if (random.nextBoolean()) {
         elements.add(pickElement(List.of("UNIQUE (code)", "UNIQUE (category, code)"), random));
       }

@@ -132,7 +132,14 @@ final class StatementGenerator {
   SqlCall generateWrite() {
     int tableIndex = random.nextInt(TABLES.size());
     String table = TABLES.get(tableIndex);
-    String column = pickElement(List.of("category", "code", "parent_id"));
+    // The key of a referenced table cannot be updated, and it may include the tenant.
+    String column =
+        pickElement(
+            List.of(
+                "category",
+                "code",
+                "parent_id",
+                tableIndex == TABLES.size() - 1 ? "tenant" : "code"));
     return createCall(
         () ->
             switch (random.nextInt(10)) {
@@ -151,7 +158,9 @@ final class StatementGenerator {
                       .formatted(
                           table,
                           column,
-                          random.nextInt(6) == 0 ? "NULL" : formatValue(column),
+                          !column.equals("tenant") && random.nextInt(6) == 0
+                              ? "NULL"
+                              : formatValue(column),
                           formatWritePredicate(tableIndex));
             });
   }
