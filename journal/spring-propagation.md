@@ -15,3 +15,19 @@ A write that loses its transaction commits by itself, and a swallowed failure co
 | A data source without a name? | Leaving it unwrapped | The startup fails |
 
 The starter is compiled for Spring Boot 3.5, and the same tests run against that jar on Spring Boot 4.
+
+## Third parties, OpenFeign and gRPC
+
+A trial found that OpenFeign lost the transaction silently, that third parties got the header, and that a request which
+failed authentication rolled its transaction back. `RemoteCall` and `IncomingCall` now hold the failure rules for every protocol.
+
+| Question | Rejected, without a run | Chosen |
+|---|---|---|
+| Which hosts get the header? | Private addresses and names by default: a guess, and wrong behind a gateway. One allowlist: a forgotten participant would commit by itself | Two lists. A call to a host in neither fails and rolls back |
+| When does a request join? | One filter after Spring Security: a caller that ignores a 401 would commit without the callee | An outer filter sets the response header, and an inner one joins |
+| Feign | A `RequestInterceptor`, which sees no response. With a circuit breaker it also runs on another thread | A `Capability` around the client and the invocation handler. A fallback without a call counts as a missing response |
+| Which gRPC codes are failures? | All but `OK`: `NOT_FOUND` would differ from HTTP's 404 | All that the library can generate by itself, and `ABORTED` and `DATA_LOSS` |
+| A new name for `strict`? | `local-writes`, which would also break the services that had made the choice | The same property, without a default |
+
+A retry below the starter's interceptor, such as a load balancer's or a proxy's, is invisible to it. As without Quorate,
+it is safe only for idempotent requests.

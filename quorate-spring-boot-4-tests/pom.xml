@@ -19,6 +19,7 @@
     <maven.deploy.skip>true</maven.deploy.skip>
     <spring-boot.version>4.2.1</spring-boot.version>
     <logback.version>1.6.8</logback.version>
+    <forkCount>0.125C</forkCount>
   </properties>
 
   <dependencyManagement>

@@ -19,6 +19,7 @@
     <spring-boot-4.version>4.0.10</spring-boot-4.version>
     <spring-grpc.version>0.12.0</spring-grpc.version>
     <logback.version>1.5.34</logback.version>
+    <forkCount>0.125C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -108,8 +109,18 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <groupId>com.zaxxer</groupId>
+      <artifactId>HikariCP</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>org.springframework.boot</groupId>
       <artifactId>spring-boot-actuator</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-annotations</artifactId>
       <scope>provided</scope>
     </dependency>
     <!-- Spring Boot 4 moved the health and customizer interfaces here. -->

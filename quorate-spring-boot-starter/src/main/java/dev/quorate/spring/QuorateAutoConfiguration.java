@@ -10,10 +10,13 @@ import dev.quorate.spring.jdbc.ManagedDataSource;
 import dev.quorate.spring.local.GlobalEventListenerFactory;
 import dev.quorate.spring.local.OutcomeCallbacks;
 import dev.quorate.spring.local.TransactionManagerPostProcessor;
+import dev.quorate.spring.observation.Observations;
+import dev.quorate.spring.observation.ObservedClient;
 import dev.quorate.spring.remote.ParticipantHosts;
 import dev.quorate.spring.transaction.AnnotationValidator;
 import dev.quorate.spring.transaction.GlobalTransactionAdvisor;
 import dev.quorate.spring.transaction.Initiator;
+import io.micrometer.observation.ObservationRegistry;
 import java.lang.reflect.Modifier;
 import java.sql.SQLException;
 import java.util.List;
@@ -68,8 +71,21 @@ public final class QuorateAutoConfiguration {
 
   @Bean
   Initiator quorateInitiator(
-      QuorateClient client, OutcomeCallbacks callbacks, QuorateProperties properties) {
-    return new Initiator(client, callbacks, properties.timeout());
+      QuorateClient client,
+      OutcomeCallbacks callbacks,
+      Observations observations,
+      QuorateProperties properties) {
+    return new Initiator(client, callbacks, observations, properties.timeout());
+  }
+
+  @Bean
+  Observations quorateObservations(ObjectProvider<ObservationRegistry> registry) {
+    return new Observations(registry);
+  }
+
+  @Bean
+  ObservedClient quorateObservedClient(QuorateClient client, Observations observations) {
+    return new ObservedClient(client, observations);
   }
 
   @Bean
@@ -158,11 +174,12 @@ public final class QuorateAutoConfiguration {
   @ConditionalOnBean(BranchAction.class)
   @ConditionalOnMissingBean
   TccParticipant quorateTccParticipant(
-      QuorateClient client,
+      ObservedClient client,
       TccStore store,
       List<BranchAction> actions,
       QuorateProperties properties) {
-    return TccParticipant.start(client, store, actions, properties.tcc().createOptions());
+    return TccParticipant.start(
+        client.getProxy(), store, actions, properties.tcc().createOptions());
   }
 
   private static Advisor createAdvisor(

@@ -54,7 +54,7 @@ class ConfigurationTest {
     HikariDataSource pool;
     try (ConfigurableApplicationContext application =
         startTwoDatabases(
-            "quorate.data-sources.auditDataSource.resource-name=audit",
+            "quorate.data-sources.auditDataSource.resource-name=audit-${suffix}",
             "spring.liquibase.enabled=true",
             "spring.liquibase.analytics-enabled=false",
             "spring.liquibase.change-log=classpath:db/changelog/changelog.sql",
@@ -82,11 +82,11 @@ class ConfigurationTest {
   @ParameterizedTest
   @CsvSource({
     "quorate.timeout=1s, Set quorate.data-sources.auditDataSource.resource-name",
-    "quorate.data-sources.auditDataSource.resource-name=orders, different URLs",
-    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.other.strict=true, names no pool",
-    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.ordersDataSource.strict=true;quorate.data-source.strict=true, applies to none",
-    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-source.strict, Set quorate.data-source.strict",
-    "quorate.data-sources.auditDataSource.resource-name=audit;quorate.data-sources.auditDataSource.strict, Set quorate.data-sources.auditDataSource.strict",
+    "quorate.data-sources.auditDataSource.resource-name=orders-${suffix}, is bound to server",
+    "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-sources.other.strict=true, names no pool",
+    "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-sources.ordersDataSource.strict=true;quorate.data-source.strict=true, applies to none",
+    "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-source.strict, Set quorate.data-source.strict",
+    "quorate.data-sources.auditDataSource.resource-name=audit-${suffix};quorate.data-sources.auditDataSource.strict, Set quorate.data-sources.auditDataSource.strict",
     "quorate.resource-nmae=orders, quorate.resource-nmae",
     "quorate.seeds=, Set quorate.seeds",
     "quorate.timeout=2h, quorate.timeout must be",
@@ -110,7 +110,8 @@ class ConfigurationTest {
     Stream<String> defaults =
         Stream.of(
             "directory=" + directory,
-            "quorate.resource-name=orders",
+            "suffix=" + directory.getFileName(),
+            "quorate.resource-name=orders-${suffix}",
             "quorate.data-sources.auditDataSource.strict=false");
     return startApplication(
         TwoDatabases.class, Stream.concat(defaults, Stream.of(properties)).toArray(String[]::new));

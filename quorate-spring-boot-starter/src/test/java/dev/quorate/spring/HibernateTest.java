@@ -2,6 +2,7 @@ package dev.quorate.spring;
 
 import static dev.quorate.spring.Applications.waitForPhaseTwo;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.Cacheable;
@@ -14,10 +15,15 @@ import jakarta.persistence.FetchType;
 import jakarta.persistence.GeneratedValue;
 import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
+import jakarta.persistence.Inheritance;
+import jakarta.persistence.InheritanceType;
 import jakarta.persistence.LockModeType;
+import jakarta.persistence.OptimisticLockException;
+import jakarta.persistence.Version;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -79,6 +85,21 @@ class HibernateTest {
   public static class Account {
     @Id int id;
     int balance = 100;
+  }
+
+  @Entity(name = "voucher")
+  @Inheritance(strategy = InheritanceType.JOINED)
+  public static class Voucher {
+    @Id int id;
+
+    @Version
+    @Column(name = "`Revision`")
+    long version;
+  }
+
+  @Entity(name = "coupon")
+  public static class Coupon extends Voucher {
+    int remaining = 100;
   }
 
   @Entity(name = "price")
@@ -174,6 +195,21 @@ class HibernateTest {
     }
 
     assertThat(entities.find(Account.class, 0).balance).isEqualTo(90);
+  }
+
+  @Test
+  void versionOfUndoneWriteIsNeverValidAgain() throws Exception {
+    transactions.runGlobalAndLocal(() -> entities.persist(new Coupon()));
+    AtomicReference<Coupon> undoneCoupon = new AtomicReference<>();
+    runAndUndo(
+        () -> entities.find(Coupon.class, 0).remaining += 1_000,
+        () -> undoneCoupon.set(entities.find(Coupon.class, 0)));
+    transactions.runGlobalAndLocal(() -> entities.find(Coupon.class, 0).remaining -= 30);
+
+    assertThatThrownBy(
+            () -> transactions.runGlobalAndLocal(() -> entities.merge(undoneCoupon.get())))
+        .isInstanceOf(OptimisticLockException.class);
+    assertThat(entities.find(Coupon.class, 0).remaining).isEqualTo(70);
   }
 
   @Test

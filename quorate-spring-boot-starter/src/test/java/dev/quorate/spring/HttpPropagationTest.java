@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -274,6 +275,29 @@ class HttpPropagationTest {
 
     Applications.waitUntilAsserted(
         () -> assertThat(calls).containsExactlyInAnyOrder("confirm first", "cancel second"));
+  }
+
+  @Test
+  void participantThatReadAnUndoneWriteRollsBack() throws Exception {
+    FutureTask<Void> reader =
+        new FutureTask<>(
+            () ->
+                transactions.assertRollback(
+                    () ->
+                        sendPlainRequest(
+                            "/count/undecided", TransactionContext.getCurrent().getHeaderValue())),
+            null);
+
+    transactions.runAndRollBack(
+        () -> {
+          Applications.insertEntry(database, "undecided");
+          new Thread(reader).start();
+          assertThat(participant.getBean(ParticipantService.class).firstRowCount)
+              .succeedsWithin(Applications.TIMEOUT)
+              .isEqualTo(1);
+        });
+
+    reader.get();
   }
 
   @Test

@@ -69,10 +69,10 @@ class JpaTest {
       await()
           .atMost(Applications.TIMEOUT)
           .untilAsserted(
-              () -> assertThat(readProducts(jdbc)).containsExactly("kettle 30 0", "cup 5 0"));
+              () -> assertThat(readProducts(jdbc)).containsExactly("kettle 30 2", "cup 5 1"));
 
       transactions.runGlobalAndLocal(() -> changeProducts(entities));
-      assertThat(readProducts(jdbc)).containsExactly("kettle 31 1", "pot 0 0");
+      assertThat(readProducts(jdbc)).containsExactly("kettle 31 3", "pot 0 0");
     }
   }
 

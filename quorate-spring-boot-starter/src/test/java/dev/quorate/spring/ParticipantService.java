@@ -5,6 +5,7 @@ import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletRequest;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import javax.sql.DataSource;
@@ -16,6 +17,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ResponseEntity;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.event.TransactionPhase;
 import org.springframework.transaction.event.TransactionalEventListener;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -30,6 +32,7 @@ import org.springframework.web.server.ResponseStatusException;
 @Import(WebSecurity.class)
 @RestController
 class ParticipantService {
+  final CompletableFuture<Integer> firstRowCount = new CompletableFuture<>();
   final List<String> listenerCalls = new CopyOnWriteArrayList<>();
 
   @Autowired private DataSource database;
@@ -83,6 +86,15 @@ class ParticipantService {
   @TransactionalEventListener(phase = TransactionPhase.AFTER_ROLLBACK)
   void cancelEntry(EntryInserted event) {
     listenerCalls.add("cancel " + event.name());
+  }
+
+  @RequestMapping("/count/{name}")
+  Integer countEntries(@PathVariable String name) {
+    Integer rowCount =
+        new JdbcTemplate(database)
+            .queryForObject("SELECT count(*) FROM entry WHERE name = ?", Integer.class, name);
+    firstRowCount.complete(rowCount);
+    return rowCount;
   }
 
   @RequestMapping("/context")

@@ -53,6 +53,12 @@ class PendingTaskTest {
 
   static class Tasks {
     @Async
+    @GlobalTransactional(propagation = GlobalTransactional.Propagation.NOT_SUPPORTED)
+    public void startIndependentTask(Runnable task) {
+      task.run();
+    }
+
+    @Async
     public void startTask(Runnable task) {
       task.run();
     }
@@ -99,6 +105,18 @@ class PendingTaskTest {
     assertThatThrownBy(() -> transactions.runWithShortTimeout(() -> tasks.startTask(release::join)))
         .isInstanceOf(TransactionRolledBackException.class);
     release.complete(null);
+  }
+
+  @Test
+  void independentTaskOutlivesTheCommit() throws Exception {
+    CompletableFuture<String> name = new CompletableFuture<>();
+
+    transactions.runGlobal(
+        () -> tasks.startIndependentTask(() -> insertEntry(database, name.join())));
+    name.complete("independent");
+
+    Applications.waitUntilAsserted(
+        () -> assertThat(readSettledEntries(database)).contains("independent"));
   }
 
   @Test

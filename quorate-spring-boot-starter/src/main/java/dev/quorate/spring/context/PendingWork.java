@@ -37,7 +37,7 @@ public final class PendingWork {
    */
   public static void waitUntilFinished(TransactionContext context) {
     Queue<PendingWork> queue = getQueue(context);
-    queue.removeIf(work -> Thread.currentThread().equals(work.taskThread));
+    endCallingTask(context);
     try {
       for (PendingWork work = queue.peek();
           work != null && !context.isRollbackOnly();
@@ -54,6 +54,15 @@ public final class PendingWork {
     } catch (InterruptedException interruption) {
       context.markRollbackOnly();
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Stops {@code context} from waiting for the calling thread's task, if it is running one. */
+  public static void endCallingTask(TransactionContext context) {
+    for (PendingWork work : getQueue(context)) {
+      if (Thread.currentThread().equals(work.taskThread)) {
+        work.endWork();
+      }
     }
   }
 

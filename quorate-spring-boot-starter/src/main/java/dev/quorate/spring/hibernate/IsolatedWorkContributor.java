@@ -1,8 +1,8 @@
 package dev.quorate.spring.hibernate;
 
+import static dev.quorate.spring.context.InterfaceProxies.createProxy;
+
 import dev.quorate.spring.jdbc.ManagedDataSource;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.Map;
 import org.hibernate.boot.registry.StandardServiceRegistryBuilder;
 import org.hibernate.resource.transaction.internal.TransactionCoordinatorBuilderInitiator;
@@ -12,7 +12,6 @@ import org.hibernate.resource.transaction.spi.TransactionCoordinator;
 import org.hibernate.resource.transaction.spi.TransactionCoordinatorBuilder;
 import org.hibernate.service.spi.ServiceContributor;
 import org.hibernate.service.spi.ServiceRegistryImplementor;
-import org.springframework.aop.support.AopUtils;
 
 /**
  * Runs the work that Hibernate isolates from the local transaction outside the global one too: id
@@ -33,11 +32,13 @@ public final class IsolatedWorkContributor implements ServiceContributor {
         });
   }
 
+  /** The interfaces differ between Hibernate 6 and 7, so no class could implement both. */
   private static <T> T wrapFactory(Class<T> type, T factory) {
     return createProxy(
         type,
-        (proxy, method, arguments) -> {
-          Object result = AopUtils.invokeJoinpointUsingReflection(factory, method, arguments);
+        factory,
+        (method, target) -> {
+          Object result = target.proceed();
           if (result instanceof TransactionCoordinator coordinator) {
             return wrapFactory(TransactionCoordinator.class, coordinator);
           } else if (result instanceof IsolationDelegate isolator) {
@@ -50,15 +51,6 @@ public final class IsolatedWorkContributor implements ServiceContributor {
   }
 
   private static <T> T wrapIsolator(Class<T> type, T isolator) {
-    return createProxy(
-        type,
-        (proxy, method, arguments) ->
-            ManagedDataSource.callUnwrapped(
-                () -> AopUtils.invokeJoinpointUsingReflection(isolator, method, arguments)));
-  }
-
-  /** The interfaces differ between Hibernate 6 and 7, so no class could implement both. */
-  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    return createProxy(type, isolator, (method, target) -> ManagedDataSource.callUnwrapped(target));
   }
 }

@@ -1,12 +1,13 @@
 package dev.quorate.spring.jdbc;
 
 import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.QuorateProperties;
+import dev.quorate.spring.observation.ObservedClient;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -53,19 +54,12 @@ public final class DataSourcePostProcessor
     pendingInitializerNames.forEach(beanFactory::getBean);
     pendingInitializerNames.clear();
     checkSettingsApply(beanFactory.getBeansOfType(DataSource.class).keySet());
-    Map<ResourceName, ManagedDataSource> sourcesByResourceName = new HashMap<>();
     for (ManagedDataSource source : sourcesByBeanName.values()) {
-      ResourceName name = source.getResourceName();
-      ManagedDataSource namesake = sourcesByResourceName.putIfAbsent(name, source);
       try {
-        // One of two databases with the same name would get the undo orders of both.
-        if (namesake != null && !namesake.readUrl().equals(source.readUrl())) {
-          throw new IllegalArgumentException(
-              "Data sources with different URLs have the resource name " + name);
-        }
         source.obtainWrapper();
       } catch (SQLException failure) {
-        throw new BeanInitializationException("Could not open resource " + name, failure);
+        throw new BeanInitializationException(
+            "Could not open resource " + source.getResourceName(), failure);
       }
     }
   }
@@ -136,12 +130,17 @@ public final class DataSourcePostProcessor
                       : "quorate.data-source",
                   resourceName));
     }
+    DataSourceOptions.Builder options = settings.createOptionsBuilder();
+    if (settings.phaseTwo() != null) {
+      options.setPhaseTwoDataSource(
+          PhaseTwoPools.createPool(pool, settings.phaseTwo(), resourceName));
+    }
     ManagedDataSource source =
         new ManagedDataSource(
             pool,
             obtainClient(beanName),
             new ResourceName(resourceName),
-            settings.createOptions(),
+            options.build(),
             () -> !pendingInitializerNames.isEmpty());
     sourcesByBeanName.put(beanName, source);
     return source;
@@ -149,9 +148,9 @@ public final class DataSourcePostProcessor
 
   /** Makes the client outlive the data source at shutdown. */
   private QuorateClient obtainClient(String dataSourceBeanName) {
-    var client = beanFactory.resolveNamedBean(QuorateClient.class);
+    var client = beanFactory.resolveNamedBean(ObservedClient.class);
     beanFactory.registerDependentBean(client.getBeanName(), dataSourceBeanName);
-    return client.getBeanInstance();
+    return client.getBeanInstance().getProxy();
   }
 
   private boolean isDefaultBean(String beanName) {

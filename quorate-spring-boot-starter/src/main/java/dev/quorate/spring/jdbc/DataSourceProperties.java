@@ -25,6 +25,7 @@ public record DataSourceProperties(
     @Nullable Boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
+    @Nullable PhaseTwoAccount phaseTwo,
     @Nullable Duration lockWaitTimeout,
     @Nullable Duration idleTransactionTimeout) {
 
@@ -49,7 +50,21 @@ public record DataSourceProperties(
     }
   }
 
-  DataSourceOptions createOptions() {
+  /** The database account that undoes writes, so that the application's needs fewer privileges. */
+  public record PhaseTwoAccount(String username, @Nullable String password) {
+    public PhaseTwoAccount {
+      if (username == null) {
+        throw new IllegalArgumentException("phase-two.password needs phase-two.username");
+      }
+    }
+
+    @Override
+    public String toString() {
+      return username;
+    }
+  }
+
+  DataSourceOptions.Builder createOptionsBuilder() {
     DataSourceOptions.Builder builder = DataSourceOptions.builder();
     reservableColumns.forEach(
         column -> builder.addReservableColumn(column.table, column.column, column.lowerBound));
@@ -68,6 +83,6 @@ public record DataSourceProperties(
     }
     Optional.ofNullable(lockWaitTimeout).ifPresent(builder::setLockWaitTimeout);
     Optional.ofNullable(idleTransactionTimeout).ifPresent(builder::setIdleTransactionTimeout);
-    return builder.build();
+    return builder;
   }
 }

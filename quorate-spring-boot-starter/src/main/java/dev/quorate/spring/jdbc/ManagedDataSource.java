@@ -115,12 +115,6 @@ public final class ManagedDataSource extends DelegatingDataSource {
         version.table(), version.column(), version.secondaryTables().toArray(String[]::new));
   }
 
-  String readUrl() throws SQLException {
-    try (Connection connection = getPool().getConnection()) {
-      return connection.getMetaData().getURL();
-    }
-  }
-
   /** Returns the wrapper. Its creation starts phase two. */
   QuorateDataSource obtainWrapper() throws SQLException {
     QuorateDataSource existing = wrapper;
@@ -144,6 +138,9 @@ public final class ManagedDataSource extends DelegatingDataSource {
   void closeWrapper() {
     if (wrapper != null) {
       wrapper.close();
+    }
+    if (options.phaseTwoDataSource() != null) {
+      PhaseTwoPools.closePool(options.phaseTwoDataSource());
     }
   }
 

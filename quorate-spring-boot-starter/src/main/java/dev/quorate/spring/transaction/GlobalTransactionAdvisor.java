@@ -2,6 +2,7 @@ package dev.quorate.spring.transaction;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.spring.GlobalTransactional;
+import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +39,19 @@ public final class GlobalTransactionAdvisor extends StaticMethodMatcherPointcutA
   }
 
   static @Nullable GlobalTransactional findAnnotation(Method method, Class<?> targetClass) {
-    if (ReflectionUtils.isObjectMethod(method)) {
-      return null;
-    }
-    GlobalTransactional annotation =
+    return ReflectionUtils.isObjectMethod(method)
+        ? null
+        : findAnnotation(method, targetClass, GlobalTransactional.class);
+  }
+
+  /** Returns the annotation of the method, or else that of its class. */
+  static <A extends Annotation> @Nullable A findAnnotation(
+      Method method, Class<?> targetClass, Class<A> type) {
+    A annotation =
         AnnotatedElementUtils.findMergedAnnotation(
-            AopUtils.getMostSpecificMethod(method, targetClass), GlobalTransactional.class);
+            AopUtils.getMostSpecificMethod(method, targetClass), type);
     return annotation != null
         ? annotation
-        : AnnotatedElementUtils.findMergedAnnotation(targetClass, GlobalTransactional.class);
+        : AnnotatedElementUtils.findMergedAnnotation(targetClass, type);
   }
 }

@@ -6,6 +6,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.context.ParticipantFailures;
+import dev.quorate.spring.context.PendingWork;
 import dev.quorate.spring.context.TransactionScope;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.core.MethodClassKey;
+import org.springframework.scheduling.annotation.Async;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Begins, joins or hides a global transaction around a method call. */
@@ -33,6 +35,9 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     GlobalTransactional annotation = getAnnotation(call);
     TransactionContext current = TransactionContext.getCurrent();
+    if (current != null && isIndependentTask(call, annotation)) {
+      PendingWork.endCallingTask(current);
+    }
     return switch (annotation.propagation()) {
       case REQUIRED -> current == null ? runInNew(call, annotation) : runInCurrent(call, current);
       case REQUIRES_NEW -> runInNew(call, annotation);
@@ -47,8 +52,23 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
     };
   }
 
+  /** Returns whether the call is a whole task, and runs outside its caller's transaction. */
+  private static boolean isIndependentTask(MethodInvocation call, GlobalTransactional annotation) {
+    return switch (annotation.propagation()) {
+      case REQUIRED, MANDATORY -> false;
+      case REQUIRES_NEW, NOT_SUPPORTED ->
+          GlobalTransactionAdvisor.findAnnotation(
+                  call.getMethod(), getTargetClass(call), Async.class)
+              != null;
+    };
+  }
+
+  private static Class<?> getTargetClass(MethodInvocation call) {
+    return AopUtils.getTargetClass(requireNonNull(call.getThis()));
+  }
+
   private GlobalTransactional getAnnotation(MethodInvocation call) {
-    Class<?> targetClass = AopUtils.getTargetClass(requireNonNull(call.getThis()));
+    Class<?> targetClass = getTargetClass(call);
     return annotations.computeIfAbsent(
         new MethodClassKey(call.getMethod(), targetClass),
         key ->

@@ -1,5 +1,6 @@
 package dev.quorate.spring.transaction;
 
+import static java.util.Objects.requireNonNull;
 import static org.springframework.transaction.support.TransactionSynchronization.STATUS_COMMITTED;
 import static org.springframework.transaction.support.TransactionSynchronization.STATUS_ROLLED_BACK;
 import static org.springframework.transaction.support.TransactionSynchronization.STATUS_UNKNOWN;
@@ -10,22 +11,35 @@ import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.context.PendingWork;
 import dev.quorate.spring.context.TransactionScope;
 import dev.quorate.spring.local.OutcomeCallbacks;
+import dev.quorate.spring.observation.Observations;
+import io.micrometer.common.KeyValue;
+import io.micrometer.observation.Observation;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.aop.ProxyMethodInvocation;
 
 /** Runs a method call in a global transaction that it begins and decides. */
 public final class Initiator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Initiator.class);
+
   /** Retry advice repeats clones of one invocation, and the clones share their attributes. */
   private static final String ATTEMPT_ATTRIBUTE = Attempt.class.getName();
 
   private final QuorateClient client;
   private final OutcomeCallbacks callbacks;
+  private final Observations observations;
   private final Duration defaultTimeout;
 
-  public Initiator(QuorateClient client, OutcomeCallbacks callbacks, Duration defaultTimeout) {
+  public Initiator(
+      QuorateClient client,
+      OutcomeCallbacks callbacks,
+      Observations observations,
+      Duration defaultTimeout) {
     this.client = client;
     this.callbacks = callbacks;
+    this.observations = observations;
     this.defaultTimeout = defaultTimeout;
   }
 
@@ -41,14 +55,31 @@ public final class Initiator {
         && previous.repeatCommit()) {
       return previous.result;
     }
+    Duration timeout = timeoutMs == 0 ? defaultTimeout : Duration.ofMillis(timeoutMs);
+    Observation observation = observations.createTransactionObservation(call.getMethod());
     Attempt attempt =
-        new Attempt(client.begin(timeoutMs == 0 ? defaultTimeout : Duration.ofMillis(timeoutMs)));
+        observation.<Attempt, Throwable>observeChecked(
+            () -> runAttempt(call, timeout, observation));
+    return requireNonNull(attempt).result;
+  }
+
+  private Attempt runAttempt(ProxyMethodInvocation call, Duration timeout, Observation observation)
+      throws Throwable {
+    Attempt attempt =
+        new Attempt(
+            requireNonNull(
+                observations
+                    .createRequestObservation("begin", KeyValue.NONE_VALUE)
+                    .observe(() -> client.begin(timeout))));
+    observation.highCardinalityKeyValue(
+        Observations.TRANSACTION_ID_KEY, attempt.transaction.getContext().toString());
     call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
     callbacks.registerInitiator(attempt.transaction.getId());
     try {
       attempt.runMethod(call);
-      return attempt.result;
+      return attempt;
     } finally {
+      observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
       if (attempt.status != STATUS_COMMITTED) {
         PersistenceContexts.clearEntityManagers();
       }
@@ -57,7 +88,7 @@ public final class Initiator {
   }
 
   /** One execution of the method, and its transaction. */
-  private static final class Attempt {
+  private final class Attempt {
     final GlobalTransaction transaction;
     @Nullable Object result;
 
@@ -76,7 +107,22 @@ public final class Initiator {
           PendingWork.waitUntilFinished(transaction.getContext());
           commit();
         }
+      } catch (Throwable failure) {
+        LOGGER.info(
+            "Transaction {} has the outcome {} after {}",
+            transaction.getContext(),
+            getOutcomeName(),
+            failure.getClass().getName());
+        throw failure;
       }
+    }
+
+    String getOutcomeName() {
+      return switch (status) {
+        case STATUS_COMMITTED -> "committed";
+        case STATUS_ROLLED_BACK -> "rolled_back";
+        default -> "unknown";
+      };
     }
 
     /** Returns whether the transaction committed. */
@@ -92,7 +138,9 @@ public final class Initiator {
     private void commit() {
       status = STATUS_UNKNOWN;
       try {
-        transaction.commit();
+        observations
+            .createRequestObservation("commit", KeyValue.NONE_VALUE)
+            .observe(transaction::commit);
         status = STATUS_COMMITTED;
       } catch (TransactionRolledBackException rollback) {
         status = STATUS_ROLLED_BACK;

@@ -20,7 +20,10 @@ class DataSourcePropertiesTest {
                 "source.safe-functions", "compute_tax,format_name"));
 
     DataSourceOptions options =
-        new Binder(source).bindOrCreate("source", DataSourceProperties.class).createOptions();
+        new Binder(source)
+            .bindOrCreate("source", DataSourceProperties.class)
+            .createOptionsBuilder()
+            .build();
 
     assertThat(options.excludedTables()).containsExactly("audit");
     assertThat(options.tablesWithSafeTriggers()).containsExactly("stock");

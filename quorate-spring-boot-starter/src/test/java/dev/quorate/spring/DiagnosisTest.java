@@ -1,0 +1,158 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.insertEntry;
+import static java.net.http.HttpResponse.BodyHandlers.ofString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.TransactionContext;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.observation.Observation;
+import io.micrometer.observation.ObservationHandler;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.MDC;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.util.StringUtils;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+class DiagnosisTest {
+  @TempDir private Path directory;
+
+  @EnableAutoConfiguration
+  @Import({Transactions.class, WebSecurity.class, SpanRecorder.class})
+  @RestController
+  static class Service {
+    @Bean
+    HttpClient httpClient() {
+      return HttpClient.newHttpClient();
+    }
+
+    @GetMapping("/logged-id")
+    static String getLoggedId() {
+      return MDC.get("quorateTransactionId");
+    }
+  }
+
+  static class SpanRecorder implements ObservationHandler<Observation.Context> {
+    final List<Observation.Context> spans = new CopyOnWriteArrayList<>();
+
+    @Override
+    public boolean supportsContext(Observation.Context context) {
+      return "quorate.request".equals(context.getName());
+    }
+
+    @Override
+    public void onStop(Observation.Context context) {
+      spans.add(context);
+    }
+  }
+
+  @Test
+  void transactionHasMetricsSpansAndALoggedId() throws Exception {
+    try (ConfigurableApplicationContext application = startService(DevelopmentCluster.SEED)) {
+      Transactions transactions = application.getBean(Transactions.class);
+      Executor executor = application.getBean("applicationTaskExecutor", Executor.class);
+
+      String id =
+          transactions.callGlobal(
+              () -> {
+                String currentId = TransactionContext.getCurrent().toString();
+                insertEntry(application.getBean(DataSource.class), "observed");
+                assertThat(sendRequest(application, "/logged-id")).isEqualTo(currentId);
+                assertThat(CompletableFuture.supplyAsync(Service::getLoggedId, executor).get())
+                    .isEqualTo(currentId);
+                return Service.getLoggedId();
+              });
+
+      assertThat(Service.getLoggedId()).isNull();
+      assertThat(application.getBean(SpanRecorder.class).spans)
+          .allSatisfy(
+              span ->
+                  assertThat(
+                          span.getParentObservation()
+                              .getContextView()
+                              .getHighCardinalityKeyValue("quorate.transaction.id")
+                              .getValue())
+                      .isEqualTo(id))
+          .extracting(Observation.Context::getContextualName)
+          .containsSubsequence("quorate begin", "quorate acquire", "quorate commit");
+
+      transactions.runAndRollBack(() -> {});
+      MeterRegistry meters = application.getBean(MeterRegistry.class);
+      assertThat(
+              meters
+                  .get("quorate.transaction")
+                  .tags("outcome", "committed", "method", "callGlobal")
+                  .timer()
+                  .count())
+          .isOne();
+      assertThat(
+              meters
+                  .get("quorate.transaction")
+                  .tags("outcome", "rolled_back", "error", "IntendedFailure")
+                  .timer()
+                  .count())
+          .isOne();
+      assertThat(
+              meters
+                  .get("quorate.request")
+                  .tags("operation", "acquire", "resource", "diagnosis")
+                  .timer()
+                  .count())
+          .isPositive();
+    }
+  }
+
+  @Test
+  void healthIsDownWithoutCoordinators() throws Exception {
+    try (DevelopmentCluster cluster = DevelopmentCluster.startCluster(1);
+        ConfigurableApplicationContext withResource = startService(cluster.seed());
+        ConfigurableApplicationContext withoutResource =
+            startService(cluster.seed(), "quorate.data-source.enabled=false")) {
+      for (ConfigurableApplicationContext application : List.of(withResource, withoutResource)) {
+        assertThat(sendRequest(application, "/actuator/health")).contains("\"status\":\"UP\"");
+      }
+
+      cluster.close();
+
+      for (ConfigurableApplicationContext application : List.of(withResource, withoutResource)) {
+        assertThat(sendRequest(application, "/actuator/health")).contains("\"status\":\"DOWN\"");
+      }
+    }
+  }
+
+  private ConfigurableApplicationContext startService(String seed, String... properties) {
+    String[] defaults = {
+      "quorate.seeds=" + seed,
+      "quorate.participant-hosts=127.0.0.1",
+      "spring.main.web-application-type=servlet"
+    };
+    return Applications.startWithEntryTable(
+        Service.class,
+        directory,
+        "diagnosis",
+        StringUtils.concatenateStringArrays(defaults, properties));
+  }
+
+  private static String sendRequest(ConfigurableApplicationContext application, String path)
+      throws Exception {
+    URI url = URI.create(Applications.getBaseUrl(application) + path);
+    return application
+        .getBean(HttpClient.class)
+        .send(HttpRequest.newBuilder(url).build(), ofString())
+        .body();
+  }
+}
