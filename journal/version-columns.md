@@ -26,3 +26,8 @@ because the same statement would otherwise protect or not depending on the locks
 when it is applied; its rollback has written nothing.
 
 **A timestamp version refuses global writes, not startup.** No successor of a time is certainly unused, but the service may never write that entity in a global transaction.
+
+**Undeclared versions are inferred by shape and name.** MyBatis users declare nothing, and had the original fault. The shape `SET c = ? WHERE c = ?` alone is also a
+compare-and-set of a quantity or a status, which an undo must restore exactly, so the name must be conventional too. `c = c + 1` under another name, beside other assignments, is
+ambiguous and refused. An instance infers only from statements that it has planned, so a declaration is still stronger.
+The first attempt also took `SET version = 1 WHERE version = 0` for optimistic locking, which broke a retry of that constant transition after a rollback.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record DataSourceOptions(
     List<ReservableColumn> reservableColumns,
     List<VersionColumn> versionColumns,
+    List<String> unversionedTables,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
@@ -41,6 +42,7 @@ public record DataSourceOptions(
   public DataSourceOptions {
     versionColumns = List.copyOf(versionColumns);
     reservableColumns = List.copyOf(reservableColumns);
+    unversionedTables = List.copyOf(unversionedTables);
     excludedTables = List.copyOf(excludedTables);
     tablesWithSafeTriggers = List.copyOf(tablesWithSafeTriggers);
     safeFunctions = List.copyOf(safeFunctions);
@@ -62,6 +64,7 @@ public record DataSourceOptions(
   public static final class Builder {
     private final List<ReservableColumn> reservableColumns = new ArrayList<>();
     private final List<VersionColumn> versionColumns = new ArrayList<>();
+    private final List<String> unversionedTables = new ArrayList<>();
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
@@ -100,6 +103,15 @@ public record DataSourceOptions(
      */
     public Builder addVersionColumn(String table, String column, String... secondaryTables) {
       versionColumns.add(new VersionColumn(table, column, List.of(secondaryTables)));
+      return this;
+    }
+
+    /**
+     * Declares that {@code table} has no version column, although an UPDATE both compares and
+     * assigns one of its numbers. An undo then restores that number exactly.
+     */
+    public Builder declareUnversioned(String table) {
+      unversionedTables.add(table);
       return this;
     }
 
@@ -201,6 +213,7 @@ public record DataSourceOptions(
       return new DataSourceOptions(
           reservableColumns,
           versionColumns,
+          unversionedTables,
           excludedTables,
           tablesWithSafeTriggers,
           safeFunctions,

@@ -135,6 +135,7 @@ record DatabaseSetup(
                     new Declarations.Version(
                         column.table(), column.column(), column.secondaryTables()))
             .toList(),
+        options.unversionedTables(),
         excludedTables,
         options.tablesWithSafeTriggers(),
         options.safeFunctions(),

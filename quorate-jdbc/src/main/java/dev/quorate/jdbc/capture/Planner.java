@@ -117,6 +117,11 @@ public final class Planner {
                 .findFirst()
                 .orElse(null)
             : null;
+    if (writeRefusal == null
+        && plan instanceof Plan.Write write
+        && statement instanceof Modification update) {
+      writeRefusal = VersionInference.declareComparedVersion(catalog, write.getTable(), update);
+    }
     PlannedStatement planned =
         new PlannedStatement(statement, calls, namespace, schema, plan, writeRefusal);
     if (!resolver.hasMissingTable) {

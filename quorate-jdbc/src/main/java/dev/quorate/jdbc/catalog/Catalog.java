@@ -93,8 +93,14 @@ public final class Catalog {
 
   /** Applies {@code version} to every statement that is planned from now on. */
   public void declareVersion(Declarations.Version version) {
-    declarations.versions().add(version);
-    invalidateSchema();
+    if (!declarations.versions().contains(version)) {
+      declarations.versions().add(version);
+      invalidateSchema();
+    }
+  }
+
+  public boolean isUnversioned(TableName table) {
+    return Declarations.containsTable(declarations.unversionedTables(), table);
   }
 
   /** Discards all definitions and returns the new, empty generation. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Declarations(
     List<Counter> counters,
     List<Version> versions,
+    List<String> unversionedTables,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
@@ -29,6 +30,24 @@ public record Declarations(
   /** Versions may be added while the database is in use. */
   public Declarations {
     versions = new CopyOnWriteArrayList<>(versions);
+  }
+
+  /** Declares no table unversioned. */
+  public Declarations(
+      List<Counter> counters,
+      List<Version> versions,
+      List<String> excludedTables,
+      List<String> tablesWithSafeTriggers,
+      List<String> safeFunctions,
+      @Nullable DataSource phaseTwoDataSource) {
+    this(
+        counters,
+        versions,
+        List.of(),
+        excludedTables,
+        tablesWithSafeTriggers,
+        safeFunctions,
+        phaseTwoDataSource);
   }
 
   @Nullable Version findVersion(TableName table) {

@@ -28,6 +28,7 @@ final class VersionColumnTest extends EngineTest {
   @Override
   DataSourceOptions.Builder createOptions() {
     return super.createOptions()
+        .declareUnversioned("edition")
         .addReservableColumn("item", "quantity", 0)
         .addReservableColumn("book", "copies", 0);
   }
@@ -129,6 +130,27 @@ final class VersionColumnTest extends EngineTest {
             "SELECT 1", trigger + "EXECUTE FUNCTION count_write()", trigger + "SET " + assignment));
 
     assertVersionAfterUndo(8, SAVE, DEBIT);
+  }
+
+  @Test
+  void undeclaredVersionIsInferredByNameOrRefused() throws Exception {
+    String update = "UPDATE %1$s SET title = 2, %2$s = %2$s + 1 WHERE id = 1 AND %2$s = 0";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    for (String table : List.of("note", "edition")) {
+      database.execute(
+          "CREATE TABLE " + table + " (id INT PRIMARY KEY, title INT, version INT, stamp INT)",
+          "INSERT INTO " + table + " VALUES (1, 1, 0, 0)");
+    }
+    wrapped.assertRefused("note", update.formatted("note", "stamp"), "may be a version");
+    wrapped.execute(
+        transaction,
+        update.formatted("note", "version"),
+        update.formatted("edition", "version"),
+        update.formatted("edition", "stamp"));
+    wrapped.rollBack(transaction);
+
+    assertThat(database.queryRows("SELECT * FROM note")).containsExactly("1,1,2,0");
+    assertThat(database.queryRows("SELECT * FROM edition")).containsExactly("1,1,0,0");
   }
 
   @Test

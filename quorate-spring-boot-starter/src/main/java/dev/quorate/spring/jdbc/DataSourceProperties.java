@@ -22,6 +22,7 @@ public record DataSourceProperties(
     @DefaultValue List<String> excludedTables,
     @DefaultValue List<String> tablesWithSafeTriggers,
     @DefaultValue List<String> safeFunctions,
+    @DefaultValue List<String> unversionedTables,
     @Nullable Boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
@@ -71,6 +72,7 @@ public record DataSourceProperties(
     versionColumns.forEach(version -> builder.addVersionColumn(version.table, version.column));
     excludedTables.forEach(builder::excludeTable);
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
+    unversionedTables.forEach(builder::declareUnversioned);
     safeFunctions.forEach(builder::declareFunctionSafe);
     if (Boolean.TRUE.equals(strict)) {
       builder.enableStrictMode();
