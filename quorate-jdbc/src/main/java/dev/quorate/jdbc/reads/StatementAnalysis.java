@@ -2,6 +2,7 @@ package dev.quorate.jdbc.reads;
 
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.dialect.Column;
+import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.SqlSyntax;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.dialect.WriteKind;
@@ -174,7 +175,7 @@ final class StatementAnalysis {
       findAssignedCounters(table, insert.conflictAssignments());
     } else if (insert.conflictAction() == ConflictAction.REPLACE) {
       constraintReads.addDelete(index -> null, constraintAccess);
-      assignedCounterTables.add(table.getName());
+      findDeletedCounters(table, new HashSet<>());
     }
     finishWrite(table);
   }
@@ -207,6 +208,7 @@ final class StatementAnalysis {
       ConstraintReads constraintReads = new ConstraintReads(resolver, table, constraints);
       if (modification.kind() == WriteKind.DELETE) {
         constraintReads.addDelete(oldValues, constraintAccess);
+        findDeletedCounters(table, new HashSet<>());
       } else {
         constraintReads.addUpdate(assignments, oldValues, constraintAccess);
         findAssignedCounters(table, assignments);
@@ -257,6 +259,21 @@ final class StatementAnalysis {
     indirectAccess.addWriteBodies(table, takesNoLocks);
     if (takesNoLocks) {
       indirectAccess.addWrite(table);
+    }
+  }
+
+  /** A delete discards the counters of its rows, and of those that it cascades to. */
+  private void findDeletedCounters(Table table, Set<TableName> visitedTables) throws SQLException {
+    if (!table.getPolicy().lowerBounds().isEmpty()) {
+      assignedCounterTables.add(table.getName());
+    }
+    for (ForeignKey key : table.getChildKeys()) {
+      if (key.deleteAction() == ForeignKey.Action.CASCADE && visitedTables.add(key.childTable())) {
+        Table child = resolver.findTable(key.childTable()).orElse(null);
+        if (child != null) {
+          findDeletedCounters(child, visitedTables);
+        }
+      }
     }
   }
 

@@ -215,6 +215,17 @@ final class ReservationTest extends EngineTest {
         true);
   }
 
+  @Test
+  void deleteDoesNotDiscardCreditThatItsReadMissed() throws Exception {
+    GlobalTransaction credit = executeInNewTransaction(CREDIT);
+    assertStale(
+        "SELECT cents FROM wallet WHERE id = 1",
+        "DELETE FROM wallet WHERE id = 1",
+        credit::commit,
+        true);
+    assertThat(readCents()).isEqualTo(110);
+  }
+
   private void assertStale(
       String query, String update, Runnable decision, boolean isSettledBeforeUpdate) {
     GlobalTransaction reader = wrapped.beginTransaction();
