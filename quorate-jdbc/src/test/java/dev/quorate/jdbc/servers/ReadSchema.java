@@ -57,7 +57,10 @@ record ReadSchema(boolean hasTextIds, List<String> definitions) {
                 .formatted(
                     TABLES.get(index - 1),
                     pickElement(
-                        List.of("RESTRICT", "CASCADE", requiresParent ? "RESTRICT" : "SET NULL"),
+                        List.of(
+                            "RESTRICT",
+                            "CASCADE",
+                            requiresParent || isKeyless ? "RESTRICT" : "SET NULL"),
                         random)));
       }
       definitions.add(elements.toString());

@@ -100,6 +100,8 @@ final class StatementGenerator {
     Source target = new Source(tableIndex, TABLES.get(tableIndex));
     Source other = new Source((tableIndex + random.nextInt(1, 3)) % TABLES.size(), "other");
     String table = target.alias;
+    // An upsert needs a key, which the last table may lack.
+    String keyedTable = TABLES.get(tableIndex % 2);
     return createCall(
         () ->
             switch (random.nextInt(5)) {
@@ -117,11 +119,11 @@ final class StatementGenerator {
                   "INSERT INTO %s SELECT * FROM %s WHERE %s"
                       .formatted(table, other, formatPredicate(other.alias));
               case 3 ->
-                  formatInsert(table)
+                  formatInsert(keyedTable)
                       + (engine.isMysqlFamily()
                           ? " ON DUPLICATE KEY UPDATE"
                           : " ON CONFLICT (id) DO UPDATE SET")
-                      + " amount = %s.amount %% 3 + 1".formatted(table);
+                      + " amount = %s.amount %% 3 + 1".formatted(keyedTable);
               default ->
                   "UPDATE %s SET amount = %s WHERE %s"
                       .formatted(table, formatValue("amount"), formatWritePredicate(tableIndex));
