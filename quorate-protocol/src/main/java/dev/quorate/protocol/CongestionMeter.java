@@ -10,11 +10,16 @@ package dev.quorate.protocol;
 public final class CongestionMeter {
   public static final double TARGET_LEVEL = 0.5;
 
-  private final int targetDelayMs;
+  private int targetDelayMs;
   private double levelSum;
   private long sampleCount;
 
   public CongestionMeter(int targetDelayMs) {
+    this.targetDelayMs = targetDelayMs;
+  }
+
+  /** Sets the target for later samples. */
+  public void setTargetDelayMs(int targetDelayMs) {
     this.targetDelayMs = targetDelayMs;
   }
 

@@ -19,15 +19,17 @@ import java.util.function.ObjLongConsumer;
  */
 final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.PendingBegin> {
   /** A transaction meets this wait for an event loop about twenty times. */
-  static final int TARGET_QUEUE_DELAY_MS = 10;
+  static final int MAX_TARGET_DELAY_MS = 40;
+
+  private static final int MIN_TARGET_DELAY_MS = 10;
 
   record PendingBegin(Request request, BeginRequest message) {}
 
   private final LeaderContext context;
   private final ObjLongConsumer<PendingBegin> beginHandler;
   private final AdmissionWindow<PendingBegin> window;
-  private final CongestionMeter beginMeter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
-  private final CongestionMeter branchMeter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
+  private final CongestionMeter beginMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
+  private final CongestionMeter branchMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
   private final CompletionMeter completionMeter = new CompletionMeter();
 
   /** {@code beginHandler} receives each admitted begin, and the milliseconds that it has waited. */
@@ -44,6 +46,17 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
   /** Serves the waiting begins. It follows all other requests of a turn. */
   void flush() {
     window.serveRequests(context.nowMs);
+  }
+
+  /**
+   * The target falls with the square root of the window, as in Swift. A delay at a small window is
+   * more often a busy machine than a queue of transactions, and a large window lengthens collection
+   * pauses.
+   */
+  int computeTargetDelayMs() {
+    double scale = Math.sqrt(4.0 * AdmissionWindow.MIN_LIMIT / window.getLimit());
+    return Math.clamp(
+        Math.round(scale * MAX_TARGET_DELAY_MS), MIN_TARGET_DELAY_MS, MAX_TARGET_DELAY_MS);
   }
 
   void recordRequests(RequestBatch batch, long queueDelayMs) {
@@ -76,6 +89,7 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
       completionMeter.raiseBase();
     }
     double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
+    beginMeter.setTargetDelayMs(computeTargetDelayMs());
     return Math.max(queueLevel, completionMeter.takeLevel());
   }
 

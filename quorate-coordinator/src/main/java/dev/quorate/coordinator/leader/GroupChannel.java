@@ -43,7 +43,7 @@ final class GroupChannel {
   private final List<Sealed> inFlight = new ArrayList<>();
   private final RecentDeliveries receivedDeliveries = new RecentDeliveries();
   private final CongestionMeter branchMeter =
-      new CongestionMeter(BeginAdmission.TARGET_QUEUE_DELAY_MS);
+      new CongestionMeter(BeginAdmission.MAX_TARGET_DELAY_MS);
   private GroupMessage.@Nullable Builder message;
   private long nextSequence;
   private long retransmitMs;
@@ -99,6 +99,10 @@ final class GroupChannel {
       activate();
     }
     return message;
+  }
+
+  void setTargetDelayMs(int targetDelayMs) {
+    branchMeter.setTargetDelayMs(Math.max(1, targetDelayMs));
   }
 
   /** Records the wait of a lock request, which the next message reports to its home group. */
@@ -161,7 +165,7 @@ final class GroupChannel {
   }
 
   /** Sends what is due. Returns true if the channel is now idle and needs no further flush. */
-  boolean flush(long nowMs) {
+  boolean flush(long nowMs, int targetDelayMs) {
     if (inFlight.isEmpty() || nowMs >= retransmitMs) {
       retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
       inFlight.forEach(sent -> getMessage().addDeliveries(sent.delivery()));
@@ -180,7 +184,8 @@ final class GroupChannel {
                 .setRequestCount(branchMeter.getSampleCount())
                 .setLevel((float) branchMeter.takeLevel()));
       }
-      runtime.sendToGroup(targetGroupId, message.build().toByteArray());
+      runtime.sendToGroup(
+          targetGroupId, message.setTargetDelayMs(targetDelayMs).build().toByteArray());
       message = null;
     }
     isActive = !inFlight.isEmpty();

@@ -26,7 +26,7 @@ final class GroupChannels {
     channels.forEach(GroupChannel::getMessage);
   }
 
-  void flush(long nowMs) {
-    active.removeIf(channel -> channel.flush(nowMs));
+  void flush(long nowMs, int targetDelayMs) {
+    active.removeIf(channel -> channel.flush(nowMs, targetDelayMs));
   }
 }

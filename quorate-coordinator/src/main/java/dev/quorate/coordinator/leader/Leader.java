@@ -101,6 +101,7 @@ public final class Leader {
       channel.handleAcknowledgement(acknowledgement, context.nowMs);
     }
     channel.observeTargetTerm(message.getSourceTerm());
+    channel.setTargetDelayMs(message.getTargetDelayMs());
     home.getAdmission().recordBranchCongestion(message.getCongestion());
     // The sender repeats what is dropped here.
     if (!context.proposals.isFull()) {
@@ -123,7 +124,7 @@ public final class Leader {
     resource.flush();
     home.flush();
     context.proposals.flush();
-    context.channels.flush(context.nowMs);
+    context.channels.flush(context.nowMs, home.getAdmission().computeTargetDelayMs());
     sessions.flush();
   }
 
