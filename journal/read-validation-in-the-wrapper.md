@@ -44,6 +44,16 @@ which used to repeat such a write.
 - A retry after a stale definition could prepare its session again, I thought. It did so with the stale plan and failed 18 test runs.
 - With an `OFFSET`, `SKIP LOCKED` counts an undecided row that it does not return. Fixing that would lock every row of the offset.
 
+## What an independent trial found
+
+| Finding | Change |
+|---|---|
+| A replay took `GET_LOCK` twice, and `@n := @n + 1` numbered rows from 4 | Such a transaction is not replayed. `set_config` and a variable that is assigned before its use still are, because row-level security begins every transaction with one |
+| `SELECT @@IDENTITY` was not compared, so a child row got another parent's id | The exemption for queries without a table became a list of clocks, random values and sequences |
+| A guarded debit directly after a committed credit failed | It waits for marks that only credits have, at most twice. Waiting only for *decided* credits does not work: `commit` returns before the resource group knows. Waiting for all reservations would deadlock the buyers of a sold-out row |
+| `catch (...) { save(findById(id)) }` stored the rolled-back value in 4 of 30 tries, on one thread | The thread's next local transaction waits for the undo. Waiting inside `rollback` would miss `close`, which never blocks, and would hold threads that read nothing |
+| `find`, then `refresh` with a lock: 98 of 277 failed on MySQL | A lock supersedes a valid earlier read of its row |
+
 ## Cost
 
 `UPDATE ... WHERE id < 3` now waits for every undecided writer of its table, also of row 3. A write that cannot be analysed needs an

@@ -4,6 +4,8 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -29,6 +31,7 @@ public final class TransactionContext {
   public static final String ROLLBACK_ONLY_HEADER = "Quorate-Rollback-Only";
 
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
+  private static final ThreadLocal<TransactionContext> LAST_ROLLED_BACK = new ThreadLocal<>();
 
   private final long transactionId;
   private final OptionalLong signature;
@@ -87,6 +90,35 @@ public final class TransactionContext {
   public static @Nullable TransactionContext getCurrent() {
     Scope scope = findOpenScope();
     return scope == null ? null : scope.context;
+  }
+
+  /** Returns the contexts whose bindings to the calling thread an inner scope hides. */
+  public static List<TransactionContext> listSuspended() {
+    List<TransactionContext> suspended = new ArrayList<>(0);
+    TransactionContext current = getCurrent();
+    for (Scope scope = findOpenScope(); scope != null; scope = scope.outerScope) {
+      TransactionContext context = scope.isClosed ? null : scope.context;
+      if (context != null && (current == null || current.transactionId != context.transactionId)) {
+        suspended.add(context);
+      }
+    }
+    return suspended;
+  }
+
+  /**
+   * For participants: returns the last transaction with a {@link ReadValidator} that the calling
+   * thread has rolled back as its initiator. The thread's later reads should follow its undo.
+   */
+  public static @Nullable TransactionContext getLastRolledBack() {
+    return LAST_ROLLED_BACK.get();
+  }
+
+  /** Like {@link #markRollbackOnly}, once the calling thread has requested or seen the rollback. */
+  public void markRolledBack() {
+    markRollbackOnly();
+    if (!readValidators.isEmpty()) {
+      LAST_ROLLED_BACK.set(this);
+    }
   }
 
   /** Returns a task that runs {@code task} in the context that is current now, or in none. */

@@ -50,6 +50,7 @@ final class TransactionHandle implements GlobalTransaction {
     try {
       DecideCall.awaitDecision(dispatcher, getId(), this::requestCommit);
     } catch (TransactionRolledBackException rollback) {
+      context.markRolledBack();
       throw readFailure == null
           ? rollback
           : new TransactionRolledBackException(getId(), rollback.getReason(), readFailure);
@@ -73,14 +74,14 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public CompletableFuture<Void> rollbackAsync() {
-    context.markRollbackOnly();
+    context.markRolledBack();
     return decide(RollbackCause.REQUESTED, Status.ROLLED_BACK);
   }
 
   @Override
   public void close() {
     if (!isDecisionRequested) {
-      context.markRollbackOnly();
+      context.markRolledBack();
       endPhaseOne();
       var unused =
           submitCall(

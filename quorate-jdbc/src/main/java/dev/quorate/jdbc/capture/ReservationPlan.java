@@ -2,6 +2,7 @@ package dev.quorate.jdbc.capture;
 
 import dev.quorate.jdbc.capture.Capture.BranchState;
 import dev.quorate.jdbc.capture.ReservationShape.Amount;
+import dev.quorate.jdbc.catalog.CreditMarks;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Identifier;
@@ -166,6 +167,9 @@ final class ReservationPlan implements Plan.Write {
   private void addLocks(Capture capture, Reservation reservation) {
     capture.getLocks().addReservationKey(reservation.lockKey);
     table.getMarkFormat().addDebitMarks(reservation.image, capture.getLocks());
+    if (reservation.amounts.stream().anyMatch(Amount::isCredit)) {
+      CreditMarks.addMarks(table, reservation.image, capture.getLocks());
+    }
     if (shape.addsToOtherColumn()) {
       table.getMarkFormat().addAdditionMarks(reservation.image, capture.getLocks());
     }

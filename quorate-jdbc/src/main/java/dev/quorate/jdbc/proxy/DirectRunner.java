@@ -16,6 +16,7 @@ import dev.quorate.jdbc.transaction.LocalTransaction;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step.Access;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -143,8 +144,14 @@ record DirectRunner(
           : Comparison.CONCLUSIVE;
     }
     LogicalConnection connection = getConnection();
-    return connection.getTransaction().isReadOnly() && connection.isReadCommitted()
-        ? Comparison.OPTIONAL
+    if (!connection.getTransaction().isReadOnly()) {
+      return Comparison.CONCLUSIVE;
+    } else if (connection.isReadCommitted()) {
+      return Comparison.OPTIONAL;
+    }
+    return getDialect().canReadUncommitted()
+            && getHolder().getIsolationLevel() == Connection.TRANSACTION_REPEATABLE_READ
+        ? Comparison.OPTIONAL_IF_SUPERSEDED
         : Comparison.CONCLUSIVE;
   }
 

@@ -65,6 +65,7 @@ final class LockingReadStep implements Step {
   public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
     if (waitPolicy == WaitPolicy.WAIT) {
       getPlan(capture).predictLocks(capture, command.parameters(), mayRead);
+      query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
     }
   }
 
@@ -111,6 +112,7 @@ final class LockingReadStep implements Step {
         getRead().keepValidation();
       }
     }
+    query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
     return isSame;
   }
 

@@ -16,6 +16,7 @@ import dev.quorate.jdbc.sql.SessionEffects;
 import dev.quorate.jdbc.sql.SessionUse;
 import dev.quorate.jdbc.sql.TransactionControl;
 import dev.quorate.jdbc.transaction.CallCheckingStep;
+import dev.quorate.jdbc.transaction.ContextReads;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step;
 import dev.quorate.jdbc.transaction.WriteStep;
@@ -49,6 +50,7 @@ record StatementRouter(
       @Nullable DirectStep directStep) {}
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
+    ContextReads.awaitUndoOfThread(connection.getParticipant(), connection.getHolder());
     List<PlannedStatement> statements = new ArrayList<>(1);
     List<UsedNames> usedNames = new ArrayList<>(0);
     boolean areAllCaptured = true;

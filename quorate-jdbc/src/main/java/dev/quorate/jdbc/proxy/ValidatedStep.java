@@ -20,6 +20,8 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   enum Comparison {
     /** A valid result that is closed may have changed. */
     OPTIONAL,
+    /** Like OPTIONAL if the transaction has locked its rows since, and otherwise CONCLUSIVE. */
+    OPTIONAL_IF_SUPERSEDED,
     /** An equal result is as valid as the earlier one. */
     CONCLUSIVE,
     /** The statement stores what it reads in rows or variables, so every run is a new read. */
@@ -56,6 +58,10 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     return plan;
   }
 
+  ReadTracker getTracker() {
+    return tracker;
+  }
+
   DirectStep getStatement() {
     return statement;
   }
@@ -86,9 +92,10 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   @Override
   public boolean replay(Capture capture) throws SQLException {
     RecordedResultSet results = statement.getResults();
-    if (comparison == Comparison.OPTIONAL
-        && results.isClosed()
-        && tracker.mayChangeInReplay(read)) {
+    boolean isOptional =
+        comparison == Comparison.OPTIONAL
+            || (comparison == Comparison.OPTIONAL_IF_SUPERSEDED && tracker.isSuperseded(read));
+    if (isOptional && results.isClosed() && tracker.mayChangeInReplay(read)) {
       // It runs for the effects of its functions only.
       statement.runStatement();
       statement.closeCursor();

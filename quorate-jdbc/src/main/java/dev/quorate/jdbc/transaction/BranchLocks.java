@@ -3,6 +3,7 @@ package dev.quorate.jdbc.transaction;
 import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
@@ -30,10 +31,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
 final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final TransactionContext context;
+  private final ContextReads contextReads;
   private final Branch branch;
   private final UndoTable undoTable;
   private final DatabaseGuard guard;
@@ -46,6 +49,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   BranchLocks(Participant participant, TransactionContext context) {
     this.context = context;
     branch = participant.resource().openBranch(context);
+    contextReads = ContextReads.forContext(participant, context);
     undoTable = participant.undoTable();
     guard = participant.guard();
     deadlineS = guard.getBarrierExpiry().computeDeadlineS();
@@ -90,8 +94,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   @Override
-  public Set<LockKey> findLockedKeys(Collection<LockKey> keys) {
-    return branch.check(keys, List.of()).lockedKeys();
+  public CheckResult checkLocks(Collection<LockKey> keys, List<ReadSet> reads) {
+    return branch.check(keys, reads);
   }
 
   /** Returns the vote for after the commit. */
@@ -142,6 +146,11 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   @Override
   public void reportEnd(BranchVote vote) {
+    if (vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED) {
+      Stream.concat(held.getWriteKeys().stream(), held.getReservationKeys().stream())
+          .findFirst()
+          .ifPresent(contextReads::recordWrittenKey);
+    }
     branch.vote(vote);
   }
 

@@ -1,6 +1,8 @@
 package dev.quorate.jdbc.transaction;
 
 import dev.quorate.client.AcquireResult;
+import dev.quorate.client.Branch;
+import dev.quorate.client.CheckResult;
 import dev.quorate.client.Mark;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
@@ -8,6 +10,7 @@ import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.transaction.RecordedRead.Request;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,6 +102,18 @@ final class CommitConditions {
   boolean awaitConfirmation(LockSet missing, List<Request> requests, Duration timeout) {
     return recordResult(
         requests, locks.awaitLocks(missing, createReadSets(missing, requests), timeout));
+  }
+
+  /** Returns whether a wait would be for the transaction of {@code other} alone. */
+  boolean isBlockedOnlyBy(Branch other, LockSet missing, List<Request> requests) {
+    Set<LockKey> keys = missing.getWriteKeys();
+    List<ReadSet> sets = createReadSets(missing, requests);
+    // In this order, a third transaction that ends in between changes nothing.
+    return !isBlocked(other.check(keys, sets)) && isBlocked(locks.checkLocks(keys, sets));
+  }
+
+  private static boolean isBlocked(CheckResult result) {
+    return !result.lockedKeys().isEmpty() || result.readStatuses().contains(ReadStatus.UNDECIDED);
   }
 
   /** Returns one set per request, or one for all if they would exceed a limit of the request. */

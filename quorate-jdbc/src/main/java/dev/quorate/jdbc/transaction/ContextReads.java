@@ -5,22 +5,31 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadValidator;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.dialect.TableName;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The reads of one transaction context in one database. Those that outlive their local transaction
  * go with the next request of any branch there, or else precede the response or the commit request.
  * Thread-safe.
  */
-final class ContextReads implements ReadValidator {
+public final class ContextReads implements ReadValidator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ContextReads.class);
+
   private final Participant participant;
   private final TransactionContext context;
   private final PendingReads endedReads = new PendingReads();
   private final Set<PendingReads> openTransactions = ConcurrentHashMap.newKeySet();
   private final Set<TableName> assignedTables = ConcurrentHashMap.newKeySet();
+
+  /** A lock of a branch that has written, which the transaction holds until its whole undo. */
+  private volatile @Nullable LockKey writtenKey;
 
   private ContextReads(Participant participant, TransactionContext context) {
     this.participant = participant;
@@ -31,6 +40,35 @@ final class ContextReads implements ReadValidator {
     return (ContextReads)
         context.getReadValidator(
             participant.resource(), () -> new ContextReads(participant, context));
+  }
+
+  /**
+   * Precedes every statement. Otherwise code that handles a rollback would read the values that it
+   * has just discarded, and could save them again in another local transaction.
+   */
+  public static void awaitUndoOfThread(Participant participant, SessionHolder holder)
+      throws SQLException {
+    TransactionContext rolledBack = TransactionContext.getLastRolledBack();
+    if (rolledBack == null || holder.isInTransaction()) {
+      return;
+    }
+    ContextReads reads = forContext(participant, rolledBack);
+    LockKey key = reads.writtenKey;
+    if (key != null) {
+      reads.writtenKey = null;
+      if (!holder.isPinned()) {
+        holder.releaseSession();
+      }
+      try {
+        participant.resource().check(List.of(key), List.of(), participant.lockWaitTimeout());
+      } catch (QuorateException failure) {
+        LOGGER.debug("Waiting for the undo of transaction {} failed", rolledBack, failure);
+      }
+    }
+  }
+
+  void recordWrittenKey(LockKey key) {
+    writtenKey = key;
   }
 
   TransactionContext getContext() {

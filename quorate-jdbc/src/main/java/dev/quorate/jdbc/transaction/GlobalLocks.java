@@ -2,6 +2,7 @@ package dev.quorate.jdbc.transaction;
 
 import dev.quorate.client.AcquireResult;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
 import dev.quorate.client.LockRequest;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
@@ -35,7 +36,12 @@ sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
   AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout);
 
   /** Returns those of {@code keys} that another transaction holds or reserves. */
-  Set<LockKey> findLockedKeys(Collection<LockKey> keys);
+  default Set<LockKey> findLockedKeys(Collection<LockKey> keys) {
+    return checkLocks(keys, List.of()).lockedKeys();
+  }
+
+  /** Neither waits nor acquires. */
+  CheckResult checkLocks(Collection<LockKey> keys, List<ReadSet> reads);
 
   void reportEnd(BranchVote vote);
 

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.transaction;
 
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.sql.SqlErrors;
 import java.sql.SQLException;
@@ -56,6 +57,16 @@ final class GlobalWait {
 
   private boolean awaitConfirmation(LockSet missing, List<RecordedRead.Request> requests)
       throws SQLException {
+    for (TransactionContext suspended : TransactionContext.listSuspended()) {
+      if (conditions.isBlockedOnlyBy(
+          participant.resource().openBranch(suspended), missing, requests)) {
+        throw SqlErrors.createSerializationFailure(
+            "it reads or writes rows of global transaction "
+                + suspended
+                + ", which this thread has suspended; do that inside the transaction or after its end",
+            null);
+      }
+    }
     boolean isPinned = holder.isPinned();
     if (!isPinned) {
       holder.releaseSession();

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,12 +81,10 @@ final class LocalWriterLocks implements GlobalLocks {
   }
 
   @Override
-  public Set<LockKey> findLockedKeys(Collection<LockKey> keys) {
-    CheckResult result =
-        ticket == null
-            ? participant.resource().check(keys, List.of(), Duration.ZERO)
-            : ticket.branch.check(keys, List.of());
-    return result.lockedKeys();
+  public CheckResult checkLocks(Collection<LockKey> keys, List<ReadSet> reads) {
+    return ticket == null
+        ? participant.resource().check(keys, reads, Duration.ZERO)
+        : ticket.branch.check(keys, reads);
   }
 
   @Override

@@ -23,6 +23,11 @@ public final class ReadTracker {
   private final SessionHolder holder;
   private final PendingReads ownReads = new PendingReads();
   private final Set<ReadKey> overwrittenKeys = new HashSet<>();
+  private final Set<ReadKey> rereadKeys = new HashSet<>();
+
+  /** The rows that a write or a locking read has used in their latest version. */
+  private final Set<ReadKey> lockedKeys = new HashSet<>();
+
   private Set<TableName> assignedTables = new HashSet<>();
   private @Nullable ContextReads contextReads;
   private boolean hasAdvisoryLock;
@@ -66,9 +71,28 @@ public final class ReadTracker {
     }
   }
 
-  /** Notes rows that get values which the application may have computed from a read. */
-  void recordOverwrite(Collection<LockKey> writeKeys) {
-    writeKeys.forEach(key -> overwrittenKeys.add(ReadKey.ofLock(key)));
+  /** Returns whether {@code read} has selected only rows that the transaction locks afterwards. */
+  public boolean isSuperseded(RecordedRead read) {
+    return read.hasValidatedOnly(lockedKeys);
+  }
+
+  /** Notes the rows of a locking read, on which a later write of them is then based. */
+  public void recordLockingRead(Collection<LockKey> writeKeys) {
+    for (LockKey key : writeKeys) {
+      rereadKeys.add(ReadKey.ofLock(key));
+      lockedKeys.add(ReadKey.ofLock(key));
+    }
+  }
+
+  /** With {@code isOverwrite}, the rows get values that may have been computed from a read. */
+  void recordWrittenRows(Collection<LockKey> writeKeys, boolean isOverwrite) {
+    for (LockKey writeKey : writeKeys) {
+      ReadKey key = ReadKey.ofLock(writeKey);
+      lockedKeys.add(key);
+      if (isOverwrite && !rereadKeys.contains(key)) {
+        overwrittenKeys.add(key);
+      }
+    }
   }
 
   /** Makes the reads of {@code tables} depend on undecided debits, which they otherwise ignore. */

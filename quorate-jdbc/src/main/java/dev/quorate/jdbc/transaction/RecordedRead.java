@@ -2,6 +2,7 @@ package dev.quorate.jdbc.transaction;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
+import dev.quorate.jdbc.catalog.CreditMarks;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.reads.ReadKeys;
 import dev.quorate.jdbc.reads.ReadPlan;
@@ -44,6 +45,9 @@ public final class RecordedRead {
     }
   }
 
+  /** On a row with continual credits, every run would meet new ones. */
+  private static final int MAX_CREDIT_WAIT_COUNT = 2;
+
   private final List<Execution> executions = new ArrayList<>(1);
 
   /** The keys of a constraint error, and those of merged reads. */
@@ -57,6 +61,8 @@ public final class RecordedRead {
   private @Nullable StatementRead openResult;
   private @Nullable Repetition repetition;
   private boolean mayLoseValidation;
+  private boolean awaitsCredits;
+  private int creditWaitCount;
   private int changeCount;
 
   /** Precedes each run of the step, and forgets the previous one. */
@@ -166,6 +172,17 @@ public final class RecordedRead {
     return !Collections.disjoint(keys, validatedKeys);
   }
 
+  /** Follows a debit that has failed, perhaps only because a credit is not applied yet. */
+  synchronized void recordFailedDebit() {
+    if (!awaitsCredits && creditWaitCount++ < MAX_CREDIT_WAIT_COUNT) {
+      awaitsCredits = true;
+    }
+  }
+
+  synchronized boolean hasValidatedOnly(Set<ReadKey> keys) {
+    return !validatedKeys.isEmpty() && keys.containsAll(validatedKeys);
+  }
+
   /** Follows an error of the run's last statement that may depend on other rows. */
   synchronized void addConstraintKeys(SessionSupplier sessions) throws SQLException {
     for (Execution execution : executions) {
@@ -177,6 +194,7 @@ public final class RecordedRead {
   public synchronized void discardKeys() {
     executions.clear();
     mayLoseValidation = false;
+    awaitsCredits = false;
     addedKeys = null;
     openResult = null;
     validatedKeys = Set.of();
@@ -201,6 +219,11 @@ public final class RecordedRead {
     }
     ReadKeys all = computeKeys(sessions);
     Set<ReadKey> keys = new HashSet<>(all.getKeys());
+    if (awaitsCredits) {
+      all.getDebitKeys().values().stream()
+          .flatMap(Set::stream)
+          .forEach(key -> keys.add(CreditMarks.convertDebitKey(key)));
+    }
     for (TableName table : assignedTables) {
       keys.addAll(all.getDebitKeys().getOrDefault(table, Set.of()));
     }

@@ -107,9 +107,7 @@ public final class WriteStep implements Step {
       tracker.recordCounterAssignment(planReads(capture, command).getAssignedCounterTables());
       isOverwrite |= isOverwrite(planned);
     }
-    if (isOverwrite) {
-      tracker.recordOverwrite(capture.getLocks().getWriteKeys());
-    }
+    tracker.recordWrittenRows(capture.getLocks().getWriteKeys(), isOverwrite);
   }
 
   @Override
@@ -203,7 +201,7 @@ public final class WriteStep implements Step {
           session.getDefinitionLocks().setTarget(table, new Spelling(namespace, name));
         }
         capture.prepareWrite(plan.getTable());
-        WriteResult result = plan.execute(capture, command.parameters, keyRequest);
+        WriteResult result = executePlan(capture, planned, plan, command);
         statementRead.recordUpdateCount(result.updateCount());
         newResults.add(result);
       }
@@ -212,9 +210,7 @@ public final class WriteStep implements Step {
       session.setQueryTimeout(0);
     }
     LockSet locks = capture.getLocks();
-    if (isOverwrite) {
-      tracker.recordOverwrite(locks.getWriteKeys());
-    }
+    tracker.recordWrittenRows(locks.getWriteKeys(), isOverwrite);
     effect =
         new Effect(
             locks.getWriteKeys(),
@@ -226,12 +222,30 @@ public final class WriteStep implements Step {
     return newResults;
   }
 
-  /** Returns whether the statement is an UPDATE that adds to no column. */
+  private WriteResult executePlan(
+      Capture capture, PlannedStatement planned, Plan.Write plan, Command command)
+      throws SQLException {
+    WriteResult result = null;
+    try {
+      result = plan.execute(capture, command.parameters, keyRequest);
+      return result;
+    } finally {
+      if ((result == null || result.updateCount() == 0) && addsToColumn(planned)) {
+        read.recordFailedDebit();
+      }
+    }
+  }
+
+  private static boolean addsToColumn(PlannedStatement planned) {
+    return planned.statement() instanceof Modification modification
+        && modification.assignments().stream()
+            .anyMatch(assignment -> assignment.value() instanceof Operand.Delta);
+  }
+
   private static boolean isOverwrite(PlannedStatement planned) {
     return planned.statement() instanceof Modification modification
         && !modification.assignments().isEmpty()
-        && modification.assignments().stream()
-            .noneMatch(assignment -> assignment.value() instanceof Operand.Delta);
+        && !addsToColumn(planned);
   }
 
   private ReadPlan planReads(Capture capture, Command command) throws SQLException {

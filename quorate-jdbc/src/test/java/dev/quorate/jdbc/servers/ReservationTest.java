@@ -86,13 +86,17 @@ final class ReservationTest extends EngineTest {
   void creditCannotBeSpentBeforeCommit() throws Exception {
     GlobalTransaction committed = executeInNewTransaction(CREDIT);
     GlobalTransaction undone = executeInNewTransaction(CREDIT);
-    assertThatThrownBy(
-            () -> executeInNewTransaction("UPDATE wallet SET cents = cents - 11 WHERE id = 1"))
-        .extracting("SQLState")
-        .isEqualTo("23514");
+    CompletableFuture<Void> debit =
+        wrapped.executeAsync(
+            wrapped.beginTransaction(), "UPDATE wallet SET cents = cents - 111 WHERE id = 1");
+    WrappedDatabase.createWait()
+        .until(() -> debit.isDone() || wrapped.readStatus().waiterCount() > 0);
+    assertThat(debit).isNotDone();
+    assertThat(readCents()).isEqualTo(10);
 
     committed.commit();
     wrapped.rollBack(undone);
+    assertThatThrownBy(debit::join).cause().extracting("SQLState").isEqualTo("23514");
     assertThat(readCents()).isEqualTo(110);
   }
 

@@ -291,6 +291,60 @@ final class UndoneReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void threadThatRolledBackReadsRestoredRows() throws Exception {
+    ServiceInstance instance = wrapped.getInstance();
+    for (int index = 0; index < 6; index++) {
+      try (Connection connection = instance.getDataSource().getConnection()) {
+        try (GlobalTransaction transaction = instance.getClient().begin(TestCluster.TIMEOUT)) {
+          executeSql(connection, WRITE);
+          if (index % 2 == 0) {
+            transaction.rollback();
+          }
+        }
+        assertThat(queryString(connection, READ)).isEqualTo("10");
+      }
+    }
+  }
+
+  @Test
+  void waitForSuspendedCallerFailsAtOnce() throws Exception {
+    ConnectionAction audit =
+        connection -> {
+          executeSql(connection, WRITE);
+          try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+            connection.setAutoCommit(false);
+            executeSql(
+                connection, "INSERT INTO report VALUES (1, " + queryString(connection, READ) + ")");
+            connection.commit();
+          }
+        };
+    assertThat(catchSqlFailure(startReader(Scope.GLOBAL, audit)::join).getMessage())
+        .contains("this thread has suspended");
+  }
+
+  @Test
+  void lockSupersedesEarlierReadOfItsRow() throws Exception {
+    for (boolean isReread : List.of(true, false)) {
+      GlobalTransaction writer = beginWriter(WRITE);
+      ConnectionAction debit =
+          connection -> {
+            queryString(connection, READ);
+            String quantity = isReread ? queryString(connection, READ + " FOR UPDATE") : "quantity";
+            executeSql(connection, "UPDATE stock SET quantity = " + quantity + " - 1 WHERE id = 1");
+          };
+      CompletableFuture<Void> reader = startWaiter(Scope.GLOBAL, inTransaction(debit));
+      wrapped.execute(writer, "UPDATE stock SET quantity = 6 WHERE id = 1");
+      writer.commit();
+      if (engine == Engine.SQLITE) {
+        assertSerializationFailure(reader::join); // Its only level is SERIALIZABLE.
+      } else {
+        reader.join();
+        assertThat(readQuantities()).containsExactly("5", "20", "30");
+      }
+    }
+  }
+
+  @Test
   void mergedReadsAreStillValidated() throws Exception {
     ConnectionAction action =
         connection -> {
