@@ -52,6 +52,7 @@ final class Deletion {
     addRows(table, images, mayDelete, parents);
     while (!parents.isEmpty()) {
       Rows parent = parents.remove();
+      parent.table.excludeNewChildren(capture.getSession(), parent.images);
       for (ForeignKey foreignKey : parent.table.getChildKeys()) {
         if (foreignKey.deleteAction() != ForeignKey.Action.RESTRICT) {
           addChildren(parent, foreignKey, parents);

@@ -300,6 +300,16 @@ public final class Table {
         key.bindValues(new SqlBuilder(singleRowQuery), keys.get(0)), imageFormat::readImages);
   }
 
+  /** Keeps other transactions from adding child rows to the locked rows {@code images}. */
+  public void excludeNewChildren(Session session, List<Tuple> images) throws SQLException {
+    String clause = dialect.getParentLockingClause();
+    if (!clause.equals(dialect.getLockingClause(null))
+        && childKeys.stream()
+            .anyMatch(childKey -> childKey.deleteAction() != ForeignKey.Action.RESTRICT)) {
+      readRows(session, key, key, selectKeys(images), clause);
+    }
+  }
+
   /**
    * Reads the rows whose {@code columns} equal any of {@code tuples}.
    *

@@ -83,6 +83,11 @@ public interface Dialect {
    */
   String getLockingClause(@Nullable String tableReference);
 
+  /** Like {@link #getLockingClause}, and also keeps others from adding references to the rows. */
+  default String getParentLockingClause() {
+    return getLockingClause(null);
+  }
+
   /** Returns the suffix, with a leading space, that takes shared row locks. */
   String getSharedLockingClause();
 

@@ -48,6 +48,7 @@ final class CascadeCheck {
       report.addProblem(
           "Rows of " + parent + " cannot be deleted safely, because " + missingPrivilege);
     }
+    parent.excludeNewChildren(session, images);
     for (ForeignKey key : parent.getChildKeys()) {
       Table child =
           key.deleteAction() == ForeignKey.Action.RESTRICT

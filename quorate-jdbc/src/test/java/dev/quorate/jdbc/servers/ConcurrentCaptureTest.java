@@ -3,10 +3,12 @@ package dev.quorate.jdbc.servers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -70,6 +72,21 @@ class ConcurrentCaptureTest extends EngineTest {
           .containsExactly("1");
     }
     wrapped.rollBack(waiter);
+  }
+
+  @Test
+  void updateOfParentDoesNotWaitForUncommittedChild() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "InnoDB's own update waits");
+    createStock();
+    database.execute("CREATE TABLE sale (id INT PRIMARY KEY, stock_id INT REFERENCES stock)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection other = DriverManager.getConnection(database.getUrl())) {
+      other.setAutoCommit(false);
+      Queries.executeSql(other, "INSERT INTO sale VALUES (1, 1)");
+      assertThat(wrapped.executeAsync(transaction, "UPDATE stock SET quantity = 0 WHERE id = 1"))
+          .succeedsWithin(TestCluster.TIMEOUT);
+    }
+    wrapped.rollBack(transaction);
   }
 
   @Test

@@ -139,9 +139,17 @@ final class PostgresqlDialect implements Dialect {
     return CycleStrategy.SINGLE_STATEMENT;
   }
 
+  /**
+   * FOR UPDATE would also wait for the foreign-key checks of child rows, which an update does not.
+   */
   @Override
   public String getLockingClause(@Nullable String tableReference) {
-    return tableReference == null ? " FOR UPDATE" : " FOR UPDATE OF " + tableReference;
+    return " FOR NO KEY UPDATE" + (tableReference == null ? "" : " OF " + tableReference);
+  }
+
+  @Override
+  public String getParentLockingClause() {
+    return " FOR UPDATE";
   }
 
   @Override
