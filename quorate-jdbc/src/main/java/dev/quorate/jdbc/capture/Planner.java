@@ -194,6 +194,9 @@ public final class Planner {
             ? new InsertPlan(insert, table, dialect)
             : new UpsertPlan(insert, table, dialect);
       } else if (statement instanceof Merge merge) {
+        if (table.getMetadata().validityCondition() == null) {
+          throw SqlErrors.createRefusal("MERGE, which only PostgreSQL has");
+        }
         RowSets.checkKeysAreUnassigned(table, merge.assignments(), "a MERGE");
         return new MergePlan(merge, createSelector(table, target, merge.selection()));
       }

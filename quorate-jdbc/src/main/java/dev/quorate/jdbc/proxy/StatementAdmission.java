@@ -79,6 +79,7 @@ final class StatementAdmission {
       SessionHolder holder, String sql, SQLException refusal) {
     if (!(refusal instanceof SQLFeatureNotSupportedException
             || refusal instanceof SQLSyntaxErrorException)
+        || String.valueOf(refusal.getMessage()).contains("a call of the function")
         || !PARSABLE_STATEMENT.matcher(sql).matches()) {
       return refusal;
     }

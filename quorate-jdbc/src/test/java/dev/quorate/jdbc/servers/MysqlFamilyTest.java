@@ -136,14 +136,14 @@ class MysqlFamilyTest extends EngineTest {
   }
 
   @Test
-  void writeToTwoTablesIsRefused() throws Exception {
+  void writeToTwoTablesIsUndoneAndExecutableCommentIsRefused() throws Exception {
     createStock();
     database.execute("CREATE TABLE copy (PRIMARY KEY (id)) SELECT * FROM stock");
-    wrapped.assertRefused(
-        "stock",
-        "UPDATE stock s JOIN copy c USING (id) SET s.quantity = 0, c.quantity = 0",
-        "table");
-    wrapped.assertRefused("stock", "DELETE s, c FROM stock s JOIN copy c USING (id)", "table");
+    for (String table : List.of("stock", "copy")) {
+      wrapped.assertUndone(
+          table, "UPDATE stock s JOIN copy c USING (id) SET s.quantity = 0, c.quantity = 0");
+      wrapped.assertUndone(table, "DELETE s, c FROM stock s JOIN copy c USING (id)");
+    }
     wrapped.assertRefused("stock", "DELETE FROM stock /*! WHERE id = 1 */", "comment");
   }
 

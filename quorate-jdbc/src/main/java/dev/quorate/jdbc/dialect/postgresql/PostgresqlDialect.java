@@ -203,15 +203,23 @@ final class PostgresqlDialect implements Dialect {
   @Override
   public @Nullable SQLException findParseError(Connection connection, String sql)
       throws SQLException {
-    Savepoint savepoint = connection.getAutoCommit() ? null : connection.setSavepoint();
+    // Parsing a literal can call the function of a domain's constraint, which may write.
+    boolean isAutoCommit = connection.getAutoCommit();
+    connection.setAutoCommit(false);
+    Savepoint savepoint = connection.setSavepoint();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       statement.getParameterMetaData();
       return null;
     } catch (SQLException failure) {
-      if (savepoint != null) {
-        connection.rollback(savepoint);
-      }
+
       return PARSE_ERROR_STATES.contains(String.valueOf(failure.getSQLState())) ? failure : null;
+    } finally {
+      if (!isAutoCommit) {
+        connection.rollback(savepoint);
+      } else {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
     }
   }
 

@@ -177,7 +177,7 @@ final class SqliteDialect implements Dialect {
       connection.prepareStatement("EXPLAIN " + sql).close();
       return null;
     } catch (SQLException failure) {
-      return failure;
+      return String.valueOf(failure.getMessage()).contains("cannot modify") ? null : failure;
     }
   }
 
