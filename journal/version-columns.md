@@ -31,3 +31,8 @@ when it is applied; its rollback has written nothing.
 compare-and-set of a quantity or a status, which an undo must restore exactly, so the name must be conventional too. `c = c + 1` under another name, beside other assignments, is
 ambiguous and refused. An instance infers only from statements that it has planned, so a declaration is still stronger.
 The first attempt also took `SET version = 1 WHERE version = 0` for optimistic locking, which broke a retry of that constant transition after a rollback.
+
+Inference was first on everywhere, and the trial at once found a wrong undo: `UPDATE device SET version = ? WHERE version = ?`, a firmware
+update, rolled back to 5 instead of 3. It now needs a second assignment and a second equality, and is on only in the starter, whose users expect
+versions to be found for them. The plain wrapper restores every undeclared column exactly. The refusal of other names became a warning, because it broke
+released programs at run time. An undeclared version under another name, or on an instance that has not yet seen the update, stays outside the contract.

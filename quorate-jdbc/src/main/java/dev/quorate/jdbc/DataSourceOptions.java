@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record DataSourceOptions(
     List<ReservableColumn> reservableColumns,
     List<VersionColumn> versionColumns,
-    List<String> unversionedTables,
+    boolean infersVersionColumns,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
@@ -42,7 +42,6 @@ public record DataSourceOptions(
   public DataSourceOptions {
     versionColumns = List.copyOf(versionColumns);
     reservableColumns = List.copyOf(reservableColumns);
-    unversionedTables = List.copyOf(unversionedTables);
     excludedTables = List.copyOf(excludedTables);
     tablesWithSafeTriggers = List.copyOf(tablesWithSafeTriggers);
     safeFunctions = List.copyOf(safeFunctions);
@@ -64,7 +63,7 @@ public record DataSourceOptions(
   public static final class Builder {
     private final List<ReservableColumn> reservableColumns = new ArrayList<>();
     private final List<VersionColumn> versionColumns = new ArrayList<>();
-    private final List<String> unversionedTables = new ArrayList<>();
+    private boolean infersVersionColumns;
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
@@ -107,11 +106,13 @@ public record DataSourceOptions(
     }
 
     /**
-     * Declares that {@code table} has no version column, although an UPDATE both compares and
-     * assigns one of its numbers. An undo then restores that number exactly.
+     * Treats a column with a name such as {@code version} as declared, once an UPDATE has used it
+     * for optimistic locking. It is off because the undo then no longer restores that column, on
+     * the evidence of a name. Turn it on if such names always mean optimistic locking, as the
+     * Spring starter does. See journal/version-columns.md.
      */
-    public Builder declareUnversioned(String table) {
-      unversionedTables.add(table);
+    public Builder inferVersionColumns() {
+      infersVersionColumns = true;
       return this;
     }
 
@@ -213,7 +214,7 @@ public record DataSourceOptions(
       return new DataSourceOptions(
           reservableColumns,
           versionColumns,
-          unversionedTables,
+          infersVersionColumns,
           excludedTables,
           tablesWithSafeTriggers,
           safeFunctions,

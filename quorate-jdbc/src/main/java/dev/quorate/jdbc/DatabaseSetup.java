@@ -135,7 +135,7 @@ record DatabaseSetup(
                     new Declarations.Version(
                         column.table(), column.column(), column.secondaryTables()))
             .toList(),
-        options.unversionedTables(),
+        options.infersVersionColumns(),
         excludedTables,
         options.tablesWithSafeTriggers(),
         options.safeFunctions(),

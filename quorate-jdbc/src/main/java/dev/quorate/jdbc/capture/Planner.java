@@ -120,7 +120,7 @@ public final class Planner {
     if (writeRefusal == null
         && plan instanceof Plan.Write write
         && statement instanceof Modification update) {
-      writeRefusal = VersionInference.declareComparedVersion(catalog, write.getTable(), update);
+      VersionInference.declareComparedVersion(catalog, write.getTable(), update);
     }
     PlannedStatement planned =
         new PlannedStatement(statement, calls, namespace, schema, plan, writeRefusal);

@@ -9,31 +9,29 @@ import dev.quorate.jdbc.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.sql.ParsedStatement.Modification;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Recognizes optimistic locking on a column that is not declared. See journal/version-columns.md.
  */
 final class VersionInference {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VersionInference.class);
   private static final Pattern VERSION_NAME =
       Pattern.compile(
           "(?i)((lock|row|record|data|entity|object)_?)?(version|ver)(_?(no|num|number))?|opt_?lock");
 
   private VersionInference() {}
 
-  /**
-   * Declares a column with a conventional name that {@code statement} both compares and assigns.
-   *
-   * @return why a global transaction refuses it, if it compares and increments another column
-   */
-  static @Nullable String declareComparedVersion(
-      Catalog catalog, Table table, Modification statement) {
+  /** Declares the version column of an optimistic update, or logs that it may need declaring. */
+  static void declareComparedVersion(Catalog catalog, Table table, Modification statement) {
+    // Optimistic locking guards other assignments to a row that other columns select.
     if (table.getPolicy().version() != null
         || statement.selection().isJoin()
-        || catalog.isUnversioned(table.getName())) {
-      return null;
+        || statement.assignments().size() < 2
+        || statement.selection().equalities().size() < 2) {
+      return;
     }
-    String refusal = null;
     for (Assignment assignment : statement.assignments()) {
       int columnIndex = table.findColumn(assignment.column().name());
       // A constant is a transition between known states, not the successor of a version.
@@ -42,21 +40,16 @@ final class VersionInference {
         continue;
       }
       String name = table.getColumn(columnIndex).name();
-      if (VERSION_NAME.matcher(name).matches()) {
+      if (catalog.infersVersions() && VERSION_NAME.matcher(name).matches()) {
+        LOGGER.info("{}.{} is used as a version, so an undo advances it", table, name);
         catalog.declareVersion(new Declarations.Version(table.toString(), name, List.of()));
-        return null;
-      } else if (statement.assignments().size() > 1
-          && assignment.value() instanceof Operand.Delta delta
-          && !delta.isSubtraction()
-          && delta.amount().equals(new Operand.Literal(1L))) {
-        refusal =
-            String.format(
-                "an UPDATE that compares and increments %s.%s, which may be a version; declare it with"
-                    + " addVersionColumn (version-columns), or the table with declareUnversioned (unversioned-tables)",
-                table, name);
+        return;
       }
+      LOGGER.warn(
+          "An UPDATE compares and assigns {}.{}. If that is optimistic locking, declare the column with addVersionColumn (version-columns), so that an undo cannot issue a version twice",
+          table,
+          name);
     }
-    return refusal;
   }
 
   private static boolean isComparedNumber(Table table, int columnIndex, Modification statement) {

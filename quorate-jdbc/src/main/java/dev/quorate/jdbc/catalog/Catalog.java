@@ -99,8 +99,8 @@ public final class Catalog {
     }
   }
 
-  public boolean isUnversioned(TableName table) {
-    return Declarations.containsTable(declarations.unversionedTables(), table);
+  public boolean infersVersions() {
+    return declarations.infersVersions();
   }
 
   /** Discards all definitions and returns the new, empty generation. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Declarations(
     List<Counter> counters,
     List<Version> versions,
-    List<String> unversionedTables,
+    boolean infersVersions,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
@@ -32,7 +32,7 @@ public record Declarations(
     versions = new CopyOnWriteArrayList<>(versions);
   }
 
-  /** Declares no table unversioned. */
+  /** Infers no versions. */
   public Declarations(
       List<Counter> counters,
       List<Version> versions,
@@ -43,7 +43,7 @@ public record Declarations(
     this(
         counters,
         versions,
-        List.of(),
+        /* infersVersions= */ false,
         excludedTables,
         tablesWithSafeTriggers,
         safeFunctions,

@@ -28,7 +28,7 @@ final class VersionColumnTest extends EngineTest {
   @Override
   DataSourceOptions.Builder createOptions() {
     return super.createOptions()
-        .declareUnversioned("edition")
+        .inferVersionColumns()
         .addReservableColumn("item", "quantity", 0)
         .addReservableColumn("book", "copies", 0);
   }
@@ -133,7 +133,7 @@ final class VersionColumnTest extends EngineTest {
   }
 
   @Test
-  void undeclaredVersionIsInferredByNameOrRefused() throws Exception {
+  void undeclaredVersionIsInferredByNameAndUse() throws Exception {
     String update = "UPDATE %1$s SET title = 2, %2$s = %2$s + 1 WHERE id = 1 AND %2$s = 0";
     GlobalTransaction transaction = wrapped.beginTransaction();
     for (String table : List.of("note", "edition")) {
@@ -141,11 +141,10 @@ final class VersionColumnTest extends EngineTest {
           "CREATE TABLE " + table + " (id INT PRIMARY KEY, title INT, version INT, stamp INT)",
           "INSERT INTO " + table + " VALUES (1, 1, 0, 0)");
     }
-    wrapped.assertRefused("note", update.formatted("note", "stamp"), "may be a version");
     wrapped.execute(
         transaction,
         update.formatted("note", "version"),
-        update.formatted("edition", "version"),
+        "UPDATE edition SET version = version + 1 WHERE version = 0",
         update.formatted("edition", "stamp"));
     wrapped.rollBack(transaction);
 

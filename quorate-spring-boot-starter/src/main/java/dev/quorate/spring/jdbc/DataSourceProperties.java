@@ -22,7 +22,7 @@ public record DataSourceProperties(
     @DefaultValue List<String> excludedTables,
     @DefaultValue List<String> tablesWithSafeTriggers,
     @DefaultValue List<String> safeFunctions,
-    @DefaultValue List<String> unversionedTables,
+    @DefaultValue("true") boolean inferVersionColumns,
     @Nullable Boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
@@ -72,7 +72,9 @@ public record DataSourceProperties(
     versionColumns.forEach(version -> builder.addVersionColumn(version.table, version.column));
     excludedTables.forEach(builder::excludeTable);
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
-    unversionedTables.forEach(builder::declareUnversioned);
+    if (inferVersionColumns) {
+      builder.inferVersionColumns();
+    }
     safeFunctions.forEach(builder::declareFunctionSafe);
     if (Boolean.TRUE.equals(strict)) {
       builder.enableStrictMode();
