@@ -245,6 +245,11 @@ public interface Dialect {
     return false;
   }
 
+  /** Returns whether writes and locking reads use the latest rows under REPEATABLE READ. */
+  default boolean locksBeyondSnapshot() {
+    return false;
+  }
+
   /** Returns whether READ UNCOMMITTED shows the writes of open local transactions. */
   default boolean canReadUncommitted() {
     return false;

@@ -149,7 +149,7 @@ record DirectRunner(
     } else if (connection.isReadCommitted()) {
       return Comparison.OPTIONAL;
     }
-    return getDialect().canReadUncommitted()
+    return getDialect().locksBeyondSnapshot()
             && getHolder().getIsolationLevel() == Connection.TRANSACTION_REPEATABLE_READ
         ? Comparison.OPTIONAL_IF_SUPERSEDED
         : Comparison.CONCLUSIVE;

@@ -328,6 +328,11 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean locksBeyondSnapshot() {
+    return true;
+  }
+
+  @Override
   public boolean canReadUncommitted() {
     return true;
   }
