@@ -1,97 +1,94 @@
-# Shedding load
+# Admission under overload
 
-**Problem.** The first run at 30,000 checkouts/s on an 8-core machine committed 5,412/s, and at 60,000/s none at all,
-although a warm cluster there carries 30,000. For the first 15 to 25 s the JIT compilers take half of the CPU (52% of the
-coordinators' samples), so any cold start at full rate is an overload. Queues grew until one round took a second. A
-checkout needs six rounds and has 5 s, so every admitted transaction timed out, and its rollback was more work than its
-commit. The state was stable: 250,000 open transactions and no commits.
+## Problem
 
-**What did not work.** The first admission rule refused begins when 256 KiB of entries had waited 250 ms for a quorum.
-It did not prevent the collapse: the queues were in socket buffers and in the clients' own event loops, and each entry
-committed in less than that. When it did fire, the client retried the begin in two other groups. That opened connections
-(`connect` showed in the profile), spread each client's requests over many frames, and sent the same locks to the same
-resource groups.
+Release 0.1.0 committed nothing during a step to three times its capacity: `overload.toml` ended with 811,000 open transactions and a 39 s outage.
+Its three shedders ([load-shedding.md](load-shedding.md)) each refused a *share* of the begins, by the delay of begins or log entries. A begin is a
+twentieth of a checkout's work and meets none of the services' queues, so begins stayed fast while everything behind them timed out. And a share bounds
+nothing: when the offered rate jumps, so does the admitted rate. A trial with a fixed limit of 5,000 open transactions per group cured the collapse,
+which pointed at concurrency. It also refused the 450,000 slow transactions that must be accepted.
 
-**Options.**
+The controller has to tell three things apart that all look like "many open transactions": a shared queue, slow work, and one slow database.
 
-| Option | Verdict |
+## Options
+
+| Controller | Result | Verdict |
+|---|---|---|
+| A share, by delay (0.1.0) | 0 commits/s in the step | Removed |
+| A fixed limit on open transactions | 44,000 to 91,000 commits/s on 16 cores | Refuses slow transactions |
+| A limit by transaction duration, as in Vegas | Not built | Duration includes think time, and a cold start has no base |
+| A window on begins in flight per connection | Not built | Blind to the services' queues |
+| Only a window on branches | Not built. If four stages each pass a share of 0.46, 4,500 of 100,000/s commit | Needs a limit at the begin |
+| **A window on undecided transactions per home leader, and one on branches per client** | Below | Chosen |
+| The same, and a client that refuses begins itself after a refusal | 8 cores, three machines each: 39,700, 57,500, 41,900 commits/s against 29,400, 56,600, 45,800 without. A trace showed it starving the window (6 begins per 100 ms), then flooding it | Dropped before it was committed |
+
+## Design
+
+- **A full window admits one transaction for each that ends.** That alone matches the admitted rate to the capacity, at any offered rate. The
+  feedback only has to find a size, and it may be off by a factor of two.
+- **The signal is the wait for event loops**: how late a client's tick runs, plus how long its frame waits at the leader. It has no think time, lock
+  wait, disk or network in it, so it needs no base and no exemptions. Resource leaders report it to the home group of each branch.
+- **Samples are capped at twice the target, then averaged.** That behaves like a smooth median. One database has under half of the branches, so it cannot shrink
+  the window. Its own clients' branch windows, with a higher target, refuse its excess.
+- **Work leaves the window after 1 s.** Otherwise halving 37,000 slow transactions per group would block the fast ones for half a minute.
+- **A request waits 500 ms before the first refusal, and 20 ms after it.** A failover refuses nothing, and an overload has no standing queue.
+
+## Steps, and what each gained
+
+`overload.toml` or a copy with shorter phases, 32 cores, loopback, fsync on, single runs. The host's steal varied.
+
+| Step | SQLite, 100,000/s offered: commits/s, p99 | `memory`, 400,000/s offered |
+|---|---|---|
+| 0.1.0 | 0 | 0 |
+| Both windows, bounded turns, target 20 ms | 31,600; 0.9 s | 158,700; 4.4 s |
+| A quarter of the gain while refusing, and new batching | | 150,500; 2.2 s |
+| The completion meter | | 134,400; 2.7 s |
+| Target 10 ms | | 206,100; 0.77 s |
+| Target 5 ms, not kept | | 219,100; 0.58 s |
+
+**Gain.** Delays follow a change of the window several intervals late. At full gain the limit swung between 1,000 and 5,500 within a second.
+
+**A smaller window was faster.** I expected a lower target to cost throughput. But with 70,000 transactions in flight, over 100 MB survived each young collection,
+and first touches of that memory made pauses of 100 to 410 ms.
+
+**10 ms was then too low.** On a host that withheld over half of the processor time, every loop was late at any load. The windows sat at their minimum and
+2,800 of 10,000/s committed. Across 16 virtual machines, `mixed_faults.toml` lost 2% of its commits. The target now falls from 40 to 10 ms with the square root of the window.
+
+**One collection pause refused begins.** In `failover_undecided.toml` the window holds 625 slow transactions and a few fast ones. Halving it after one
+congested interval blocked all begins for 0.5 s, and refused 0.2%. A window now shrinks only after three.
+
+## What the simulator found
+
+It offers 6,000/s to a capacity of 2,000/s. With a queue that no event loop sees, like a web server's, the first design committed 190 to 660/s: it
+reacted only when initiators were late, and by then the queue held several timeouts of doomed work.
+
+| Signal for such a queue | Verdict |
 |---|---|
-| A lower limit on open transactions | Cannot tell overload from 450,000 slow transactions, which must be accepted |
-| A limit adapted to transaction duration | The duration includes the application's think time, which the coordinator cannot know |
-| Standing delay of one queue, as in CoDel | Chosen. It ignores pauses and bursts, so a failover refuses nothing |
+| The share of its timeout that a commit used | Slow transactions use 92% of theirs, and must be accepted |
+| A cautious mode for a while after late initiators | Repeats the collapse at each expiry, or never releases a slow workload |
+| **The gradual rise of the fastest commit's duration** | Chosen. A queue lengthens it by under 100 ms per interval; other work makes it jump |
 
-`LoadShedder` watches commit latency in a leader, and the wait for the event loop in a client. A refused begin is not
-retried elsewhere. A minimum rate is always admitted, since a slow disk looks like load.
+| Bottleneck, four seeds each | Commits/s in the step |
+|---|---|
+| The nodes' processors | 1,750 to 1,860 |
+| All instances' processors | 1,965 to 1,975 |
+| A queue outside Quorate | 1,995 to 2,000 |
+| One instance of six | 4,800 to 4,840, and every transaction that avoided it |
 
-**Result.** The same 30,000/s run recovers within 15 s and then commits all of it. On 32 cores, 300,000/s offered gave
-114,000 to 132,000 commits/s against about 140,000 at the limit.
+I first blamed the window for failures of unrelated transactions in the last case. The trial had inherited the simulator's 2 KiB Raft limits.
 
-## From a switch to a share
+## Known limits
 
-With a faster server the on-or-off rule collapsed again: at 160,000/s offered on 24 cores it committed 12%, and 1% at
-190,000/s. One fast entry reopened the gate for a burst, and a client that was itself the bottleneck emptied its mailbox every
-turn, so it saw no delay. The client now measures a begin's whole round trip, and both sides adjust an admitted share.
+- A queue outside Quorate is detected only if all transactions of a home group meet it. A few fast ones that avoid it keep the window open, because refusing
+  begins would refuse those too. The JDBC wrapper protects its own pool; a web server needs a bounded queue.
+- A service with over half of all branches counts as everybody's bottleneck if its client's event loop is overloaded.
 
-| Controller, on a model queue at 1.2 to 10 times its capacity, with 0 or 100 ms of feedback lag | Use of the server | Steady worst delay |
+## Constants
+
+| | 0.1.0 | Now |
 |---|---|---|
-| Step by the delay, up to 30% per 100 ms | 0.70 to 0.90 | 97 to 334 ms |
-| The same on the delay predicted two windows ahead | 0.86 to 1 | 101 to 280 ms |
-| **Three windows ahead, 5% per target of excess** | 0.97 to 1 | 22 to 57 ms |
+| Shedding or admission, and the length of a turn | 26 | 17 |
+| Batching waits | 22 | 6 |
+| Sum | 48 | 23 |
 
-The property test found the first one's oscillation. On the real system 300,000/s offered now commits 49 to 66% where about
-170,000/s is the limit, though at 1 to 2 s, since the load generator's own queue is outside the loop.
-
-**A mistake.** To tolerate slow networks I started the base delay at the first samples, and raised it after one second of
-shedding without effect. A cold process is slow from its first request and for longer than that, so the base went to its
-cap, begins were admitted at 400 ms each, and every checkout timed out, for good. The base now starts at 8 ms and rises only
-after 10 s. A cold start at 130,000/s then recovers in 15 s.
-
-**A remaining cost.** A delay that is not due to load becomes the base only after the share has reached its minimum, and the
-share falls slowly near the target. With 5,000 begins/s and a delay that steps from 1 ms to a constant, `LoadShedder` alone
-refused none at 20 ms, and refused begins for 87 s at 23 ms, 49 s at 25, 27 s at 30, 19 s at 40 and 13 s at 100. The earlier rule
-refused none up to 40 ms, and never stopped refusing above that. A minimum target of 40 ms was not measured under overload.
-
-The review found that a target of 20 ms refused begins for up to 87 s when a commit slowed from 1 to 23 ms without any load,
-as when the near follower dies. The guarantee allows 40 ms, so that is the smallest target. The figures above are for 20 ms.
-At 40 ms the property test found a limit cycle again, driven by the fast return after an empty queue. A search over the model
-gave the present constants: six windows ahead, 0.15% per millisecond, and 3% more per idle window. Without lag the server is
-fully used at 42 ms. With 100 ms of lag it is 90% used, and the worst delay over all overload factors is 458 ms.
-
-## Slow is not overloaded
-
-**Problem.** Both shedders took any standing delay above about 40 ms for load (`independent-check.md`, finding 5). In the setup of `reconnection.md`,
-40 ms of delay on each node's packets, an 80 ms commit, stopped nearly all commits, and over 40,000 callers gave up after retrying for 2.5 s. Sixteen busy
-processes beside a recorder made it refuse 2,900 attempts, with waits of up to 1.1 s; the check's 3.9 s did not recur.
-
-**Result.** Neither fault sheds a begin now. The longest took 0.2 s with the delay, and 0.64 s beside 16 to 32 busy processes.
-
-**The price of a higher target** was measured with cold 30 s runs of `checkout.toml --participants memory`, everything on one 8-core virtual machine,
-fsync on. The figures are thousands of commits/s in the last 15 s at 50,000/s offered, on six machines that each ran every variant.
-
-| Variant | Mean | Worst |
-|---|---|---|
-| Before (28c1a6b), in three rounds | 37, 41, 34 | 16 |
-| The client ignores 300 ms, and a leader the time that an entry spent in short turns, up to 250 ms | 26 | 0 |
-| The same with 200 and 120 ms | 33 | 28 |
-| Both ignore 200 ms, a leader only while its loop is not saturated | 31 | 12 |
-| The same, with the old reset after 300 ms | 14 | 0, in four of six |
-| **The 200 ms raise the target instead of being subtracted** | 35 | 20 |
-| The same with 100 ms in the client | 36 | 24 |
-| The same with 0 ms in the client | 40 | 27 |
-
-- A flat target of 150 or 250 ms in the leader committed nothing in five of six runs at 30,000/s. A leader needs evidence, and the length of its turns is
-  that: they stay short while it waits for a disk. Judging each entry alone failed, probably because the shedder watches the luckiest one.
-- Subtracting the exempt delay hides the queue's growth until it is long. Raising the target keeps that signal.
-- **A bug:** the share returned to 100% whenever no begin was checked for 300 ms, which is an ordinary turn in a bad overload. It is now 900 ms. The
-  client's 10 s without shedding after a lost leader had the same effect, because overload causes elections; it is now a target of 1 s. At 60,000/s offered,
-  the old code committed nothing in three alternating runs, and the new code 20,000 to 28,000/s. A cold start at 100,000/s on that machine still commits
-  nothing within its 30 s.
-- The client's 200 ms cost about an eighth of the goodput in this test, in which the clients are as starved as the nodes. I chose the promise over that.
-  Without any client shedding, two runs at 30,000/s were no worse, but then nothing bounds a client's own queue.
-- A client now refuses in the caller's thread, so retries cost its loop nothing. This was not measured apart.
-- Deferring begins in a queue, and a window of outstanding begins, were only considered. A queue makes nobody start sooner at a share of 2%, and a window
-  needs several cold round trips to pass the backlog of a restart.
-
-After a collapse, the old code's runs sometimes reported up to 209 violations of check 5. In the two reports that I read, the listed lock probes had ended as FAILED and not as
-LOCK_REFUSED. A probe does not retry its begin, and the reset kept the count of congested windows, so I infer that they were shed. The reset now clears that count, and no run
-has reported one since.
+The [memory budget](memory-budget.md) adds 11 shares and 13 object sizes. The constants of locks, phase two and failover are not in this table.

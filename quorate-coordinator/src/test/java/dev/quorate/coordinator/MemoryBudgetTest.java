@@ -69,6 +69,24 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void burstOfBeginsStaysWithinTheBudget() {
+    cluster
+        .connectToHome()
+        .call(
+            (batch, firstId) -> {
+              for (int index = 0; index < 50_000; index++) {
+                batch
+                    .addBeginsBuilder()
+                    .setRequestId(firstId + index)
+                    .setTimeoutMs(TestCluster.TIMEOUT_MS);
+              }
+            });
+    cluster.runFor(2_000);
+
+    assertThat(cluster.memoryBudget.getUsedBytes()).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES);
+  }
+
+  @Test
   void fullFollowerStopsBeginsUntilItsReportsEnd() {
     MemoryReport.Builder report =
         MemoryReport.newBuilder().setNodeId(3).setUsedBytes(5 << 20).setLimitBytes(5 << 20);

@@ -43,6 +43,10 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
     window.addRequest(new PendingBegin(request, message), context.nowMs);
   }
 
+  int getWaitingCount() {
+    return window.getWaiterCount();
+  }
+
   /** Serves the waiting begins. It follows all other requests of a turn. */
   void flush() {
     window.serveRequests(context.nowMs);
@@ -95,7 +99,10 @@ final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.Pe
 
   @Override
   public void startRequest(PendingBegin begin, long waitMs) {
-    beginHandler.accept(begin, waitMs);
+    // Other groups of the node may have used the memory meanwhile.
+    if (context.memory.checkBegin(begin.request(), /* waitingCount= */ 0)) {
+      beginHandler.accept(begin, waitMs);
+    }
   }
 
   @Override

@@ -55,7 +55,7 @@ final class HomeLeader implements HomeObserver {
 
   void handleBegin(ClientSession session, BeginRequest begin) {
     Request request = new Request(session, begin.getRequestId());
-    int openCount = table.getUndecidedCount() + unappliedBeginCount;
+    int openCount = table.getUndecidedCount() + admission.getWaitingCount() + unappliedBeginCount;
     if (begin.getTimeoutMs() < 1 || begin.getTimeoutMs() > Limits.MAX_TIMEOUT_MS) {
       request.refuse(
           Status.LIMIT_EXCEEDED,
@@ -72,7 +72,7 @@ final class HomeLeader implements HomeObserver {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       request.refuse(
           Status.OVERLOADED, "The group has reached its limit on entries that await a quorum");
-    } else if (context.memory.checkBegin(request)) {
+    } else if (context.memory.checkBegin(request, admission.getWaitingCount())) {
       admission.addBegin(request, begin);
     }
   }

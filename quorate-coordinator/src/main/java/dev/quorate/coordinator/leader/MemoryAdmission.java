@@ -21,6 +21,7 @@ final class MemoryAdmission {
   /** A key is 8 bytes in the log, and its request stays in memory until it is answered. */
   private static final int HEAP_BYTES_PER_LOG_BYTE = 24;
 
+  private static final int BEGIN_LOG_BYTES = Integer.BYTES + Long.BYTES;
   private static final long REPORT_LIFETIME_MS = 1_000;
 
   private final LeaderContext context;
@@ -43,9 +44,13 @@ final class MemoryAdmission {
     }
   }
 
-  /** Refuses {@code begin} and returns false, unless there is memory for a new transaction. */
-  boolean checkBegin(Request begin) {
-    return checkShare(begin, BEGIN_SHARE);
+  /**
+   * Refuses {@code begin} and returns false, unless it fits after {@code waitingCount} earlier
+   * ones.
+   */
+  boolean checkBegin(Request begin, int waitingCount) {
+    return checkShare(
+        begin, BEGIN_SHARE, (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
   }
 
   /** Refuses {@code acquire} and returns false, unless there is memory for more locks. */
@@ -65,11 +70,11 @@ final class MemoryAdmission {
               + " orders that await phase two");
       return false;
     }
-    return freeBytes > 0 || checkShare(acquire, 1);
+    return freeBytes > 0 || checkShare(acquire, 1, /* reservedBytes= */ 0);
   }
 
-  private boolean checkShare(Request request, double share) {
-    boolean hasFreeMemory = computeFreeBytes(share) > 0;
+  private boolean checkShare(Request request, double share, long reservedBytes) {
+    boolean hasFreeMemory = computeFreeBytes(share) > reservedBytes;
     if (!hasFreeMemory) {
       context.counters.increment(Counter.OVERLOAD_REFUSALS);
       request.refuse(Status.OVERLOADED, describeLimit(share));

@@ -1,6 +1,5 @@
 package dev.quorate.testkit.participant.rpc;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import dev.quorate.protocol.Batching;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.history.RecordOutput;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * Collects the messages of any threads, and writes them as one frame on the channel's loop.
  *
  * <p>A quiet channel sends at once. A busy one sends on a timer, so that its senders do not wake
- * the loop; a wake-up costs more than the message. One process stands for dozens of machines, so frames are also a fraction of the round trip apart. See journal/sqlite-stand-in.md.
+ * the loop; a wake-up costs more than the message. One process stands for dozens of machines, so
+ * frames are also a fraction of the round trip apart. See journal/sqlite-stand-in.md.
  */
 final class FrameBatcher {
   private static final int MAX_FRAME_BYTES = 256 << 20;
@@ -28,8 +29,8 @@ final class FrameBatcher {
 
   private static final int FRAMES_PER_ROUND_TRIP = 4;
 
-private final Channel channel;
-private final long minFrameIntervalNs;
+  private final Channel channel;
+  private final long minFrameIntervalNs;
   private final RecordOutput output = new RecordOutput();
   private final BatchInterval frameInterval =
       new BatchInterval(MAX_FRAME_INTERVAL_NS, LOW_MESSAGES_PER_S, HIGH_MESSAGES_PER_S);
@@ -38,8 +39,10 @@ private final long minFrameIntervalNs;
 
   FrameBatcher(Channel channel) {
     this.channel = channel;
-long roundTripUs = channel instanceof EpollSocketChannel socket ? socket.tcpInfo().rtt() : 0;
-minFrameIntervalNs = TimeUnit.MICROSECONDS.toNanos(Math.min(roundTripUs, Batching.MAX_ROUND_TRIP_US)) / FRAMES_PER_ROUND_TRIP;
+    long roundTripUs = channel instanceof EpollSocketChannel socket ? socket.tcpInfo().rtt() : 0;
+    minFrameIntervalNs =
+        TimeUnit.MICROSECONDS.toNanos(Math.min(roundTripUs, Batching.MAX_ROUND_TRIP_US))
+            / FRAMES_PER_ROUND_TRIP;
   }
 
   /** Makes {@code channel} pass each frame to {@code frameHandler}, and close on any error. */
@@ -94,7 +97,8 @@ minFrameIntervalNs = TimeUnit.MICROSECONDS.toNanos(Math.min(roundTripUs, Batchin
         isFlushScheduled = false;
         return;
       }
-      intervalNs = Math.max(minFrameIntervalNs, frameInterval.recordBatch(messageCount, System.nanoTime()));
+      intervalNs =
+          Math.max(minFrameIntervalNs, frameInterval.recordBatch(messageCount, System.nanoTime()));
       messageCount = 0;
       frame = channel.alloc().ioBuffer(Integer.BYTES + output.getSize()).writeInt(output.getSize());
       frame.writeBytes(output.takeContent());
