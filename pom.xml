@@ -316,12 +316,14 @@
   </build>
 
   <profiles>
-    <!-- The Apache Seata driver, which scripts/bench-seata builds. -->
+    <!-- The comparisons with Apache Seata, which scripts/bench-seata and scripts/bench-checkout build. -->
     <profile>
       <id>seata</id>
       <modules>
         <module>seata-comparison/server</module>
         <module>seata-comparison/driver</module>
+        <module>seata-comparison/checkout-adapter</module>
+        <module>seata-comparison/checkout-driver</module>
       </modules>
     </profile>
 

@@ -110,13 +110,22 @@ public final class DatabaseServer implements AutoCloseable {
   }
 
   /**
-   * Starts PgBouncer for the system database of this PostgreSQL server. The transactions of all its
-   * clients share one session, whose search path is {@code schema}.
+   * Starts PgBouncer for this PostgreSQL server. The transactions of a database's clients share one
+   * session, whose search path is {@code schema}.
    */
   public DatabaseServer startPgbouncer(String schema) throws IOException, InterruptedException {
+    return startPgbouncer(schema, 1);
+  }
+
+  /** Like {@link #startPgbouncer(String)}, with {@code poolSize} sessions per database. */
+  public DatabaseServer startPgbouncer(String schema, int poolSize)
+      throws IOException, InterruptedException {
     Path binary = Installations.findBinary("pgbouncer", "pgbouncer");
     return new DatabaseServer(
-            product, new PgbouncerCommands(binary, commands, port, schema), password, List.of())
+            product,
+            new PgbouncerCommands(binary, commands, port, schema, poolSize),
+            password,
+            List.of())
         .initializeAndStart();
   }
 

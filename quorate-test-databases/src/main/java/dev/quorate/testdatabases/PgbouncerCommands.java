@@ -5,8 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Runs PgBouncer in transaction mode, with one connection to the PostgreSQL server. */
-record PgbouncerCommands(Path binary, ServerCommands server, int serverPort, String schema)
+/** Runs PgBouncer in transaction mode, with {@code poolSize} sessions per database. */
+record PgbouncerCommands(
+    Path binary, ServerCommands server, int serverPort, String schema, int poolSize)
     implements ServerCommands {
   private static final String USERS_FILE = "users.txt";
 
@@ -22,7 +23,7 @@ record PgbouncerCommands(Path binary, ServerCommands server, int serverPort, Str
     String configuration =
         """
         [databases]
-        %s = host=127.0.0.1 port=%d connect_query='SET search_path = %s'
+        * = host=127.0.0.1 port=%d connect_query='SET search_path = %s'
         [pgbouncer]
         listen_addr = 127.0.0.1
         listen_port = %d
@@ -30,11 +31,11 @@ record PgbouncerCommands(Path binary, ServerCommands server, int serverPort, Str
         auth_type = plain
         auth_file = %s
         pool_mode = transaction
-        default_pool_size = 1
+        default_pool_size = %d
+        max_client_conn = 500
         ignore_startup_parameters = extra_float_digits
         """
-            .formatted(
-                getSystemDatabase(), serverPort, schema, port, directory.resolve(USERS_FILE));
+            .formatted(serverPort, schema, port, directory.resolve(USERS_FILE), poolSize);
     Path file = Files.writeString(directory.resolve("pgbouncer.ini"), configuration);
     return List.of(binary.toString(), file.toString());
   }

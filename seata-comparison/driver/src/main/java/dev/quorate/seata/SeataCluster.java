@@ -1,7 +1,7 @@
 package dev.quorate.seata;
-import dev.quorate.testkit.cluster.ProcessSpawner;
 
 import dev.quorate.testkit.cluster.ProcessException;
+import dev.quorate.testkit.cluster.ProcessSpawner;
 import dev.quorate.testkit.cluster.Tasks;
 import dev.quorate.testkit.cluster.Workspace;
 import java.io.IOException;
@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Three Seata servers in one Raft group. {@code file.conf} repeats their addresses. */
-record SeataCluster(Workspace workspace, List<Process> servers) {
+public record SeataCluster(Workspace workspace, List<Process> servers) {
   private static final int SERVER_COUNT = 3;
 
   /** Seata rejects 127.0.0.1 as its own address. */
@@ -30,7 +30,7 @@ record SeataCluster(Workspace workspace, List<Process> servers) {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   /** Starts the servers without waiting for them. Closing {@code workspace} kills them. */
-  static SeataCluster start(Workspace workspace, Path javaHome, List<String> jvmOptions)
+  public static SeataCluster start(Workspace workspace, Path javaHome, List<String> jvmOptions)
       throws IOException {
     for (NetworkInterface device : NetworkInterface.networkInterfaces().toList()) {
       if (device.isUp() && !device.isLoopback()) {
@@ -41,10 +41,12 @@ record SeataCluster(Workspace workspace, List<Process> servers) {
     List<Process> servers = new ArrayList<>();
     for (int index = 0; index < SERVER_COUNT; index++) {
       Process server =
-          ProcessSpawner.startProcess("Seata server " + index, new ProcessBuilder(buildCommand(workspace, javaHome, jvmOptions, index))
-              .directory(workspace.getDirectory().toFile())
-              .redirectErrorStream(true)
-              .redirectOutput(workspace.getLogDirectory().resolve(index + ".log").toFile()));
+          ProcessSpawner.startProcess(
+              "Seata server " + index,
+              new ProcessBuilder(buildCommand(workspace, javaHome, jvmOptions, index))
+                  .directory(workspace.getDirectory().toFile())
+                  .redirectErrorStream(true)
+                  .redirectOutput(workspace.getLogDirectory().resolve(index + ".log").toFile()));
       workspace.addResource(() -> server.destroyForcibly().onExit().join());
       servers.add(server);
     }
@@ -52,7 +54,7 @@ record SeataCluster(Workspace workspace, List<Process> servers) {
   }
 
   /** Returns once every server accepts connections and knows the leader. */
-  void awaitLeader() {
+  public void awaitLeader() {
     if (!Tasks.waitUntil(
         START_TIMEOUT, () -> IntStream.range(0, SERVER_COUNT).allMatch(this::isReady))) {
       throw createFailure("Seata had no leader after " + START_TIMEOUT);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.quorate.examples.checkout.ChildProcesses.Child;
+import dev.quorate.testdatabases.DatabaseProduct;
+import dev.quorate.testdatabases.DatabaseServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,15 +24,24 @@ import org.junit.jupiter.api.io.TempDir;
 class CheckoutTest {
   private static final String QUORATE = System.getProperty("quorate.command");
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String CART =
+      """
+      {"customerId": 1, "items": [
+        {"sku": "kettle", "quantity": 1},
+        {"sku": "teapot", "quantity": 1},
+        {"sku": "cup", "quantity": %d}]}
+      """;
 
   private final HttpClient http = HttpClient.newHttpClient();
 
   @Test
   void checkoutCommitsOrRollsBackEverywhere(@TempDir Path directory) throws Exception {
-    try (ChildProcesses processes = new ChildProcesses(directory)) {
+    try (DatabaseServer postgresql = DatabaseServer.start(DatabaseProduct.POSTGRESQL);
+        DatabaseServer mariadb = DatabaseServer.start(DatabaseProduct.MARIADB);
+        ChildProcesses processes = new ChildProcesses(directory)) {
       String seed = startCluster(processes);
-      Child stock = startService(processes, seed, "stock");
-      Child wallet = startService(processes, seed, "wallet");
+      Child stock = startService(processes, seed, "stock", mariadb.createDatabase("stock"));
+      Child wallet = startService(processes, seed, "wallet", postgresql.createDatabase("wallet"));
       String stockUrl = waitForUrl(stock);
       String walletUrl = waitForUrl(wallet);
       Child order =
@@ -38,16 +49,16 @@ class CheckoutTest {
               processes,
               seed,
               "order",
+              postgresql.createDatabase("orders"),
               "--checkout.stock-url=" + stockUrl,
               "--checkout.wallet-url=" + walletUrl);
       String ordersUrl = waitForUrl(order) + "/orders";
-      String orderUrl = ordersUrl + "?customer=ada&product=kettle&quantity=";
 
-      HttpResponse<String> committed = sendRequest("POST", orderUrl + 2);
-      HttpResponse<String> unpaid = sendRequest("POST", orderUrl + 2);
-      HttpResponse<String> outOfStock = sendRequest("POST", orderUrl + 11);
+      HttpResponse<String> committed = sendPost(ordersUrl, CART.formatted(4));
+      HttpResponse<String> unpaid = sendPost(ordersUrl, CART.formatted(4));
+      HttpResponse<String> outOfStock = sendPost(ordersUrl, CART.formatted(11));
       HttpResponse<String> withoutTransaction =
-          sendRequest("POST", walletUrl + "/wallets/ada/debits?amount=1");
+          sendPost(walletUrl + "/payments", "{\"customerId\": 1, \"orderId\": 1, \"amount\": 1}");
 
       assertThat(committed.statusCode()).as(order.readLog()).isEqualTo(200);
       assertThat(unpaid.body()).startsWith("Rolled back: 402");
@@ -58,13 +69,12 @@ class CheckoutTest {
           .atMost(TIMEOUT)
           .untilAsserted(
               () -> {
-                assertThat(sendRequest("GET", stockUrl + "/stock/kettle").body()).isEqualTo("8");
-                assertThat(sendRequest("GET", walletUrl + "/wallets/ada").body()).isEqualTo("40");
-                assertThat(sendRequest("GET", ordersUrl).body())
-                    .isEqualTo("[\"" + committed.body() + "\"]");
-                assertThat(order.readLog())
-                    .containsOnlyOnce("Printed label")
-                    .contains("for order " + committed.body());
+                assertThat(fetchBody(stockUrl + "/stock/cup")).isEqualTo("6");
+                assertThat(fetchBody(stockUrl + "/stock/kettle")).isEqualTo("9");
+                assertThat(fetchBody(stockUrl + "/stock/teapot")).isEqualTo("9");
+                assertThat(fetchBody(walletUrl + "/wallets/1")).isEqualTo("40");
+                assertThat(fetchBody(ordersUrl))
+                    .isEqualTo("[{\"id\":%s,\"status\":\"PAID\"}]", committed.body());
               });
     }
   }
@@ -84,7 +94,8 @@ class CheckoutTest {
   }
 
   private static Child startService(
-      ChildProcesses processes, String seed, String name, String... options) throws IOException {
+      ChildProcesses processes, String seed, String name, String jdbcUrl, String... options)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -95,6 +106,7 @@ class CheckoutTest {
                 Path.of("target/checkout.jar").toAbsolutePath().toString(),
                 name,
                 "--server.port=0",
+                "--spring.datasource.url=" + jdbcUrl,
                 "--quorate.seeds=" + seed,
                 "--quorate.client.connect-timeout=60s",
                 "--quorate.client.begin-timeout=60s",
@@ -110,11 +122,17 @@ class CheckoutTest {
     return "http://127.0.0.1:" + service.waitForLog("Tomcat started on port (\\d+) ");
   }
 
-  private HttpResponse<String> sendRequest(String method, String url) throws Exception {
+  private HttpResponse<String> sendPost(String url, String json) throws Exception {
     return http.send(
         HttpRequest.newBuilder(URI.create(url))
-            .method(method, HttpRequest.BodyPublishers.noBody())
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(json))
             .build(),
         HttpResponse.BodyHandlers.ofString());
+  }
+
+  private String fetchBody(String url) throws Exception {
+    HttpRequest request = HttpRequest.newBuilder(URI.create(url)).build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 }

@@ -2,47 +2,44 @@ package dev.quorate.examples.checkout.stock;
 
 import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.GlobalTransactional.Propagation;
+import java.util.Comparator;
+import java.util.List;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
-import org.springframework.dao.DataIntegrityViolationException;
 import org.springframework.http.HttpStatus;
-import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PostMapping;
-import org.springframework.web.bind.annotation.RequestParam;
-import org.springframework.web.bind.annotation.ResponseStatus;
+import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.server.ResponseStatusException;
 
-/** A participant whose quantities are reservable, so that buyers of a product do not queue. */
+/** A participant that uses MyBatis. */
 @SpringBootApplication
 @RestController
 public class StockService {
-  private final JdbcTemplate database;
+  record Debit(String sku, int quantity) {}
 
-  StockService(JdbcTemplate database) {
-    this.database = database;
+  private final StockMapper stock;
+
+  StockService(StockMapper stock) {
+    this.stock = stock;
   }
 
-  @PostMapping("/stock/{product}/debits")
+  @PostMapping("/debits")
   @GlobalTransactional(propagation = Propagation.MANDATORY)
-  public void debitStock(@PathVariable String product, @RequestParam int quantity) {
-    String sql = "UPDATE stock SET quantity = quantity - ? WHERE product = ?";
-    if (quantity < 1 || database.update(sql, quantity, product) == 0) {
-      throw new ResponseStatusException(HttpStatus.BAD_REQUEST, "Invalid product or quantity");
+  @Transactional
+  public void debitStock(@RequestBody List<Debit> debits) {
+    debits.sort(Comparator.comparing(Debit::sku)); // One lock order prevents deadlocks.
+    for (Debit debit : debits) {
+      if (debit.quantity() < 1 || !stock.debitStock(debit.sku(), debit.quantity())) {
+        throw new ResponseStatusException(HttpStatus.CONFLICT, "Out of stock: " + debit);
+      }
     }
   }
 
-  @GetMapping("/stock/{product}")
-  Integer getQuantity(@PathVariable String product) {
-    return database.queryForObject(
-        "SELECT quantity FROM stock WHERE product = ?", Integer.class, product);
-  }
-
-  @ExceptionHandler(DataIntegrityViolationException.class)
-  @ResponseStatus(HttpStatus.CONFLICT)
-  String describeLowerBoundViolation() {
-    return "Out of stock";
+  @GetMapping("/stock/{sku}")
+  Integer getQuantity(@PathVariable String sku) {
+    return stock.getQuantity(sku);
   }
 }

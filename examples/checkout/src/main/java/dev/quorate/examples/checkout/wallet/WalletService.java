@@ -9,34 +9,48 @@ import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PostMapping;
-import org.springframework.web.bind.annotation.RequestParam;
+import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.server.ResponseStatusException;
 
-/** A participant with an ordinary local transaction. */
+/** A participant that uses {@link JdbcTemplate}. */
 @SpringBootApplication
 @RestController
 public class WalletService {
+  record Payment(long customerId, long orderId, long amount) {}
+
   private final JdbcTemplate database;
 
   WalletService(JdbcTemplate database) {
     this.database = database;
   }
 
-  @PostMapping("/wallets/{customer}/debits")
+  @PostMapping("/payments")
   @GlobalTransactional(propagation = Propagation.MANDATORY)
   @Transactional
-  public void debitWallet(@PathVariable String customer, @RequestParam long amount) {
-    String sql = "UPDATE wallet SET balance = balance - ? WHERE customer = ? AND balance >= ?";
-    if (amount < 1 || database.update(sql, amount, customer, amount) == 0) {
-      throw new ResponseStatusException(HttpStatus.PAYMENT_REQUIRED, "Insufficient balance");
+  public void chargeWallet(@RequestBody Payment payment) {
+    long balance =
+        database.queryForObject(
+            "SELECT balance FROM wallet WHERE customer_id = ? FOR UPDATE",
+            Long.class,
+            payment.customerId());
+    if (payment.amount() < 1 || payment.amount() > balance) {
+      throw new ResponseStatusException(HttpStatus.PAYMENT_REQUIRED, "Declined: " + payment);
     }
-    database.update("INSERT INTO debit (customer, amount) VALUES (?, ?)", customer, amount);
+    database.update(
+        "UPDATE wallet SET balance = ? WHERE customer_id = ?",
+        balance - payment.amount(),
+        payment.customerId());
+    database.update(
+        "INSERT INTO ledger (customer_id, order_id, amount) VALUES (?, ?, ?)",
+        payment.customerId(),
+        payment.orderId(),
+        payment.amount());
   }
 
-  @GetMapping("/wallets/{customer}")
-  Long getBalance(@PathVariable String customer) {
+  @GetMapping("/wallets/{customerId}")
+  Long getBalance(@PathVariable long customerId) {
     return database.queryForObject(
-        "SELECT balance FROM wallet WHERE customer = ?", Long.class, customer);
+        "SELECT balance FROM wallet WHERE customer_id = ?", Long.class, customerId);
   }
 }

@@ -1,0 +1,26 @@
+package dev.quorate.examples.checkout.order;
+
+import dev.quorate.client.OutcomeUnknownException;
+import dev.quorate.client.TransactionRolledBackException;
+import org.springframework.http.HttpStatus;
+import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.web.bind.annotation.ResponseStatus;
+import org.springframework.web.bind.annotation.RestControllerAdvice;
+import org.springframework.web.client.RestClientException;
+
+/** Tells the customer whether a failed checkout may be repeated. */
+@RestControllerAdvice
+class FailureResponses {
+  @ExceptionHandler({RestClientException.class, TransactionRolledBackException.class})
+  @ResponseStatus(HttpStatus.CONFLICT)
+  String describeRollback(Exception failure) {
+    return "Rolled back: " + failure.getMessage();
+  }
+
+  /** The order may exist, so the customer must not simply repeat it. */
+  @ExceptionHandler
+  @ResponseStatus(HttpStatus.GATEWAY_TIMEOUT)
+  String describeUnknownOutcome(OutcomeUnknownException failure) {
+    return failure.getMessage();
+  }
+}

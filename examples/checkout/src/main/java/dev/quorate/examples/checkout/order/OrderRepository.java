@@ -1,0 +1,33 @@
+package dev.quorate.examples.checkout.order;
+
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.PersistenceContext;
+import java.util.List;
+import org.springframework.stereotype.Repository;
+import org.springframework.transaction.annotation.Transactional;
+
+/** Each method is a local transaction, so no connection is held while other services work. */
+@Repository
+@Transactional
+class OrderRepository {
+  record Summary(long id, PurchaseOrder.Status status) {}
+
+  @PersistenceContext private EntityManager entityManager;
+
+  long createOrder(Cart cart) {
+    PurchaseOrder order = new PurchaseOrder(cart);
+    entityManager.persist(order);
+    return order.getId();
+  }
+
+  void markPaid(long orderId) {
+    entityManager.find(PurchaseOrder.class, orderId).markPaid();
+  }
+
+  @Transactional(readOnly = true)
+  List<Summary> listOrders() {
+    return entityManager
+        .createQuery("SELECT o.id, o.status FROM PurchaseOrder o", Summary.class)
+        .getResultList();
+  }
+}

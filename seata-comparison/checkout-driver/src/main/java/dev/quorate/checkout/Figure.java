@@ -1,0 +1,34 @@
+package dev.quorate.checkout;
+
+/** A row of the report. Costs are per committed checkout. */
+enum Figure {
+  POSTGRESQL_CPU("PostgreSQL CPU (ms)"),
+  LARGE_CATALOG_CPU("  with a large catalog"),
+  PGBOUNCER_CPU("  through PgBouncer"),
+  MYSQL_CPU("MySQL CPU (ms)"),
+  ROUND_TRIP("Round trips, phase one"),
+  COORDINATOR_WAIT("Coordinator waits"),
+  P50("p50 (ms)"),
+  P99("p99 (ms)"),
+  CREATE_VIEW_STALL("Max after CREATE VIEW"),
+  RATE("Highest rate (/s)"),
+  PEAK_P99("  p99 there (ms)"),
+  PEAK_SERVICE_CPU("  services' CPU (ms)"),
+  PEAK_DATABASE_CPU("  databases' CPU"),
+  PEAK_COORDINATOR_CPU("  coordinators' CPU"),
+  FLASH_SALE("Flash sale (/s)");
+
+  private final String label;
+
+  Figure(String label) {
+    this.label = label;
+  }
+
+  String getLabel() {
+    return label;
+  }
+
+  boolean isHigherBetter() {
+    return this == RATE || this == FLASH_SALE;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.quorate.checkout;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+
+/** Sends checkouts at Poisson arrivals, and retains their responses for the {@link Audit}. */
+final class Load implements AutoCloseable {
+  static final int MAX_OPEN_COUNT = 4_096;
+
+  private static final int MAX_FAILURE_LENGTH = 200;
+
+  /**
+   * An interval of load.
+   *
+   * @param maxOpenCount an arrival is refused while this many checkouts are open
+   * @param declinedShare the share of the checkouts that the wallet declines
+   */
+  record Step(double durationS, double offeredPerS, int maxOpenCount, double declinedShare) {}
+
+  /**
+   * The committed checkouts of a step.
+   *
+   * @param committedPerS those that were answered before its end
+   * @param latenciesUs those of all, from their scheduled arrivals
+   */
+  record Result(double committedPerS, Histogram latenciesUs) {
+    double getLatencyMs(double percentile) {
+      return (double) latenciesUs.getValueAtPercentile(percentile) / 1e3;
+    }
+  }
+
+  private final URI url;
+  private final RandomGenerator arrivalRandom;
+  private final Carts carts;
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final CloseableHttpClient http =
+      HttpClients.createMinimal(
+          PoolingHttpClientConnectionManagerBuilder.create()
+              .setMaxConnPerRoute(MAX_OPEN_COUNT)
+              .setMaxConnTotal(MAX_OPEN_COUNT)
+              .build());
+  private final Set<String> confirmedOrderIds = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger rolledBackCount = new AtomicInteger();
+  private final AtomicInteger unknownCount = new AtomicInteger();
+  private volatile String lastFailure = "none";
+
+  Load(String url, Scenario scenario, long seed) {
+    this.url = URI.create(url);
+    SplittableRandom random = new SplittableRandom(seed);
+    arrivalRandom = random;
+    carts = new Carts(scenario, random.split());
+  }
+
+  /** Returns once every checkout of {@code step} has a response. */
+  Result runStep(Step step) {
+    Histogram latenciesUs = new ConcurrentHistogram(3);
+    AtomicInteger timelyCount = new AtomicInteger();
+    Semaphore permits = new Semaphore(step.maxOpenCount());
+    long startNs = System.nanoTime();
+    long endNs = startNs + (long) (step.durationS() * 1e9);
+    for (long nextNs = startNs;
+        nextNs < endNs;
+        nextNs += (long) (arrivalRandom.nextExponential() * 1e9 / step.offeredPerS())) {
+      long arrivalNs = nextNs;
+      while (System.nanoTime() < arrivalNs) {
+        LockSupport.parkNanos(arrivalNs - System.nanoTime());
+      }
+      if (!permits.tryAcquire()) {
+        continue;
+      }
+      String cart = carts.drawCart(step.declinedShare());
+      executor.execute(
+          () -> {
+            if (sendCheckout(cart)) {
+              long nowNs = System.nanoTime();
+              latenciesUs.recordValue((nowNs - arrivalNs) / 1_000);
+              timelyCount.addAndGet(nowNs < endNs ? 1 : 0);
+            }
+            permits.release();
+          });
+    }
+    permits.acquireUninterruptibly(step.maxOpenCount());
+    return new Result(timelyCount.get() / step.durationS(), latenciesUs);
+  }
+
+  Set<String> getConfirmedOrderIds() {
+    return confirmedOrderIds;
+  }
+
+  /** Returns the number of checkouts whose response states no outcome. */
+  int getUnknownCount() {
+    return unknownCount.get();
+  }
+
+  String describeResponses() {
+    return "%d committed, %s rolled back, %s unknown; last failure: %s"
+        .formatted(confirmedOrderIds.size(), rolledBackCount, unknownCount, lastFailure);
+  }
+
+  @Override
+  public void close() throws IOException {
+    executor.shutdownNow();
+    http.close();
+  }
+
+  /** Returns whether the checkout committed. */
+  private boolean sendCheckout(String cart) {
+    HttpPost request = new HttpPost(url);
+    request.setEntity(new StringEntity(cart, ContentType.APPLICATION_JSON));
+    try {
+      return http.execute(
+          request,
+          response -> {
+            String body = EntityUtils.toString(response.getEntity(), MAX_FAILURE_LENGTH);
+            if (response.getCode() == HttpStatus.SC_OK) {
+              return confirmedOrderIds.add(body);
+            }
+            (response.getCode() == HttpStatus.SC_CONFLICT ? rolledBackCount : unknownCount)
+                .incrementAndGet();
+            lastFailure = body;
+            return false;
+          });
+    } catch (IOException | RuntimeException e) {
+      unknownCount.incrementAndGet();
+      lastFailure = e.toString();
+      return false;
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.quorate.checkout;
+
+import dev.quorate.testkit.cluster.ProcessException;
+import dev.quorate.testkit.cluster.Tasks;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Measures the parts of one deployment, and then audits it. */
+final class Measurement {
+  static final int MAX_CONCURRENCY = 256;
+
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Several times what the services can commit. */
+  private static final double OVERLOAD_PER_S = 1_000.0 * PROCESSOR_COUNT;
+
+  /** Leaves processors to the JIT compilers. */
+  private static final int WARMUP_CONCURRENCY = Math.clamp(PROCESSOR_COUNT, 4, MAX_CONCURRENCY / 8);
+
+  private static final double WARMUP_DECLINED_SHARE = 0.01;
+  private static final double SEARCH_STEP_S = 2;
+  private static final double MEASURED_STEP_S = 6;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+
+  private final Deployment deployment;
+  private final Load load;
+  private final Options options;
+  private final Map<Figure, Double> figures = new EnumMap<>(Figure.class);
+
+  private record Sample(Load.Result result, CpuTimes cpuPerCheckout) {}
+
+  Measurement(Deployment deployment, Load load, Options options) {
+    this.deployment = deployment;
+    this.load = load;
+    this.options = options;
+  }
+
+  Map<Figure, Double> measureParts(List<Part> parts) throws IOException {
+    runWarmup(parts);
+    for (Part part : parts) {
+      switch (part) {
+        case RATE -> measureHighestRate();
+        case CPU -> measureCosts();
+        case COUNTS -> countWaits();
+        case CATALOG -> measureLargeCatalog();
+        case PGBOUNCER ->
+            figures.put(Figure.PGBOUNCER_CPU, sampleFixedRate().cpuPerCheckout().postgresqlMs());
+        case FLASH_SALE ->
+            figures.put(
+                Figure.FLASH_SALE, samplePeak(WARMUP_CONCURRENCY / 4).result().committedPerS());
+      }
+    }
+    return figures;
+  }
+
+  List<String> auditDatabases() {
+    return waitForPhaseTwo()
+        ? Audit.findViolations(
+            deployment.databases(), load.getConfirmedOrderIds(), load.getUnknownCount())
+        : List.of("undo records remain after " + DRAIN_TIMEOUT);
+  }
+
+  /** A rate needs compiled services. The declined payments give the audit undos to check. */
+  private void runWarmup(List<Part> parts) {
+    double durationS = parts.contains(Part.FLASH_SALE) ? 10 : 4;
+    if (parts.contains(Part.RATE)) {
+      durationS = deployment.mode() == Mode.SEATA ? 45 : 30;
+    }
+    double declinedShare = deployment.mode() == Mode.NONE ? 0 : WARMUP_DECLINED_SHARE;
+    load.runStep(createStep(0.1, OVERLOAD_PER_S, 1));
+    load.runStep(
+        new Load.Step(
+            durationS * options.timeScale, OVERLOAD_PER_S, WARMUP_CONCURRENCY, declinedShare));
+  }
+
+  private void measureHighestRate() {
+    Sample peak = samplePeak(WARMUP_CONCURRENCY);
+    CpuTimes cpu = peak.cpuPerCheckout();
+    figures.put(Figure.RATE, peak.result().committedPerS());
+    figures.put(Figure.PEAK_P99, peak.result().getLatencyMs(99));
+    figures.put(Figure.PEAK_SERVICE_CPU, cpu.servicesMs());
+    figures.put(Figure.PEAK_DATABASE_CPU, cpu.postgresqlMs() + cpu.mysqlMs());
+    figures.put(Figure.PEAK_COORDINATOR_CPU, cpu.coordinatorsMs());
+  }
+
+  private void measureCosts() {
+    Sample sample = sampleFixedRate();
+    figures.put(Figure.POSTGRESQL_CPU, sample.cpuPerCheckout().postgresqlMs());
+    figures.put(Figure.MYSQL_CPU, sample.cpuPerCheckout().mysqlMs());
+    figures.put(Figure.P50, sample.result().getLatencyMs(50));
+    figures.put(Figure.P99, sample.result().getLatencyMs(99));
+  }
+
+  private void countWaits() throws IOException {
+    List<Service> services = deployment.services();
+    Tasks.runInParallel(services, service -> service.startRecording(WaitCounter.RECORDING_OPTIONS));
+    double checkoutCount = (double) load.runStep(createFixedStep(2)).latenciesUs().getTotalCount();
+    WaitCounter counter = new WaitCounter(deployment.databases());
+    for (Path file : Tasks.mapInParallel(services, service -> service.stopRecording("counts"))) {
+      counter.addRecording(file);
+    }
+    figures.put(Figure.ROUND_TRIP, counter.getRoundTripCount() / checkoutCount);
+    figures.put(Figure.COORDINATOR_WAIT, counter.getCoordinatorWaitCount() / checkoutCount);
+  }
+
+  private void measureLargeCatalog() {
+    deployment.databases().enlargeCatalogs();
+    figures.put(Figure.LARGE_CATALOG_CPU, sampleFixedRate().cpuPerCheckout().postgresqlMs());
+    CompletableFuture<Void> migration =
+        Tasks.startTask(
+            () -> {
+              Tasks.sleepFor(Duration.ofMillis(200));
+              deployment.databases().orders().executeStatements("CREATE VIEW one_more AS SELECT 1");
+            });
+    figures.put(Figure.CREATE_VIEW_STALL, load.runStep(createFixedStep(3)).getLatencyMs(100));
+    Tasks.awaitTask(migration);
+  }
+
+  /** Tries four limits on open checkouts, and measures a new step at the best. */
+  private Sample samplePeak(int lowestLimit) {
+    Map<Integer, Long> ratesByLimit = new TreeMap<>();
+    for (int limit = lowestLimit; limit <= 8 * lowestLimit; limit *= 2) {
+      Load.Step step = createStep(SEARCH_STEP_S, OVERLOAD_PER_S, limit);
+      ratesByLimit.put(limit, Math.round(load.runStep(step).committedPerS()));
+    }
+    System.err.println("  checkouts/s by concurrency limit: " + ratesByLimit);
+    int bestLimit = Collections.max(ratesByLimit.entrySet(), Map.Entry.comparingByValue()).getKey();
+    Load.Step step = createStep(MEASURED_STEP_S, OVERLOAD_PER_S, bestLimit);
+    Sample sample = sampleStep(step);
+    if (options.recordsProfile) {
+      Tasks.runInParallel(
+          deployment.services(), service -> service.startRecording("settings=profile"));
+      load.runStep(createStep(3 * MEASURED_STEP_S, OVERLOAD_PER_S, bestLimit));
+      Tasks.runInParallel(deployment.services(), service -> service.stopRecording("profile"));
+    }
+    return sample;
+  }
+
+  /** The unmeasured step passes as much phase two to the sample as the sample leaves unfinished. */
+  private Sample sampleFixedRate() {
+    waitForPhaseTwo();
+    deployment.databases().vacuumTables();
+    load.runStep(createFixedStep(2));
+    return sampleStep(createFixedStep(MEASURED_STEP_S));
+  }
+
+  private Sample sampleStep(Load.Step step) {
+    CpuTimes start = CpuTimes.measure(deployment);
+    Load.Result result = load.runStep(step);
+    long checkoutCount = result.latenciesUs().getTotalCount();
+    if (checkoutCount == 0) {
+      throw new ProcessException(
+          "no checkout of " + step + " committed: " + load.describeResponses());
+    }
+    return new Sample(result, CpuTimes.measure(deployment).computeMeanSince(start, checkoutCount));
+  }
+
+  private boolean waitForPhaseTwo() {
+    return Tasks.waitUntil(
+        DRAIN_TIMEOUT, () -> deployment.databases().isPhaseTwoComplete(deployment.mode()));
+  }
+
+  private Load.Step createFixedStep(double durationS) {
+    return createStep(durationS, options.fixedRatePerS, Load.MAX_OPEN_COUNT);
+  }
+
+  private Load.Step createStep(double durationS, double offeredPerS, int maxOpenCount) {
+    return new Load.Step(durationS * options.timeScale, offeredPerS, maxOpenCount, 0);
+  }
+}

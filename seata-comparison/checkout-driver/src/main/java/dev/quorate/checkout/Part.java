@@ -1,0 +1,22 @@
+package dev.quorate.checkout;
+
+/** A group of figures that can be measured without the others. */
+enum Part {
+  RATE(Scenario.DIRECT),
+  CPU(Scenario.DIRECT),
+  COUNTS(Scenario.DIRECT),
+  CATALOG(Scenario.DIRECT),
+  PGBOUNCER(Scenario.PGBOUNCER),
+  FLASH_SALE(Scenario.FLASH_SALE);
+
+  private final Scenario scenario;
+
+  Part(Scenario scenario) {
+    this.scenario = scenario;
+  }
+
+  boolean isMeasuredIn(Scenario candidate, Mode mode) {
+    return scenario == candidate
+        && (mode != Mode.SEATA || this == RATE || this == CPU || this == COUNTS);
+  }
+}
