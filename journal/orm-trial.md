@@ -34,21 +34,21 @@ ran on bare PostgreSQL and MySQL. They were exact, except entity saves mixed wit
 | 4 | `CREATE TABLE ... AS SELECT` | Copied an undone value | Fixed |
 | 5 | A deferred credit with `version = version + 1`, then an optimistic save | The credit was lost | Fixed |
 | 6 | A debit with `frozen = frozen + 30`, and a writer that reads `frozen` | An undone value committed | Fixed |
-| 7 | MyBatis optimistic locking on an undeclared `version`, with the read in autocommit mode | The undo reissued the number | Fixed by inference, except 12 |
+| 7 | MyBatis optimistic locking on an undeclared `version`, with the read in autocommit mode | The undo reissued the number | Open without the starter. The starter infers the column; its final form was not checked |
 | 8 | One thread: a credit commits, then an unversioned entity is loaded and saved in one local transaction | The credit was lost | Fixed |
 | 9 | Read a reservable balance, pay it out and delete the row | Missed a committed credit, or counted an undone debit | Fixed |
-| 10 | One thread: a `catch` block calls `findById` and `save` on an unversioned entity after the rollback, in separate local transactions | The read precedes the undo, and the rolled-back debit survives: 4 of 30 with JPA, 5 of 5 with JDBC | Open |
-| 11 | `UPDATE device SET version = ? WHERE version = ?` from 3 to 4, rolled back | The inference takes a business value for a version, and leaves 5 | Open |
-| 12 | As 7, if the undone write precedes the instance's first optimistic update, or with `SET revision = ? WHERE revision = ?` | The undo reissues the number | Open |
-| 13 | One thread: a credit commits, and the next transaction spends it | No row matches, or 23514 | Open; documented |
+| 10 | One thread: a `catch` block calls `findById` and `save` on an unversioned entity after the rollback, in separate local transactions | The read precedes the undo, and the rolled-back debit survives: 4 of 30 with JPA, 5 of 5 with JDBC | Fixed for the thread and databases of the initiator; checked with JDBC. The fix does not cover a call to another service |
+| 11 | `UPDATE device SET version = ? WHERE version = ?` from 3 to 4, rolled back | The inference takes a business value for a version, and leaves 5 | Fixed without the starter; not checked with it |
+| 12 | As 7, if the undone write precedes the instance's first optimistic update, or with `SET revision = ? WHERE revision = ?` | The undo reissues the number | Not checked again; presumed open |
+| 13 | One thread: a credit commits, and the next transaction spends it | No row matches, or 23514 | Fixed |
 | 14 | `ROW_COUNT()` inside an `INSERT` on MySQL | 1 instead of the driver's -1 | Open |
 
 ## Needless failures
 
 | Input | Result | State |
 |---|---|---|
-| PostgreSQL: insert a child, then update its parent, which is Hibernate's flush order | Deadlocks that the bare database lacks; 28 commits in 4 s against about 140 for similar styles | Open |
-| The `catch` block of 10 in one local transaction | 40001; 30 of 30 on MySQL | Open |
+| PostgreSQL: insert a child, then update its parent, which is Hibernate's flush order | Deadlocks that the bare database lacks; 28 commits in 4 s against about 140 for similar styles | Fixed |
+| The `catch` block of 10 in one local transaction | 40001; 30 of 30 on MySQL | Fixed |
 | `find`, then `refresh` with a pessimistic lock | 40001 in 11% on PostgreSQL and 35% on MySQL; none when bare | Not checked again |
 | A `NOT_SUPPORTED` method reads its suspended transaction's row and writes an audit row | Waits 10 s for its caller, and fails | Not checked again |
 | PostgreSQL: `currval` in an insert, after `nextval` | 40001 without a conflict | Not checked again |
