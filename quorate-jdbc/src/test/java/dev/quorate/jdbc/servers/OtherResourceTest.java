@@ -23,6 +23,12 @@ class OtherResourceTest extends EngineTest {
           .hasMessageContaining("belongs to another resource");
       assertThat(Queries.queryStrings(local, "SELECT quantity FROM " + table + " WHERE id = 1"))
           .containsExactly("10");
+      other.getDatabase().execute("CREATE TABLE copy (id INT PRIMARY KEY)");
+      String copy = "INSERT INTO copy SELECT id FROM " + table;
+      other.assertRefused("copy", copy, "belongs to another resource");
+      assertThatThrownBy(() -> Queries.executeSql(local, copy))
+          .hasMessageContaining("belongs to another resource");
+      assertThat(other.getDatabase().dumpTable("copy")).isEmpty();
     }
   }
 }

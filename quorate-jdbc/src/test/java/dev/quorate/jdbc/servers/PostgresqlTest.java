@@ -33,6 +33,22 @@ class PostgresqlTest {
   }
 
   @Test
+  void readDependsOnTheTablesThroughWhichItsRowsAreWritten() throws Exception {
+    database.execute(
+        "CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE old_event PARTITION OF event DEFAULT",
+        "CREATE TABLE payment (id int PRIMARY KEY)",
+        "CREATE TABLE refund (PRIMARY KEY (id)) INHERITS (payment)");
+    try (KeyMatcher matcher = new KeyMatcher(database, List.of())) {
+      SqlCall read = SqlCall.of("SELECT FROM old_event e, payment p WHERE e.id = 1 AND p.id = 1");
+      assertThat(matcher.observeCall(read, List.of(), false).keys().getKeys())
+          .contains(
+              matcher.findTable("event").getMarkFormat().getTableKey(),
+              matcher.findTable("refund").getMarkFormat().getTableKey());
+    }
+  }
+
+  @Test
   void branchCommitsSynchronouslyWhateverTheSessionSets() throws Exception {
     database.execute(
         "CREATE TABLE sale (id int PRIMARY KEY)",

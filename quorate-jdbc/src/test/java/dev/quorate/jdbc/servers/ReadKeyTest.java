@@ -217,6 +217,28 @@ class ReadKeyTest {
   }
 
   @Test
+  void readByIndexDependsOnWritersThatLackItsMarks() throws SQLException {
+    LockSet oldWriter = observeCall("update gift set amount = 9 where id = 2").locks();
+    database.execute("CREATE INDEX gift_amount ON gift (amount)");
+    try (KeyMatcher current = new KeyMatcher(database, List.of())) {
+      KeyMatcher.Observation read =
+          current.observeCall(SqlCall.of("select * from gift where amount = 9"), TABLES, false);
+      LockSet largeWriter = new LockSet();
+      for (long id = 10_000; id >= 9; id--) {
+        current
+            .findTable("gift")
+            .getMarkFormat()
+            .addMarks(null, new Tuple(new Object[] {id, id}), largeWriter);
+      }
+
+      assertThat(read.keys().getRemedy()).isNull();
+      assertThat(read.dependsOn(oldWriter)).isTrue();
+      assertThat(read.dependsOn(largeWriter)).isTrue();
+      assertThat(largeWriter.getMarks()).hasSizeLessThan(5_000);
+    }
+  }
+
+  @Test
   void commentButNotLiteralExemptsStatement() throws SQLException {
     assertThat(matcher.planReads("select /* quorate:unvalidated */ * from gift").isEmpty())
         .isTrue();
