@@ -9,7 +9,6 @@ import dev.quorate.jdbc.dialect.Column.Trait;
 import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.session.SqlBuilder;
-import dev.quorate.jdbc.session.WrittenTables;
 import dev.quorate.jdbc.sql.SqlErrors;
 import dev.quorate.jdbc.undo.Change;
 import dev.quorate.jdbc.undo.Change.Layout;
@@ -53,6 +52,7 @@ public final class Capture implements SessionSupplier {
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
   private boolean hasWritten;
+  private boolean runsSafeCode;
   private boolean precedesCommit;
 
   /** Without a {@code branch}, only locks are collected. */
@@ -98,19 +98,34 @@ public final class Capture implements SessionSupplier {
   public void prepareWrite(Table table) throws SQLException {
     Session session = getSession();
     session.getWrittenTables().recordWrite(table.getMetadata());
-    if (branch != null) {
-      session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);
+    if (branch == null) {
+      session.getDefinitionLocks().scheduleLocalCheck(table.getMetadata(), sessions);
+      return;
+    }
+    session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);
+    prepareCalls(
+        !WriteExecutor.returnsFinalRows(table)
+            || !table.getMetadata().writingDefaultFunctions().isEmpty()
+            || !table.getMetadata().listImplicitCalls().isEmpty());
+  }
+
+  /** Precedes a statement of a global transaction, which may run code that is declared safe. */
+  public void prepareCalls(boolean callsSafeCode) throws SQLException {
+    runsSafeCode |= callsSafeCode;
+    if (runsSafeCode) {
+      getSession().getWriteCounter().scheduleVerification();
+    } else {
+      getSession().getWriteCounter().prepareForFailure();
+      schema.getCallInspector().startCounting(sessions);
     }
   }
 
-  void countWrittenRows(Table table, long rowCount) throws SQLException {
-    boolean runsSafeCode =
-        table.hasTriggers()
-            || !table.getMetadata().writingDefaultFunctions().isEmpty()
-            || !table.getMetadata().listImplicitCalls().isEmpty();
-    getSession()
-        .getWrittenTables()
-        .addExpectedRows(runsSafeCode ? WrittenTables.UNKNOWN_ROW_COUNT : rowCount);
+  public boolean runsSafeCode() {
+    return runsSafeCode;
+  }
+
+  void countWrittenRows(long rowCount) throws SQLException {
+    getSession().getWriteCounter().addExpectedRows(rowCount);
   }
 
   /** Makes {@code check} precede the first preliminary read, if there is one. */
@@ -139,6 +154,8 @@ public final class Capture implements SessionSupplier {
   Session beginWritePreview(Table table) throws SQLException {
     if (!getSession().isInTransaction()) {
       getSession().getWrittenTables().ensureProbe(table.getMetadata());
+    } else {
+      prepareCalls(false);
     }
     Session session = beginPreview();
     session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);

@@ -122,7 +122,7 @@ final class Deletion {
     if (capture.getPendingCredits().applyCredits(child, images)) {
       images = child.lockRows(capture.getSession(), child.selectKeys(images));
     }
-    capture.countWrittenRows(child, images.size());
+    capture.countWrittenRows(images.size());
     addRows(child, images, isCascade, parents);
   }
 

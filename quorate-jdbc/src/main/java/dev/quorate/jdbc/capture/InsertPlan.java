@@ -177,10 +177,9 @@ final class InsertPlan implements Plan.Write {
         WriteExecutor.getReturningList(dialect, statement.returningList(), keyRequest);
     Outcome outcome =
         WriteExecutor.executeWrite(capture, sql, table, true, returningList, parameters);
-    if (!table.hasTriggers()) {
+    if (WriteExecutor.returnsFinalRows(table)) {
       return outcome;
     }
-    // RETURNING omits the changes of AFTER triggers.
     List<Tuple> keys = table.selectKeys(outcome.images()).stream().distinct().toList();
     List<Tuple> images = table.lockRows(capture.getSession(), keys);
     checkRowCount(images.size(), keys.size());

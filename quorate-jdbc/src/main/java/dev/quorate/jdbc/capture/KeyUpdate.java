@@ -62,6 +62,7 @@ record KeyUpdate(Table table, Assignments assignments) {
       RowSets.checkCascadingColumns(table, vanished.get(index), appeared.get(index));
       capture.recordRow(table, vanished.get(index), null);
     }
+    capture.countWrittenRows(appeared.size()); // A row that changes its partition counts twice.
     for (Tuple image : appeared) {
       capture.recordRow(table, null, image);
     }

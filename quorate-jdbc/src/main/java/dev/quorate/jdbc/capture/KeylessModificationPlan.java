@@ -65,7 +65,8 @@ final class KeylessModificationPlan implements Plan.Write {
     boolean returnsImages =
         deletesSelectedRows && session.getDialect().supportsReturning(WriteKind.DELETE);
     Outcome outcome =
-        WriteExecutor.executeWrite(capture, sql, table, returnsImages, returningList, parameters);
+        WriteExecutor.executeWrite(
+            capture, sql, table, selector.getQualifier(), returnsImages, returningList, parameters);
     before = returnsImages ? outcome.images() : before;
     List<Tuple> after = deletesSelectedRows ? List.of() : rows.lockScope(session, scope);
     long deleteCount = statement.kind() == WriteKind.DELETE ? outcome.result().updateCount() : 0;
@@ -80,6 +81,7 @@ final class KeylessModificationPlan implements Plan.Write {
     }
     for (Tuple image : RowSets.subtractRows(table, after, before)) {
       capture.recordRow(table, null, image);
+      capture.countWrittenRows(1); // A row that changes its partition counts twice.
     }
     return outcome.result();
   }

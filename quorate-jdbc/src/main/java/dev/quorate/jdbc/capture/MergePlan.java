@@ -55,7 +55,7 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
           : failure;
     }
     capture.markWritten();
-    capture.countWrittenRows(table, updateCount);
+    capture.countWrittenRows(updateCount);
     writtenVersions.removeAll(readRowVersions(session, matched));
     affectedRows.recordChanges();
     long insertCount = updateCount - writtenVersions.size();

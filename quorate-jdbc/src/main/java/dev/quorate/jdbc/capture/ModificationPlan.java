@@ -4,6 +4,7 @@ import dev.quorate.jdbc.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.WriteKind;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
@@ -28,6 +29,7 @@ final class ModificationPlan implements Plan.Write {
   private final Table table;
   private final Assignments assignments;
   private final boolean assignsKey;
+  private final boolean takesOneRoundTrip;
 
   ModificationPlan(Modification statement, RowSelector selector, Assignments assignments) {
     this.statement = statement;
@@ -35,6 +37,15 @@ final class ModificationPlan implements Plan.Write {
     this.table = selector.getTable();
     this.assignments = assignments;
     assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
+    takesOneRoundTrip =
+        table.getMetadata().validityCondition() != null
+            && !statement.selection().isJoin()
+            && table.getPolicy().lowerBounds().isEmpty()
+            && (statement.kind() == WriteKind.DELETE
+                ? !table.hasTriggers()
+                    && table.getChildKeys().stream()
+                        .allMatch(key -> key.deleteAction() == ForeignKey.Action.RESTRICT)
+                : WriteExecutor.returnsFinalRows(table) && selector.namesUniqueKey());
   }
 
   @Override
@@ -63,6 +74,9 @@ final class ModificationPlan implements Plan.Write {
     Session session = capture.getSession();
     capture.beginStatement();
     List<Tuple> keys = selector.computeKeys(parameters);
+    if (takesOneRoundTrip) {
+      return executeAsWritten(capture, keys, parameters, keyRequest);
+    }
     List<Tuple> images = lockRows(session, keys, parameters);
     if (capture.getPendingCredits().applyCredits(table, images)) {
       return execute(capture, parameters, keyRequest);
@@ -76,6 +90,39 @@ final class ModificationPlan implements Plan.Write {
     return statement.kind() == WriteKind.DELETE
         ? executeDelete(capture, sql, images, returningList, parameters, keyRequest)
         : executeUpdate(capture, sql, images, returningList, parameters, keyRequest);
+  }
+
+  /**
+   * On PostgreSQL, a DELETE returns its before images, and the query for those of an UPDATE travels
+   * ahead of it. The attempt fails if the UPDATE returns a row that began to match in between.
+   */
+  private WriteResult executeAsWritten(
+      Capture capture, @Nullable List<Tuple> keys, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    Session session = capture.getSession();
+    List<Tuple> images = new ArrayList<>(1);
+    if (statement.kind() == WriteKind.UPDATE) {
+      session.addLeadingQuery(
+          selector.composeImageQuery(parameters).appendText(" FOR NO KEY UPDATE"),
+          rows -> images.addAll(table.getImageFormat().readImages(rows)));
+    }
+    SqlBuilder sql =
+        KeylessModificationPlan.composeConfinedSql(statement, new SqlBuilder("true"), parameters);
+    SqlFragment returningList =
+        WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
+    Outcome outcome =
+        WriteExecutor.executeWrite(capture, sql, table, true, returningList, parameters);
+    if (keys != null && keys.size() != outcome.images().size()) {
+      selector.addKeyLocks(capture, keys);
+    }
+    if (statement.kind() == WriteKind.UPDATE) {
+      recordUpdates(capture, images, outcome, true, parameters);
+    } else {
+      for (Tuple before : outcome.images()) {
+        capture.recordRow(table, before, null);
+      }
+    }
+    return outcome.result();
   }
 
   private void predictRowLocks(Capture capture, Tuple before, Parameters parameters)
@@ -160,11 +207,11 @@ final class ModificationPlan implements Plan.Write {
       recordUpdate(capture, images.get(0), computed.get(0));
       return capture.deferWrite(sql);
     }
-    // RETURNING omits the changes of AFTER triggers, and in a join its star covers other tables.
+    // In a join, the star of RETURNING covers other tables.
     boolean returnsImages =
         computed == null
             && capture.getSession().getDialect().supportsReturning(WriteKind.UPDATE)
-            && !table.hasTriggers()
+            && WriteExecutor.returnsFinalRows(table)
             && !statement.selection().isJoin();
     Outcome outcome =
         executeWrite(capture, sql, returnsImages, returningList, parameters, keyRequest);
@@ -176,6 +223,17 @@ final class ModificationPlan implements Plan.Write {
       }
       return outcome.result();
     }
+    recordUpdates(capture, images, outcome, returnsImages, parameters);
+    return outcome.result();
+  }
+
+  private void recordUpdates(
+      Capture capture,
+      List<Tuple> images,
+      Outcome outcome,
+      boolean returnsImages,
+      Parameters parameters)
+      throws SQLException {
     List<Tuple> appeared = RowSets.subtractRows(table, outcome.images(), images);
     boolean hasAllChanges = returnsImages && appeared.isEmpty();
     Map<Tuple, Tuple> afterImages =
@@ -192,7 +250,9 @@ final class ModificationPlan implements Plan.Write {
         vanished.add(before);
       }
     }
-    if (!vanished.isEmpty() || !appeared.isEmpty()) {
+    if (appeared.size() > vanished.size()) {
+      throw ConcurrentInsertException.forTable(table);
+    } else if (!vanished.isEmpty()) {
       KeyUpdate keyUpdate = new KeyUpdate(table, assignments);
       if (!returnsImages) {
         appeared =
@@ -201,7 +261,6 @@ final class ModificationPlan implements Plan.Write {
       }
       keyUpdate.recordChanges(capture, vanished, appeared);
     }
-    return outcome.result();
   }
 
   private void recordUpdate(Capture capture, Tuple before, Tuple after) throws SQLException {
@@ -224,7 +283,8 @@ final class ModificationPlan implements Plan.Write {
             && !capture.getSession().getDialect().supportsReturning(WriteKind.UPDATE);
     return needsDriverKeys
         ? new Outcome(WriteExecutor.executeWithGeneratedKeys(capture, sql, table), List.of())
-        : WriteExecutor.executeWrite(capture, sql, table, returnsImages, returningList, parameters);
+        : WriteExecutor.executeWrite(
+            capture, sql, table, selector.getQualifier(), returnsImages, returningList, parameters);
   }
 
   private WriteResult executeDelete(

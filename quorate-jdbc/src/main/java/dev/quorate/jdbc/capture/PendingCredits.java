@@ -69,7 +69,7 @@ public final class PendingCredits {
           capture.prepareWrite(table);
           Counters.addAmount(
               capture.getSession(), table, columnIndex, key, amount, Versions.findOwnColumn(table));
-          capture.countWrittenRows(table, 1);
+          capture.countWrittenRows(1);
           capture.markWritten();
           table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
           table.getMarkFormat().addMarks(image, image, capture.getLocks());
@@ -108,7 +108,7 @@ public final class PendingCredits {
           owner,
           owner.getColumnIndex(new Identifier(version.name(), true)),
           version.selectKey(key));
-      capture.countWrittenRows(owner, 1);
+      capture.countWrittenRows(1);
     }
   }
 

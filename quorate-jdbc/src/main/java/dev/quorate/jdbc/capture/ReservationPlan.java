@@ -251,7 +251,7 @@ final class ReservationPlan implements Plan.Write {
           reservation.key,
           credit.value().negate(),
           -1);
-      capture.countWrittenRows(table, 1);
+      capture.countWrittenRows(1);
     }
     recordAmounts(capture, reservation.key, reservation.amounts);
     capture.getPendingCredits().incrementSharedVersion(table, reservation.key);

@@ -15,6 +15,7 @@ import dev.quorate.jdbc.sql.SqlFragment;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -111,6 +112,28 @@ final class RowSelector {
       Tuple image = table.createKeyImage(key);
       table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
     }
+  }
+
+  /**
+   * Returns whether the predicate fixes a unique key, so that other rows rarely begin to match it.
+   */
+  boolean namesUniqueKey() {
+    Set<String> names = new HashSet<>();
+    for (Equality equality : selection.equalities()) {
+      int columnIndex = table.findColumn(equality.column().name());
+      if (columnIndex >= 0) {
+        names.add(table.getColumn(columnIndex).name());
+      }
+    }
+    return !keyOperands.isEmpty()
+        || table.getMetadata().uniqueKeys().stream().anyMatch(names::containsAll);
+  }
+
+  /** Returns the query for the images of the matching rows, if the statement has no join. */
+  SqlBuilder composeImageQuery(Parameters parameters) throws SQLException {
+    SqlBuilder query = new SqlBuilder("").appendFragment("", selection.prefix(), parameters);
+    return appendClauses(
+        query.appendText(" SELECT " + table.getImageFormat().getSelection()), parameters);
   }
 
   /** Returns the images of the matching rows, without database locks. */

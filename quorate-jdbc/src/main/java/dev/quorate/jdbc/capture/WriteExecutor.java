@@ -40,7 +40,7 @@ final class WriteExecutor {
 
   /**
    * Appends the RETURNING clause to {@code sql}, if one is needed, and executes it. The separator
-   * column holds the table's validity condition, because the table's lock does not block all DDL.
+   * column holds a condition on each row, because the table's lock does not block all DDL.
    */
   static Outcome executeWrite(
       Capture capture,
@@ -50,10 +50,24 @@ final class WriteExecutor {
       SqlFragment returningList,
       Parameters parameters)
       throws SQLException {
+    return executeWrite(capture, sql, table, "", returnsImages, returningList, parameters);
+  }
+
+  /** For a statement in which {@code qualifier} must precede the columns of {@code table}. */
+  static Outcome executeWrite(
+      Capture capture,
+      SqlBuilder sql,
+      Table table,
+      String qualifier,
+      boolean returnsImages,
+      SqlFragment returningList,
+      Parameters parameters)
+      throws SQLException {
     Session session = capture.getSession();
     ValidityCondition condition = table.getMetadata().validityCondition();
     Outcome outcome;
     sql.markApplicationWrite();
+    session.getWriteCounter().prepareForFailure();
     if (!returnsImages && returningList.isEmpty() && condition == null) {
       outcome = new Outcome(new WriteResult(session.executeUpdate(sql), null), List.of());
     } else {
@@ -63,8 +77,8 @@ final class WriteExecutor {
         selections.add(table.getImageFormat().getSelection());
       }
       if (hasSeparator) {
-        boolean isUnqualified = session.getDefinitionLocks().isUnqualified(table.getMetadata());
-        String separator = condition == null ? "1" : condition.formatSql(isUnqualified);
+
+        String separator = condition == null ? "1" : condition.formatRowCondition(qualifier);
         selections.add(separator + " AS " + ImageFormat.SEPARATOR_LABEL);
       }
       sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
@@ -83,10 +97,8 @@ final class WriteExecutor {
                 return readOutcome(capture, rows, table, returnsImages, !returningList.isEmpty());
               });
     }
-    capture.countWrittenRows(table, outcome.result().updateCount());
-    if (condition != null && outcome.result().updateCount() > 0) {
-      session.getWrittenTables().recordValidity(table.getMetadata());
-    }
+    capture.countWrittenRows(outcome.result().updateCount());
+
     // Without a counted row only a trigger can have written.
     if (outcome.result().updateCount() > 0 || table.hasTriggers()) {
       capture.markWritten();
@@ -145,5 +157,12 @@ final class WriteExecutor {
       }
     }
     return new Outcome(new WriteResult(rowCount, returned), images);
+  }
+
+  /**
+   * RETURNING omits the changes of AFTER triggers, which need a statement of their own for them.
+   */
+  static boolean returnsFinalRows(Table table) {
+    return !table.hasTriggers() || table.getPolicy().triggers().onlyAssignColumns();
   }
 }

@@ -11,6 +11,8 @@ import dev.quorate.jdbc.dialect.ValidityCondition;
 import dev.quorate.jdbc.session.CatalogReader;
 import dev.quorate.jdbc.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.session.WriteCounter;
 import dev.quorate.jdbc.sql.FunctionCalls;
 import dev.quorate.jdbc.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
@@ -21,29 +23,30 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds calls of functions that may write and are not declared safe, also inside views. Functions
- * and views are looked up before every execution. Only the fact that a name denotes a table is
- * cached, and each transaction confirms it. Function names match in any schema, which errs towards
- * a refusal. Thread-safe.
+ * Finds calls of functions that may write and are not declared safe, also inside views. Where the
+ * database can lock them, functions and views are looked up before every execution. Elsewhere the
+ * result is cached, and a {@link WriteCounter} reveals a function that DDL has since made write.
+ * Function names match in any schema, which errs towards a refusal. Thread-safe.
  */
 public final class CallInspector {
-  /**
-   * The result of an inspection without a refusal.
-   *
-   * @param hasLookedUpFunction whether DDL could make a called name denote a function that writes
-   */
-  public record Findings(
-      boolean hasLookedUpFunction, boolean callsSafeFunction, Set<String> functionVersions) {}
+  private record NameSet(String namespace, List<Call> calls, List<RelationName> relations) {}
 
   private final Dialect dialect;
   private final Declarations declarations;
   private final Set<Spelling> tableSpellings = ConcurrentHashMap.newKeySet();
+
+  /** The names that reach no unsafe writer, and whether they reach a safe one. */
+  private final Map<NameSet, Boolean> acceptedNames = new ConcurrentHashMap<>();
+
+  /** By whether the transaction keeps its snapshot. */
+  private final Map<Boolean, String> writeCountQueries = new ConcurrentHashMap<>();
 
   CallInspector(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
@@ -80,91 +83,83 @@ public final class CallInspector {
             selectCalls(condition.getImplicitCalls(), sql, List.of()), declarations);
   }
 
-  /** Refuses {@code statements} if one has a known implicit call. It takes no round trip. */
-  public void checkImplicitCalls(Collection<UsedNames> statements) throws SQLException {
+  /**
+   * Refuses {@code statements} if one can call such a function, and returns whether one can call a
+   * function that is declared safe. The transaction of {@code session} must be open.
+   */
+  public boolean checkCalls(Session session, CatalogReader reader, List<UsedNames> statements)
+      throws SQLException {
+    boolean callsSafeFunction = false;
     for (UsedNames names : statements) {
+      if (getStoredCode().locksAllNames()) {
+        lockAndInspect(session, reader, names);
+      } else {
+        callsSafeFunction |= inspectOnce(reader, names);
+        callsSafeFunction |= callsSafeFunction(names);
+      }
       String construct = describeUnsafeCall(listImplicitCalls(names), declarations);
       if (construct != null) {
+        acceptedNames.clear(); // The next attempt notices if the call has been removed.
         throw SqlErrors.createRefusal(construct);
       }
     }
+    return callsSafeFunction;
   }
 
-  /**
-   * Locks the names in the open transaction of {@code session}, and then refuses their statements
-   * if one can call such a function.
-   */
-  public Findings checkCalls(Session session, CatalogReader reader, List<UsedNames> statements)
-      throws SQLException {
-    Inspection inspection = new Inspection(reader, statements.get(0).namespace());
-    List<Spelling> readTables = session.getDefinitionLocks().getReadTables();
-    for (UsedNames names : statements) {
-      List<Spelling> unknown = listUnlockedRelations(session, names);
-      if (!getStoredCode().locksAllNames()) {
-        List<Spelling> unverified = session.getDefinitionLocks().getUnverifiedNames();
-        List<Spelling> spellings = listRelations(names);
-        unverified.removeAll(spellings);
-        unverified.addAll(spellings);
-      }
-      List<Spelling> cached = unknown.stream().filter(tableSpellings::contains).toList();
-      if (!cached.isEmpty() && getStoredCode().lockTables(session, convertNames(cached))) {
-        readTables.addAll(cached);
-        unknown.removeAll(cached);
-      }
-      List<StoredCode.Name> functions =
-          findCandidates(names.calls()).stream()
-              .map(call -> new StoredCode.Name(call.schema(), call.name()))
-              .toList();
-      boolean areLocked =
-          getStoredCode()
-              .lockNames(session, names.namespace(), names.sql(), convertNames(unknown), functions);
-      inspection.checkNames(names.calls(), unknown);
-      if (areLocked) {
-        unknown.stream().filter(inspection.foundTables::contains).forEach(readTables::add);
-      }
+  /** Makes the session count the rows that it writes from its next statement on, if it must. */
+  public void startCounting(SessionSupplier sessions) throws SQLException {
+    Session session = sessions.getSession();
+    StoredCode storedCode = dialect.getStoredCode();
+    if (storedCode == null
+        || storedCode.locksAllNames()
+        || !session.getWriteCounter().needsStart()) {
+      return;
+    }
+    boolean keepsSnapshot = sessions.findOutsideReader() != null;
+    String sql = writeCountQueries.get(keepsSnapshot);
+    if (sql == null) {
+      sql = storedCode.readWriteCountSql(session.getConnection(), keepsSnapshot);
+      writeCountQueries.put(keepsSnapshot, sql);
+    }
+    session.getWriteCounter().startCounting(sql);
+  }
+
+  private boolean inspectOnce(CatalogReader reader, UsedNames names) throws SQLException {
+    NameSet key = new NameSet(names.namespace(), names.calls(), names.relations());
+    Boolean callsSafeFunction = acceptedNames.get(key);
+    if (callsSafeFunction == null) {
+      Inspection inspection = new Inspection(reader, names.namespace());
+      inspection.checkNames(names.calls(), listRelations(names));
       if (needsImplicitCallLookup(names)) {
         reader.readCatalog(getStoredCode()::findImplicitCalls);
       }
-      inspection.callsSafeFunction |= callsSafeFunction(names);
+      callsSafeFunction = inspection.callsSafeFunction;
+      acceptedNames.put(key, callsSafeFunction);
     }
-    checkImplicitCalls(statements);
-    return new Findings(
-        inspection.hasLookedUpFunction, inspection.callsSafeFunction, inspection.functionVersions);
+    return callsSafeFunction;
   }
 
-  /** Fails if a function has changed since {@link #checkCalls} returned {@code findings}. */
-  public void verifyCalls(
-      Session session, CatalogReader reader, List<UsedNames> statements, Findings findings)
+  private void lockAndInspect(Session session, CatalogReader reader, UsedNames names)
       throws SQLException {
-    Inspection inspection = new Inspection(reader, statements.get(0).namespace());
-    for (UsedNames names : statements) {
-      inspection.checkNames(names.calls(), listUnlockedRelations(session, names));
-    }
-    // A version in between may have written.
-    if (!inspection.functionVersions.containsAll(findings.functionVersions)) {
-      throw SqlErrors.createSerializationFailure(
-          "a function that it called was redefined or dropped during the call", null);
-    }
-  }
-
-  /**
-   * Precedes the commit of a session that is now in {@code namespace}. It fails if a view that can
-   * call such a function has taken over a name that was read. That read still locks the view.
-   */
-  public void verifyReadNames(Session session, CatalogReader reader, String namespace)
-      throws SQLException {
-    List<Spelling> names = session.getDefinitionLocks().getUnverifiedNames();
-    List<Spelling> cached =
-        names.stream()
-            .filter(name -> name.namespace().equals(namespace) && tableSpellings.contains(name))
-            .toList();
+    Inspection inspection = new Inspection(reader, names.namespace());
+    List<Spelling> readTables = session.getDefinitionLocks().getReadTables();
+    List<Spelling> unknown = listUnlockedRelations(session, names);
+    List<Spelling> cached = unknown.stream().filter(tableSpellings::contains).toList();
     if (!cached.isEmpty() && getStoredCode().lockTables(session, convertNames(cached))) {
-      names.removeAll(cached);
+      readTables.addAll(cached);
+      unknown.removeAll(cached);
     }
-    for (Spelling name : names) {
-      new Inspection(reader, name.namespace()).checkNames(List.of(), List.of(name));
+    List<StoredCode.Name> functions =
+        findCandidates(names.calls()).stream()
+            .map(call -> new StoredCode.Name(call.schema(), call.name()))
+            .toList();
+    boolean areLocked =
+        getStoredCode()
+            .lockNames(session, names.namespace(), names.sql(), convertNames(unknown), functions);
+    inspection.checkNames(names.calls(), unknown);
+    if (areLocked) {
+      unknown.stream().filter(inspection.foundTables::contains).forEach(readTables::add);
     }
-    names.clear();
   }
 
   /** Returns why a global transaction refuses a statement with these names, or null. */
@@ -277,8 +272,7 @@ public final class CallInspector {
     private final Set<RelationName> visitedNames = new HashSet<>();
     private final Set<SqlBody> visitedBodies = new HashSet<>();
     private final Set<Spelling> foundTables = new HashSet<>();
-    private final Set<String> functionVersions = new HashSet<>();
-    private boolean hasLookedUpFunction;
+
     private boolean callsSafeFunction;
 
     Inspection(CatalogReader reader, String namespace) {
@@ -316,7 +310,7 @@ public final class CallInspector {
       if (candidates.isEmpty()) {
         return null;
       }
-      hasLookedUpFunction = true;
+
       List<String> names =
           candidates.stream().map(CallInspector.this::foldName).distinct().toList();
       Set<String> foundNames = new HashSet<>();
@@ -326,10 +320,7 @@ public final class CallInspector {
         if (construct != null) {
           return construct;
         }
-        String version = function.version();
-        if (version != null) {
-          functionVersions.add(version);
-        }
+
         foundNames.add(function.name());
       }
       for (Call call : candidates) {

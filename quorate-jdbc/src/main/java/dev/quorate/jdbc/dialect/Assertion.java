@@ -17,4 +17,12 @@ public record Assertion(SqlTemplate template, String failureText) {
   public boolean isFailure(SQLException failure) {
     return String.valueOf(failure.getMessage()).contains(failureText);
   }
+
+  /**
+   * Returns an assertion whose failure differs from the others' by {@code name}. Its text must be a
+   * string.
+   */
+  public Assertion assignName(String name) {
+    return create(template.text().replace(failureText, "%s"), "quorate_" + name + "_failed");
+  }
 }

@@ -259,9 +259,9 @@ public interface Dialect {
   Optional<String> findDurabilityRisk(Connection connection) throws SQLException;
 
   /**
-   * Returns a statement that makes the server end the open transaction, and no later one, once it
-   * has been idle for as many milliseconds as its parameter says. The driver must be able to send
-   * it ahead of another statement. Null if the database has none.
+   * Returns the start of a statement that makes the server end the open transaction, and no later
+   * one, once it has been idle for the milliseconds that follow. The driver must be able to send it
+   * ahead of another statement. Null if the database has none.
    */
   default @Nullable String getLocalIdleTimeoutSql() {
     return null;

@@ -3,7 +3,6 @@ package dev.quorate.jdbc.dialect;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up a database's stored functions and views as they are now. Thread-safe. */
@@ -25,11 +24,6 @@ public interface StoredCode {
    *     empty if the account may not read it
    */
   record Relation(@Nullable String viewQuery) {}
-
-  /** The rows that a session has written to one table, including those that were rolled back. */
-  record WriteCounts(long insertCount, long updateCount, long deleteCount) {
-    public static final WriteCounts ZERO = new WriteCounts(0, 0, 0);
-  }
 
   /**
    * Returns whether no stored function can be meant by the folded {@code name}, written without
@@ -54,7 +48,7 @@ public interface StoredCode {
 
   /**
    * Returns the implicit calls without a round trip. They are at least as recent as the last lookup
-   * of a function or a relation, and as the last {@link #lockTables} that returned true.
+   * of a function or a relation.
    */
   default List<ImplicitCall> getImplicitCalls() {
     return List.of();
@@ -74,7 +68,9 @@ public interface StoredCode {
    * Returns true only if no name denotes a view and all are locked against DDL for the rest of the
    * transaction. It takes one round trip, calls no function and ignores the snapshot.
    */
-  boolean lockTables(SqlExecutor executor, List<Name> names) throws SQLException;
+  default boolean lockTables(SqlExecutor executor, List<Name> names) throws SQLException {
+    return false;
+  }
 
   /**
    * Locks against DDL what the statement {@code sql} means by the names, and what those views use,
@@ -82,13 +78,15 @@ public interface StoredCode {
    *
    * @return true only if every relation is locked
    */
-  boolean lockNames(
+  default boolean lockNames(
       SqlExecutor executor,
       String namespace,
       String sql,
       List<Name> relations,
       List<Name> functions)
-      throws SQLException;
+      throws SQLException {
+    return false;
+  }
 
   /**
    * Returns whether the locks fix the meaning of every name. Otherwise DDL can still replace a
@@ -97,10 +95,11 @@ public interface StoredCode {
   boolean locksAllNames();
 
   /**
-   * Returns, by table id, counters that rise with each row that the open transaction writes. Called
+   * Returns a query for a number that rises with each row that the open transaction writes. Called
    * unless the database {@link #locksAllNames}.
    */
-  default Map<Long, WriteCounts> readWriteCounts(Connection connection) throws SQLException {
+  default String readWriteCountSql(Connection connection, boolean keepsSnapshot)
+      throws SQLException {
     throw new UnsupportedOperationException("The dialect has no write counters");
   }
 

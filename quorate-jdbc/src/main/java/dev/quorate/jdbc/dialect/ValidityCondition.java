@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.dialect;
 
-import java.sql.SQLException;
 import java.util.List;
 
 /** An SQL condition that is false once DDL has changed what a write to one table does. */
@@ -8,17 +7,21 @@ public interface ValidityCondition {
   /** With {@code isUnqualified}, the session must also resolve the bare name to the table. */
   String formatSql(boolean isUnqualified);
 
+  /** Returns a statement that takes the table lock of a write. */
+  String getLockSql();
+
   /**
-   * Returns statements that take the table lock of a write, and then fail unless the condition
-   * holds. The driver can send them in one round trip with a further statement.
+   * Returns a condition on a written row that is false in a partition or a child table that was
+   * added although the table is locked. {@code qualifier} is empty or ends in a dot.
    */
-  List<String> formatCheckStatements(boolean isUnqualified);
+  String formatRowCondition(String qualifier);
 
-  boolean isCheckFailure(SQLException failure);
-
-  /** Returns whether that lock blocks all DDL that would make a write run other code. */
+  /**
+   * Returns whether that lock blocks all DDL on the table that would make a write fire other
+   * triggers.
+   */
   boolean isProtectedByLock();
 
-  /** Returns all implicit calls that the database has while the condition holds. */
+  /** Returns all implicit calls that the database had when the condition was read. */
   List<ImplicitCall> getImplicitCalls();
 }

@@ -4,9 +4,11 @@ import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.WriteResult;
 import dev.quorate.jdbc.session.BufferedRows;
+import dev.quorate.jdbc.session.LeadingStatements;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Parameters.Argument;
 import dev.quorate.jdbc.session.Session;
+import dev.quorate.jdbc.session.SqlBuilder;
 import dev.quorate.jdbc.sql.SqlFragment;
 import dev.quorate.jdbc.transaction.ReplayLog;
 import dev.quorate.jdbc.transaction.SessionHolder;
@@ -196,14 +198,19 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   void runStatement() throws SQLException {
     closeCursor();
     Session session = holder.getSession();
-    Statement opened = openStatement(session);
+    if (request.isBatch || request.keyRequest.isRequested() || request.options.isCallable()) {
+      session.getConnection(); // Sends the leading statements, which the driver would misread.
+    }
+    LeadingStatements leading = session.takeLeadingStatements();
+    String sql = leading.prependTo(new SqlBuilder(request.sql)).getText();
+    Statement opened = openStatement(session, sql);
     try {
       request.options.applySettings(opened);
       if (request.fetchesAllRows) {
         opened.setFetchSize(0);
       }
       session.setActiveStatement(opened);
-      ResultSet rows = sendRequest(opened);
+      ResultSet rows = sendRequest(opened, sql, leading);
       generatedKeys =
           request.keyRequest.isRequested() && access == Access.WRITE
               ? BufferedRows.readAll(opened.getGeneratedKeys())
@@ -214,6 +221,9 @@ final class DirectStep implements Step, SessionHolder.Cursor {
       results.attachDelegate(rows);
     } catch (SQLException | RuntimeException failure) {
       try (opened) {
+        if (failure instanceof SQLException rejection) {
+          throw leading.translateFailure(rejection);
+        }
         throw failure;
       }
     } finally {
@@ -223,23 +233,23 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     holder.addCursor(this);
   }
 
-  private Statement openStatement(Session session) throws SQLException {
+  private Statement openStatement(Session session, String sql) throws SQLException {
     if (isReusable) {
-      return session.prepareStatement(request.sql);
+      return session.prepareStatement(sql);
     }
     return request.parameterSets.isEmpty()
         ? request.options.createStatement(session.getConnection())
-        : request.options.prepareStatement(
-            session.getConnection(), request.sql, request.keyRequest);
+        : request.options.prepareStatement(session.getConnection(), sql, request.keyRequest);
   }
 
-  private @Nullable ResultSet sendRequest(Statement opened) throws SQLException {
+  private @Nullable ResultSet sendRequest(Statement opened, String sql, LeadingStatements leading)
+      throws SQLException {
     boolean hasRows;
     if (request.parameterSets.isEmpty()) {
       hasRows =
           request.keyRequest.isRequested()
-              ? opened.execute(request.sql, Statement.RETURN_GENERATED_KEYS)
-              : opened.execute(request.sql);
+              ? opened.execute(sql, Statement.RETURN_GENERATED_KEYS)
+              : opened.execute(sql);
     } else if (request.isBatch) {
       PreparedStatement prepared = (PreparedStatement) opened;
       for (Parameters parameters : request.parameterSets) {
@@ -252,6 +262,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
       request.options.bindParameters((PreparedStatement) opened, request.parameterSets.get(0));
       hasRows = ((PreparedStatement) opened).execute();
     }
+    hasRows = leading.readResults(opened, hasRows);
     updateCounts = new long[] {hasRows ? -1 : opened.getUpdateCount()};
     return hasRows ? opened.getResultSet() : null;
   }

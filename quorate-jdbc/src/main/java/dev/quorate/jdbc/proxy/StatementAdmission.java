@@ -63,6 +63,7 @@ final class StatementAdmission {
           throw SqlErrors.createRefusal(construct);
         }
       }
+      connection.getTransaction().getAdmittedStatements().addStatement(sql);
       CallInspector inspector = participant.catalog().getSchema().getCallInspector();
       return new Admission(
           planned,

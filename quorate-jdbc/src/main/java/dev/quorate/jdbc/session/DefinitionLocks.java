@@ -2,6 +2,7 @@ package dev.quorate.jdbc.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.dialect.Assertion;
 import dev.quorate.jdbc.dialect.DefinitionProbes;
 import dev.quorate.jdbc.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.dialect.TableMetadata;
@@ -26,22 +27,28 @@ public final class DefinitionLocks {
   /** A name as a statement in {@code namespace} has written it. */
   public record Spelling(String namespace, RelationName name) {}
 
-  /** {@code outsideReader} is null unless the transaction's snapshot can hide DDL. */
-  private record ScheduledCheck(TableMetadata table, @Nullable CatalogReader outsideReader) {}
+  /**
+   * A check that precedes the next statement.
+   *
+   * @param outsideReader null unless it must repeat the check, because the snapshot can hide DDL
+   * @param isFinal whether the commit need not verify the table again
+   */
+  private record ScheduledCheck(
+      TableMetadata table, @Nullable CatalogReader outsideReader, boolean isFinal) {}
 
   private record Target(TableMetadata table, Spelling spelling) {}
 
   /** Sends {@code checks}, alone or ahead of a query. */
   @FunctionalInterface
-  private interface CheckSender<C, T extends @Nullable Object> {
-    T sendChecks(C checks) throws SQLException;
+  private interface CheckSender<T extends @Nullable Object> {
+    T sendChecks(Checks checks) throws SQLException;
   }
 
   private final Session session;
   private final @Nullable DefinitionProbes probes;
   private final List<TableMetadata> verifiedTables = new ArrayList<>(0);
   private final List<Spelling> readTables = new ArrayList<>(0);
-  private final List<Spelling> unverifiedNames = new ArrayList<>(0);
+
   private @Nullable ScheduledCheck scheduledCheck;
   private @Nullable Target unqualifiedTarget;
 
@@ -55,11 +62,6 @@ public final class DefinitionLocks {
     return readTables;
   }
 
-  /** Returns the modifiable list of names that were read and that a new view could take over. */
-  public List<Spelling> getUnverifiedNames() {
-    return unverifiedNames;
-  }
-
   /** Makes the session check {@code table} before its next statement, unless that is redundant. */
   public void scheduleCheck(TableMetadata table, SessionSupplier sessions) throws SQLException {
     ValidityCondition condition = table.validityCondition();
@@ -67,7 +69,15 @@ public final class DefinitionLocks {
         condition == null
             ? table.version() != null && !isVerified(table)
             : !condition.isProtectedByLock() || !isVerified(table);
-    scheduledCheck = isDue ? new ScheduledCheck(table, sessions.findOutsideReader()) : null;
+    scheduledCheck = isDue ? new ScheduledCheck(table, sessions.findOutsideReader(), true) : null;
+  }
+
+  /** Outside a global transaction, checks {@code table} early only if that takes no round trip. */
+  public void scheduleLocalCheck(TableMetadata table, SessionSupplier sessions)
+      throws SQLException {
+    if (table.validityCondition() != null && !isVerified(table)) {
+      scheduledCheck = new ScheduledCheck(table, null, sessions.findOutsideReader() == null);
+    }
   }
 
   /** Notes the table that the current statement writes, and its name there. */
@@ -76,23 +86,8 @@ public final class DefinitionLocks {
   }
 
   /** Returns whether a new table in another schema could receive the current write. */
-  public boolean isUnqualified(TableMetadata table) {
+  private boolean isUnqualified(TableMetadata table) {
     return unqualifiedTarget != null && unqualifiedTarget.table == table;
-  }
-
-  /** Notes that the current write has confirmed the meaning of its table's name. */
-  void recordValidTarget() {
-    if (unqualifiedTarget != null) {
-      unverifiedNames.remove(unqualifiedTarget.spelling);
-    }
-  }
-
-  /** Precedes a statement or batch. On PostgreSQL, no lock has blocked DDL on a function. */
-  public void beginStep() {
-    if (probes == null) {
-      verifiedTables.clear();
-      readTables.clear();
-    }
   }
 
   /** Leaves a check that has not run to the commit, which runs it before a deferred write. */
@@ -131,11 +126,6 @@ public final class DefinitionLocks {
     endStatement();
   }
 
-  void endTransaction() {
-    clearLocks();
-    unverifiedNames.clear();
-  }
-
   boolean isVerified(TableMetadata table) {
     for (TableMetadata verified : verifiedTables) {
       if (verified == table) {
@@ -146,42 +136,33 @@ public final class DefinitionLocks {
   }
 
   /** Returns whether a check is scheduled and {@link #runCheckedQuery} can send it. */
-  boolean canPrecedeQuery(boolean isWrite) {
-    if (scheduledCheck == null) {
-      return false;
-    } else if (probes == null) {
-      return !isWrite || scheduledCheck.outsideReader == null;
-    }
+  boolean canPrecedeQuery() {
     // The timeout that a driver sets does not apply inside a compound statement.
-    return probes.canPrecedeQuery() && !isWrite && !session.hasQueryTimeout();
+    return scheduledCheck != null
+        && probes != null
+        && probes.canPrecedeQuery()
+        && !session.hasQueryTimeout();
   }
 
   /** Runs the scheduled check and {@code sql} in one round trip. */
   <T extends @Nullable Object> T runCheckedQuery(SqlBuilder sql, ResultReader<T> reader)
       throws SQLException {
-    if (probes == null) {
-      return checkCondition(
-          statements -> {
-            String text = String.join("; ", statements) + "; " + sql.getText();
-            return session.readResult(
-                new SqlBuilder(text).addBindings(sql), statements.size(), reader);
-          });
-    }
+    DefinitionProbes probes = requireNonNull(this.probes);
     return checkProbe(
         probes,
         checks -> {
           String text = probes.formatCheckedQuery(checks, sql.getText());
-          return session.readResult(new SqlBuilder(text).addBindings(sql), 0, reader);
+          return session.executeQuery(new SqlBuilder(text).addBindings(sql), reader);
         });
   }
 
-  /** Runs the scheduled check, if any, in a round trip of its own. */
+  /** Runs the scheduled check, if any, or adds it to the leading statements. */
   void runScheduledCheck() throws SQLException {
     if (scheduledCheck == null) {
       return;
     }
     if (probes == null) {
-      checkCondition(statements -> session.executeSql(String.join("; ", statements)));
+      addConditionCheck(takeScheduledCheck());
     } else {
       checkProbe(
           probes,
@@ -192,29 +173,38 @@ public final class DefinitionLocks {
     }
   }
 
-  private <T extends @Nullable Object> T checkCondition(CheckSender<List<String>, T> sender)
-      throws SQLException {
-    ScheduledCheck check = takeScheduledCheck();
+  /** As a separate statement, the query takes its snapshot after the wait for the lock. */
+  private void addConditionCheck(ScheduledCheck check) throws SQLException {
     ValidityCondition condition = requireNonNull(check.table.validityCondition());
-    try {
-      T result = sender.sendChecks(condition.formatCheckStatements(isUnqualified(check.table)));
-      if (check.outsideReader != null) {
-        session.getWrittenTables().verifyCondition(check.table, check.outsideReader);
-      }
-      if (condition.isProtectedByLock()) {
-        verifiedTables.add(check.table);
-      }
-      return result;
-    } catch (SQLException failure) {
-      throw condition.isCheckFailure(failure)
-          ? new StaleSchemaException(check.table.name())
-          : failure;
+    Assertion assertion = session.getDialect().getAssertion().assignName("definition_check");
+    session.addLeadingStatement(
+        new LeadingStatements.Entry(new SqlBuilder(condition.getLockSql()), null));
+    session.addLeadingStatement(
+        new LeadingStatements.Entry(
+            new SqlBuilder(
+                "SELECT "
+                    + assertion
+                        .template()
+                        .formatSql(condition.formatSql(isUnqualified(check.table)))),
+            rows -> {
+              if (check.isFinal && check.outsideReader == null) {
+                verifiedTables.add(check.table);
+              }
+            },
+            failure ->
+                assertion.isFailure(failure)
+                    ? new StaleSchemaException(check.table.name())
+                    : failure));
+    if (check.outsideReader != null) {
+      session.executeSql("SELECT 1");
+      session.getWrittenTables().verifyCondition(check.table, check.outsideReader);
+      verifiedTables.add(check.table);
     }
   }
 
   /** Sends the probe again if it has failed although the definition is unchanged. */
-  private <T extends @Nullable Object> T checkProbe(
-      DefinitionProbes probes, CheckSender<Checks, T> sender) throws SQLException {
+  private <T extends @Nullable Object> T checkProbe(DefinitionProbes probes, CheckSender<T> sender)
+      throws SQLException {
     ScheduledCheck check = takeScheduledCheck();
     for (int attemptCount = 0; attemptCount < MAX_PROBE_ATTEMPT_COUNT; attemptCount++) {
       Probe probe = session.getWrittenTables().getCurrentProbe(check.table, check.outsideReader);

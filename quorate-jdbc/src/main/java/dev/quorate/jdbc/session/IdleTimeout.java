@@ -27,6 +27,7 @@ final class IdleTimeout {
   private @Nullable Duration timeout;
   private @Nullable Duration unsentTimeout;
   private boolean isInForce;
+  private boolean isRounded = true;
 
   IdleTimeout(Session session, Dialect dialect) {
     this.session = session;
@@ -39,6 +40,11 @@ final class IdleTimeout {
         newTimeout != null && newTimeout.compareTo(MIN_TIMEOUT) < 0 ? MIN_TIMEOUT : newTimeout;
   }
 
+  void setConstantTimeout(Duration newTimeout) {
+    setTimeout(newTimeout);
+    isRounded = false;
+  }
+
   /** Makes the setting precede the session's next statement, unless it is in force. */
   void scheduleSetting() {
     unsentTimeout = isInForce ? null : timeout;
@@ -49,7 +55,7 @@ final class IdleTimeout {
     if (unsentTimeout == null || localSettingSql == null) {
       return null;
     }
-    return new SqlBuilder(localSettingSql).addLong(takeTimeout().toMillis());
+    return new SqlBuilder(localSettingSql + takeTimeout().toMillis());
   }
 
   /** Returns {@code checks}, preceded by the scheduled setting if there is one. */
@@ -57,10 +63,7 @@ final class IdleTimeout {
     if (unsentTimeout == null) {
       return checks;
     }
-    // A power of two, so that the prepared statement rarely changes.
-    long timeoutS = Long.highestOneBit(2 * takeTimeout().plusMillis(999).toSeconds() - 1);
-    return addStatement(
-        checks, session.getPreparedProbes().getTimeoutSetting(), Duration.ofSeconds(timeoutS));
+    return addStatement(checks, session.getPreparedProbes().getTimeoutSetting(), takeTimeout());
   }
 
   /** Runs the undo insert, which commits and so also resets the timeout. */
@@ -101,11 +104,14 @@ final class IdleTimeout {
     }
   }
 
+  /** Rounds up to a power of two seconds, so that few distinct statements are prepared. */
   private Duration takeTimeout() {
     Duration taken = requireNonNull(unsentTimeout);
     unsentTimeout = null;
     isInForce = true;
-    return taken;
+    return isRounded
+        ? Duration.ofSeconds(Long.highestOneBit(2 * taken.plusMillis(999).toSeconds() - 1))
+        : taken;
   }
 
   private Checks addStatement(Checks checks, Probe statement, @Nullable Duration value)

@@ -46,6 +46,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private final StatementSender sender;
   private final IdleTimeout idleTimeout;
   private final Diagnostics diagnostics;
+  private final WriteCounter writeCounter = new WriteCounter(this);
   private final Duration phaseTwoIdleTimeout;
   private final WrittenTables writtenTables;
   private final DefinitionLocks definitionLocks;
@@ -92,6 +93,26 @@ public final class Session implements SqlExecutor, AutoCloseable {
     return writtenTables;
   }
 
+  public WriteCounter getWriteCounter() {
+    return writeCounter;
+  }
+
+  /** Sends {@code query} ahead of the next statement; see {@link LeadingStatements}. */
+  public void addLeadingQuery(SqlBuilder query, LeadingStatements.RowConsumer consumer)
+      throws SQLException {
+    definitionLocks.runScheduledCheck();
+    addLeadingStatement(new LeadingStatements.Entry(query, consumer));
+  }
+
+  void addLeadingStatement(LeadingStatements.Entry entry) {
+    sender.addLeadingStatement(entry);
+  }
+
+  /** Returns statements without parameters that the caller must send ahead of its own. */
+  public LeadingStatements takeLeadingStatements() throws SQLException {
+    return sender.takeLeadingStatements(/* bindsParameters= */ false);
+  }
+
   public Diagnostics getDiagnostics() {
     return diagnostics;
   }
@@ -124,7 +145,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   public void configureForPhaseTwo(Duration lockTimeout) {
     commitsByAutoCommit = false; // That saves MySQL a round trip in each transaction.
     beginStatements = dialect.listPhaseTwoBeginStatements(lockTimeout);
-    setIdleTimeout(phaseTwoIdleTimeout);
+    idleTimeout.setConstantTimeout(phaseTwoIdleTimeout);
   }
 
   /** Lets the server end write transactions that are idle for {@code timeout}; null for never. */
@@ -166,7 +187,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
     if (state == State.IDLE) {
       if (singleWriter == null) {
         setAutoCommit(!beginStatements.isEmpty());
-        beginStatements.forEach(sql -> sender.addLeadingStatement(new SqlBuilder(sql)));
+        beginStatements.forEach(
+            sql -> addLeadingStatement(new LeadingStatements.Entry(new SqlBuilder(sql), null)));
       } else {
         executeUpdate(new SqlBuilder("BEGIN"));
       }
@@ -237,7 +259,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
       throw new IllegalStateException("No undo insert has run " + deferredWrite.getText());
     } else if (state == State.IDLE) {
       return;
-    } else if (singleWriter != null) {
+    } else if (sender.hasLeadingStatements()) {
+      executeSql(dialect.canCommitWithUndo() ? "COMMIT" : "SELECT 1");
+    }
+    if (singleWriter != null) {
       executeUpdate(new SqlBuilder("COMMIT"));
     } else if (hasBegunWithSql) {
       executeSql(requireNonNull(dialect.getDefinitionProbes()).getCommitSql());
@@ -310,32 +335,21 @@ public final class Session implements SqlExecutor, AutoCloseable {
   /** Runs a statement that returns rows and may write. */
   public <T extends @Nullable Object> T executeQuery(SqlBuilder sql, ResultReader<T> reader)
       throws SQLException {
-    return definitionLocks.canPrecedeQuery(/* isWrite= */ true)
-        ? definitionLocks.runCheckedQuery(sql, reader)
-        : readResult(sql, 0, reader);
-  }
-
-  /** Like {@link #executeQuery}, for a SELECT, which can carry more kinds of definition check. */
-  public <T> T executeSelect(SqlBuilder sql, ResultReader<T> reader) throws SQLException {
-    return definitionLocks.canPrecedeQuery(/* isWrite= */ false)
-        ? definitionLocks.runCheckedQuery(sql, reader)
-        : readResult(sql, 0, reader);
-  }
-
-  /** Runs the statements of {@code sql}, and reads the result with {@code resultIndex}. */
-  <T extends @Nullable Object> T readResult(SqlBuilder sql, int resultIndex, ResultReader<T> reader)
-      throws SQLException {
     return executeStatement(
         sql,
         StatementSender.Kind.QUERY,
         (statement, updateCount) -> {
-          for (int index = 0; index < resultIndex; index++) {
-            statement.getMoreResults();
-          }
           try (ResultSet rows = statement.getResultSet()) {
             return reader.readResult(rows);
           }
         });
+  }
+
+  /** Like {@link #executeQuery}, for a SELECT, which can carry more kinds of definition check. */
+  public <T> T executeSelect(SqlBuilder sql, ResultReader<T> reader) throws SQLException {
+    return definitionLocks.canPrecedeQuery()
+        ? definitionLocks.runCheckedQuery(sql, reader)
+        : executeQuery(sql, reader);
   }
 
   @Override
@@ -421,7 +435,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
     writtenTables.endTransaction();
     diagnostics.endTransaction();
-    definitionLocks.endTransaction();
+    writeCounter.endTransaction();
+    definitionLocks.clearLocks();
     deferredWrite = null;
   }
 

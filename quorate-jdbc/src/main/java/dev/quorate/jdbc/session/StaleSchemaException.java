@@ -8,6 +8,10 @@ public final class StaleSchemaException extends SQLTransientException {
   private static final long serialVersionUID = 1;
 
   public StaleSchemaException(TableName table) {
-    super("The definition of " + table + " has changed", "40001");
+    this("The definition of " + table + " has changed");
+  }
+
+  StaleSchemaException(String message) {
+    super(message, "40001");
   }
 }

@@ -24,7 +24,7 @@ final class StatementSender {
   private final @Nullable StatementCache statementCache;
   private final IdleTimeout idleTimeout;
   private final Diagnostics diagnostics;
-  private final List<SqlBuilder> leadingStatements = new ArrayList<>(0);
+  private final List<LeadingStatements.Entry> leadingStatements = new ArrayList<>(0);
   private int queryTimeoutSeconds;
   private volatile @Nullable Statement activeStatement;
 
@@ -58,9 +58,27 @@ final class StatementSender {
     }
   }
 
-  /** Sends {@code sql} ahead of the next statement, in its round trip. Only pgJDBC can do that. */
-  void addLeadingStatement(SqlBuilder sql) {
-    leadingStatements.add(sql);
+  void addLeadingStatement(LeadingStatements.Entry entry) {
+    leadingStatements.add(entry);
+  }
+
+  boolean hasLeadingStatements() {
+    return !leadingStatements.isEmpty();
+  }
+
+  /** Returns those that the caller must send; unless it {@code bindsParameters}, they have none. */
+  LeadingStatements takeLeadingStatements(boolean bindsParameters) throws SQLException {
+    addIdleTimeout();
+    if (!bindsParameters
+        && leadingStatements.stream().anyMatch(entry -> entry.sql().getParameterCount() > 0)) {
+      sendLeadingStatements();
+    }
+    if (leadingStatements.isEmpty()) {
+      return LeadingStatements.NONE;
+    }
+    LeadingStatements taken = new LeadingStatements(List.copyOf(leadingStatements));
+    leadingStatements.clear();
+    return taken;
   }
 
   void discardLeadingStatements() {
@@ -71,16 +89,14 @@ final class StatementSender {
   void sendLeadingStatements() throws SQLException {
     addIdleTimeout();
     if (!leadingStatements.isEmpty()) {
-      SqlBuilder last = leadingStatements.remove(leadingStatements.size() - 1);
-      executeStatement(last, Kind.QUERY, (statement, updateCount) -> hasLastRow(statement));
+      executeStatement(new SqlBuilder("SELECT 1"), Kind.QUERY, (statement, updateCount) -> true);
     }
   }
 
   <T extends @Nullable Object> T executeStatement(
       SqlBuilder sql, Kind kind, Session.StatementReader<T> reader) throws SQLException {
-    addIdleTimeout();
-    int leadingCount = leadingStatements.size();
-    SqlBuilder script = leadingCount == 0 ? sql : prependLeadingStatements(sql);
+    LeadingStatements leading = takeLeadingStatements(/* bindsParameters= */ true);
+    SqlBuilder script = leading.prependTo(sql);
     String text = script.getText();
     PreparedStatement statement =
         kind == Kind.UPDATE_WITH_KEYS
@@ -93,11 +109,13 @@ final class StatementSender {
       }
       script.bindAll(statement);
       activeStatement = statement;
-      // After executeUpdate, sqlite-jdbc's getUpdateCount is stale.
-      int updateCount =
-          kind == Kind.QUERY || leadingCount > 0
-              ? executeAndSkipResults(statement, leadingCount)
-              : statement.executeUpdate();
+      int updateCount;
+      if (kind == Kind.QUERY || !leading.isEmpty()) {
+        updateCount =
+            leading.readResults(statement, statement.execute()) ? -1 : statement.getUpdateCount();
+      } else {
+        updateCount = statement.executeUpdate(); // sqlite-jdbc's getUpdateCount would be stale.
+      }
       T result = reader.readResults(statement, updateCount);
       if (script.hasApplicationWrite()) {
         diagnostics.recordStatement(statement, text, /* isQuery= */ false);
@@ -106,7 +124,7 @@ final class StatementSender {
       return result;
     } catch (SQLException failure) {
       idleTimeout.recordPartialRollback();
-      throw failure;
+      throw leading.translateFailure(failure);
     } finally {
       activeStatement = null;
       if (isReusable) {
@@ -155,29 +173,11 @@ final class StatementSender {
     return hasRow;
   }
 
-  private static int executeAndSkipResults(PreparedStatement statement, int resultCount)
-      throws SQLException {
-    statement.execute();
-    for (int index = 0; index < resultCount; index++) {
-      statement.getMoreResults();
-    }
-    return statement.getUpdateCount();
-  }
-
   private void addIdleTimeout() throws SQLException {
     SqlBuilder setting = idleTimeout.takeLeadingStatement();
     if (setting != null) {
-      leadingStatements.add(setting);
+      leadingStatements.add(new LeadingStatements.Entry(setting, null));
     }
     idleTimeout.sendSessionSetting();
-  }
-
-  private SqlBuilder prependLeadingStatements(SqlBuilder sql) {
-    SqlBuilder script = new SqlBuilder("");
-    for (SqlBuilder leading : leadingStatements) {
-      script.appendSql(leading).appendText("; ");
-    }
-    leadingStatements.clear();
-    return script.appendSql(sql);
   }
 }

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * every write. See journal/definition-changes.md.
  */
 public final class WrittenTables {
-  /** Stands for the writes of a failed statement or of safe code. Neither writes that many rows. */
-  public static final long UNKNOWN_ROW_COUNT = 1L << 32;
 
   /** A statement that first runs the checks that it is given. */
   @FunctionalInterface
@@ -33,7 +31,6 @@ public final class WrittenTables {
   private static final class Entry {
     final TableMetadata table;
     boolean affectsChildRows;
-    boolean hasReturnedValidity;
 
     Entry(TableMetadata table) {
       this.table = table;
@@ -44,8 +41,6 @@ public final class WrittenTables {
   private final Dialect dialect;
   private final @Nullable DefinitionProbes probes;
   private final List<Entry> entries = new ArrayList<>(0);
-  private long expectedRowCount;
-  private long upsertCount;
 
   WrittenTables(Session session, Dialect dialect) {
     this.session = session;
@@ -56,26 +51,12 @@ public final class WrittenTables {
   /** Precedes each write to {@code table}, also one by a foreign-key action. */
   public void recordWrite(TableMetadata table) {
     if (table.version() != null || table.validityCondition() != null) {
-      getEntry(table).hasReturnedValidity = false;
+      getEntry(table);
     }
   }
 
-  /** Returns an upper bound of the rows that the session has written, unless a function has too. */
-  public long getExpectedRowCount() {
-    return expectedRowCount;
-  }
-
-  public void addExpectedRows(long rowCount) {
-    expectedRowCount += rowCount;
-  }
-
-  /** Returns how many inserts with a conflict clause the session has run. */
-  public long getUpsertCount() {
-    return upsertCount;
-  }
-
   public void recordUpsert() {
-    upsertCount++;
+    session.getWriteCounter().recordUpsert();
   }
 
   /** Notes a change that would fire the action of a foreign key to {@code table}. */
@@ -83,12 +64,6 @@ public final class WrittenTables {
     if (table.version() != null) {
       getEntry(table).affectsChildRows = true;
     }
-  }
-
-  /** Notes that the last write to {@code table} has returned true as its validity condition. */
-  public void recordValidity(TableMetadata table) {
-    getEntry(table).hasReturnedValidity = true;
-    session.getDefinitionLocks().recordValidTarget();
   }
 
   /** Returns whether checks alone can verify {@code table}, without a query of the catalog. */
@@ -151,7 +126,6 @@ public final class WrittenTables {
 
   void endTransaction() {
     entries.clear();
-    addExpectedRows(UNKNOWN_ROW_COUNT); // The server may now reset its write counters.
   }
 
   /** Returns the probe of {@code table}, after renewing it if it is of another definition. */
@@ -175,7 +149,7 @@ public final class WrittenTables {
 
   private void verifyConditions(@Nullable CatalogReader outsideReader) throws SQLException {
     for (Entry entry : entries) {
-      if (outsideReader != null || !entry.hasReturnedValidity) {
+      if (!session.getDefinitionLocks().isVerified(entry.table)) {
         verifyCondition(entry.table, outsideReader);
       }
     }

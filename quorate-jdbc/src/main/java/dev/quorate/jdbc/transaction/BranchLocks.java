@@ -132,7 +132,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
         guard.invalidateConnections(); // A clock may have stepped.
         throw new SQLTransactionRollbackException(
             "The branch is over an hour old by the database's clock", "40000", failure);
-      } else if (kind != FailureKind.DUPLICATE_KEY) {
+      } else if (kind != FailureKind.DUPLICATE_KEY || isDeferredViolation(failure)) {
         throw failure;
       }
       throw new SQLTransactionRollbackException(
@@ -172,5 +172,11 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public List<UndoRecord> readSiblingRecords(Session session) throws SQLException {
     return undoTable.readRecords(session, getTransactionId());
+  }
+
+  /** The undo insert may include the commit, at which PostgreSQL checks deferred unique keys. */
+  private static boolean isDeferredViolation(SQLException failure) {
+    return "23505".equals(failure.getSQLState())
+        && !String.valueOf(failure.getMessage()).contains(UndoTable.NAME);
   }
 }

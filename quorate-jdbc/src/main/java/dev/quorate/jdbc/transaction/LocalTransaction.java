@@ -30,7 +30,8 @@ public final class LocalTransaction {
   private final Participant participant;
   private final SessionHolder holder;
   private final ReplayLog log = new ReplayLog();
-  private final CallChecks callChecks = new CallChecks();
+  private final AdmittedStatements admittedStatements = new AdmittedStatements();
+
   private final ReadTracker reads;
   private @Nullable CommitConditions conditions;
   private @Nullable GlobalLocks locks;
@@ -52,12 +53,12 @@ public final class LocalTransaction {
     return reads;
   }
 
-  public ReplayLog getLog() {
-    return log;
+  public AdmittedStatements getAdmittedStatements() {
+    return admittedStatements;
   }
 
-  CallChecks getCallChecks() {
-    return callChecks;
+  public ReplayLog getLog() {
+    return log;
   }
 
   /** Returns whether no step has locked or written yet. */
@@ -67,10 +68,7 @@ public final class LocalTransaction {
 
   public void runStep(Step step, boolean precedesCommit) throws SQLException {
     checkUsable();
-    Session session = holder.findSession();
-    if (session != null) {
-      session.getDefinitionLocks().beginStep();
-    }
+
     StepRunner runner = null;
     try {
       TransactionContext context = TransactionContext.getCurrent();
@@ -117,15 +115,6 @@ public final class LocalTransaction {
     }
   }
 
-  /** Rolls back a write that was refused after it ran, and fails the global transaction. */
-  void abortRefusedWrite(SQLException refusal) throws SQLException {
-    try {
-      recordRefusedWrite();
-    } finally {
-      abort(refusal);
-    }
-  }
-
   /** Precedes DDL, which may commit implicitly and may be rolled back. */
   public void recordSchemaChange() throws SQLException {
     checkUsable();
@@ -147,9 +136,10 @@ public final class LocalTransaction {
 
   private void recordFailure(SQLException failure) {
     Session session = holder.findSession();
-    if (session != null) {
-      session.getWrittenTables().addExpectedRows(WrittenTables.UNKNOWN_ROW_COUNT);
+    if (session != null && !(failure instanceof SQLFeatureNotSupportedException)) {
+      session.getWriteCounter().stopCounting();
     }
+    abortAfterUncapturedWrite(failure);
     FailureKind kind = participant.sessions().recordFailure(failure);
     if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
       abort(failure);
@@ -190,6 +180,9 @@ public final class LocalTransaction {
         holder.getSession().commit();
       }
     } catch (SQLException | RuntimeException | Error failure) {
+      if (failure instanceof SQLException rejection && abortAfterUncapturedWrite(rejection)) {
+        throw admittedStatements.explainUncapturedWrite(participant, holder, rejection);
+      }
       boolean isRolledBack = failure instanceof SQLException rejection && isRejection(rejection);
       if (mayHaveCommitted && !isRolledBack && locks != null) {
         locks.reportUnknownCommit();
@@ -237,7 +230,7 @@ public final class LocalTransaction {
    * requires one.
    */
   private void prepareCommit() throws SQLException {
-    runCommitChecks();
+    holder.getSession().getWriteCounter().scheduleVerification();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
@@ -251,6 +244,10 @@ public final class LocalTransaction {
         tables.verifyDefinitions(
             tables.isEmpty() ? null : holder.findOutsideReader(),
             getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);
+        if (hasAttemptedWrite) {
+          // Without an undo insert, sends the verification while a replay is still possible.
+          holder.getSession().getConnection();
+        }
         return;
       } catch (DeferredWriteException failure) {
         mayHaveCommitted = false;
@@ -261,7 +258,7 @@ public final class LocalTransaction {
           throw stale;
         }
         replayTransaction(stale);
-        runCommitChecks();
+        holder.getSession().getWriteCounter().scheduleVerification();
       }
     }
   }
@@ -289,20 +286,6 @@ public final class LocalTransaction {
       } finally {
         reads.addRead(step);
       }
-    }
-  }
-
-  private void runCommitChecks() throws SQLException {
-    try {
-      callChecks.runChecks(participant, holder);
-    } catch (SQLException failure) {
-      // The server has aborted the transaction, so the driver's commit will roll it back.
-      if ("25P02".equals(failure.getSQLState())) {
-        return;
-      } else if (locks == null && failure instanceof SQLFeatureNotSupportedException) {
-        recordRefusedWrite();
-      }
-      throw failure;
     }
   }
 
@@ -381,6 +364,25 @@ public final class LocalTransaction {
         holder,
         participant.catalog().getSchema(),
         locks instanceof BranchLocks branch ? branch : null);
+  }
+
+  /**
+   * Returns whether the cause of {@code failure} is a write that the cached catalog did not
+   * predict.
+   */
+  private boolean abortAfterUncapturedWrite(SQLException failure) {
+    Session session = holder.findSession();
+    if (session == null || !session.getWriteCounter().takeFailure()) {
+      return false;
+    }
+    participant.catalog().invalidateSchema();
+    try {
+      recordRefusedWrite();
+    } catch (SQLException contextFailure) {
+      failure.addSuppressed(contextFailure);
+    }
+    abort(failure);
+    return true;
   }
 
   /** Returns whether a failed commit certainly had no effect. */

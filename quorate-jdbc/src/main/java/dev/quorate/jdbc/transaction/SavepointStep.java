@@ -3,6 +3,7 @@ package dev.quorate.jdbc.transaction;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.Capture.BranchState;
 import dev.quorate.jdbc.session.SqlBuilder;
+import dev.quorate.jdbc.transaction.Step.Access;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,8 @@ public final class SavepointStep implements Step, Savepoint {
 
   @Override
   public void execute(Capture capture) throws SQLException {
+    // A later error would end the count, and leave the earlier writes in effect.
+    capture.getSession().getWriteCounter().scheduleVerification();
     capture.getSession().executeUpdate(new SqlBuilder(sql));
     BranchState branch = capture.getBranch();
     statementCount = branch == null ? 0 : branch.getUndoRecord().statements().size();

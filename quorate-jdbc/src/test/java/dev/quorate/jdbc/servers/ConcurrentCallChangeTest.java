@@ -102,10 +102,7 @@ final class ConcurrentCallChangeTest extends EngineTest {
     runAndRollBack(connection -> assertThat(queryString(connection, READ)).isEqualTo("2"));
   }
 
-  /**
-   * Runs the DDL before each call of the driver in turn, up to the one that runs the statement.
-   * MariaDB and MySQL lock the function earlier.
-   */
+  /** Runs the DDL just before the first call of the driver, after any cached lookup. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -115,21 +112,18 @@ final class ConcurrentCallChangeTest extends EngineTest {
       })
   void functionRedefinedAfterLookupIsRefused(String sql) throws Exception {
     runAndRollBack(connection -> executeSql(connection, sql));
-    int pauseCount = engine.isMysqlFamily() ? 1 : 4;
-    for (int callCount = 0; callCount < pauseCount; callCount++) {
-      GlobalTransaction transaction = wrapped.beginTransaction();
-      PausePoint pausePoint = wrapped.getInstance().getPausePoint();
-      pausePoint.pauseAfter(callCount);
-      CompletableFuture<Void> work = wrapped.executeAsync(transaction, sql);
-      assertThat(pausePoint.waitUntilPaused(work)).isTrue();
-      database.execute("DROP FUNCTION get_number", formatWritingFunction("get_number"));
-      pausePoint.resume();
-      Throwable failure = catchThrowable(work::join);
-      wrapped.rollBack(transaction);
-      assertThat(database.dumpTable("ledger")).isEmpty();
-      assertThat(failure).hasMessageContaining("get_number, which may write");
-      database.execute("DROP FUNCTION get_number", formatReadingFunction("get_number"));
-    }
+
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+    pausePoint.pauseAfter(0);
+    CompletableFuture<Void> work = wrapped.executeAsync(transaction, sql);
+    assertThat(pausePoint.waitUntilPaused(work)).isTrue();
+    database.execute("DROP FUNCTION get_number", formatWritingFunction("get_number"));
+    pausePoint.resume();
+    Throwable failure = catchThrowable(work::join);
+    wrapped.rollBack(transaction);
+    assertThat(database.dumpTable("ledger")).isEmpty();
+    assertThat(failure).hasMessageContaining("get_number, which may write");
   }
 
   /** MariaDB and MySQL lock a called function until the commit; PostgreSQL does not. */
@@ -147,7 +141,7 @@ final class ConcurrentCallChangeTest extends EngineTest {
               connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
               connection.setAutoCommit(false);
               executeSql(connection, "SELECT 1");
-              pausePoint.pauseAfter(2); // The lookup, and the lock or the write counters.
+              pausePoint.pauseAfter(engine.isMysqlFamily() ? 2 : 0); // The lock and the lookup.
               armed.complete(null);
               executeSql(connection, "SELECT get_number()");
               connection.commit();
@@ -174,7 +168,7 @@ final class ConcurrentCallChangeTest extends EngineTest {
       assertThat(failure)
           .cause()
           .isInstanceOfSatisfying(
-              SQLException.class, cause -> assertThat(cause.getSQLState()).isEqualTo("40001"));
+              SQLException.class, cause -> assertThat(cause.getSQLState()).isEqualTo("0A000"));
     }
     assertThat(database.dumpTable("ledger")).isEmpty();
   }

@@ -169,6 +169,10 @@ class PausedInstanceTest {
             pool -> {
               pool.setTransactionIsolation("TRANSACTION_REPEATABLE_READ");
               pool.setAutoCommit(false);
+              if (engine == Engine.POSTGRESQL) {
+                // With it the commit is a call of its own, before which a branch can pause.
+                pool.addDataSourceProperty("autosave", "conservative");
+              }
             },
             DataSourceOptions.builder().setIdleTransactionTimeout(idleTransactionTimeout));
     pausing = wrapped.getInstance();

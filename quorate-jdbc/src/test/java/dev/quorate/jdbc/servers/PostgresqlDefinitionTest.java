@@ -113,8 +113,8 @@ final class PostgresqlDefinitionTest extends EngineTest {
             Queries.executeSql(connection, "SELECT * FROM stock");
             other.execute("CREATE VIEW stock AS SELECT take_number()");
 
-            assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT * FROM stock"))
-                .hasMessageContaining("in the view stock");
+            Queries.executeSql(connection, "SELECT * FROM stock");
+            assertThatThrownBy(connection::commit).hasMessageContaining("in the view stock");
           });
       wrapped.rollBack(transaction);
       assertThat(other.dumpTable("ledger")).isEmpty();
@@ -135,6 +135,9 @@ final class PostgresqlDefinitionTest extends EngineTest {
     StringBuilder failures = new StringBuilder();
     boolean isPaused = true;
     for (int callCount = 0; isPaused; callCount++) {
+      GlobalTransaction warmup = wrapped.beginTransaction();
+      wrapped.execute(warmup, sql);
+      wrapped.rollBack(warmup);
       GlobalTransaction transaction = wrapped.beginTransaction();
       pausePoint.pauseAfter(callCount);
       CompletableFuture<Throwable> work =
@@ -154,10 +157,7 @@ final class PostgresqlDefinitionTest extends EngineTest {
       assertThat(database.dumpTable("stock")).isEqualTo(initialRows);
     }
     assertThat(database.queryRows("SELECT 1 FROM calls WHERE is_called")).isNotEmpty();
-    // The RETURNING clause of the update sees the function first, and causes a replay.
-    if (sql.startsWith("SELECT")) {
-      assertThat(failures).contains("a function that has written rows");
-    }
+    assertThat(failures).contains("a function that has written rows");
   }
 
   @Test
@@ -176,9 +176,9 @@ final class PostgresqlDefinitionTest extends EngineTest {
           Queries.executeSql(connection, "SELECT * FROM stock");
           database.execute("CREATE TABLE ledger (n INT)");
 
-          assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT get_number()"))
+          Queries.executeSql(connection, "SELECT get_number()");
+          assertThatThrownBy(connection::commit)
               .hasMessageContaining("a function that has written rows");
-          assertThatThrownBy(connection::commit).hasMessageContaining("is aborted");
         });
     wrapped.rollBack(transaction);
     assertThat(database.dumpTable("ledger")).isEmpty();
@@ -235,6 +235,8 @@ final class PostgresqlDefinitionTest extends EngineTest {
             statement.setFetchSize(1);
             ResultSet rows = statement.executeQuery("SELECT get_number(id) FROM stock");
             database.execute(function + "AS 'BEGIN DELETE FROM stock; RETURN n; END'");
+            // A new table lock makes the session notice the new definition.
+            Queries.executeSql(connection, "SELECT * FROM quorate_resource");
             rows.next();
             assertThat(rows.next()).isTrue();
           }

@@ -119,8 +119,8 @@ final class PostgresqlImplicitCallTest extends EngineTest {
   }
 
   @Test
-  void policyCreatedAfterSnapshotIsRefusedBeforeItRuns() throws SQLException {
-    assertRefusedBeforeCall(
+  void policyCreatedAfterSnapshotIsRefused() throws SQLException {
+    assertRefusedWithoutWrite(
         connection -> {
           connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
           connection.setAutoCommit(false);
@@ -129,7 +129,8 @@ final class PostgresqlImplicitCallTest extends EngineTest {
           createPolicy("log_value(n)");
           executeSql(connection, READ);
           connection.commit();
-        });
+        },
+        "the function log_");
   }
 
   @Test
@@ -190,9 +191,9 @@ final class PostgresqlImplicitCallTest extends EngineTest {
     "false, DELETE FROM stock WHERE id = 1 AND 1 ### 2 = 0",
     "true, DELETE FROM stock WHERE id = 1 AND 1 ### 2 = 0"
   })
-  void operatorThatIsDroppedBeforeCommitIsRefusedBeforeItRuns(boolean isRepeatableRead, String sql)
+  void operatorThatIsDroppedBeforeCommitIsRefused(boolean isRepeatableRead, String sql)
       throws SQLException {
-    assertRefusedBeforeCall(
+    assertRefusedWithoutWrite(
         connection -> {
           if (isRepeatableRead) {
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -204,7 +205,8 @@ final class PostgresqlImplicitCallTest extends EngineTest {
           executeSql(connection, sql);
           database.execute("DROP OPERATOR ### (INT, INT)");
           connection.commit();
-        });
+        },
+        "is not declared safe");
   }
 
   @Test
@@ -387,7 +389,7 @@ final class PostgresqlImplicitCallTest extends EngineTest {
                     () ->
                         executeSql(
                             connection, "UPDATE stock SET quantity = NULL WHERE is_valid(id)"))
-                .hasMessageContaining("not-null");
+                .hasMessageContaining("a function that has written rows");
 
             assertThatThrownBy(connection::commit).hasMessageContaining("is aborted");
           });
@@ -419,17 +421,23 @@ final class PostgresqlImplicitCallTest extends EngineTest {
         "CREATE POLICY tenant ON rate USING (" + condition + ")");
   }
 
-  /** The sequence of {@code ledger} also reveals an insert that was rolled back. */
+  /** The write is rolled back while the catalog is stale, and never happens once it is reloaded. */
   private void assertRefusedBeforeCall(ConnectionAction action) throws SQLException {
+    assertRefusedWithoutWrite(action, "the function log_");
+    String sequenceQuery = "SELECT last_value, is_called FROM ledger_id_seq";
+    List<String> sequenceState = database.queryRows(sequenceQuery);
+    assertRefusedWithoutWrite(action, "the function log_");
+    assertThat(database.queryRows(sequenceQuery)).as("rolled-back writes").isEqualTo(sequenceState);
+  }
+
+  private void assertRefusedWithoutWrite(ConnectionAction action, String message)
+      throws SQLException {
     GlobalTransaction transaction = wrapped.beginTransaction();
     Throwable failure = catchThrowable(() -> wrapped.runInTransaction(transaction, action));
     wrapped.rollBack(transaction);
     assertThat(database.dumpTable("ledger")).as("committed writes").isEmpty();
-    assertThat(database.queryRows("SELECT 1 FROM ledger_id_seq WHERE is_called"))
-        .as("rolled-back writes")
-        .isEmpty();
     assertThat(failure)
         .isInstanceOf(SQLFeatureNotSupportedException.class)
-        .hasMessageContaining("the function log_");
+        .hasMessageContaining(message);
   }
 }

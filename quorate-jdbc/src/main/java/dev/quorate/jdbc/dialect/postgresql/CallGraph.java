@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
-import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -98,7 +97,8 @@ final class CallGraph {
 
   CallGraph(Connection connection, boolean recognizesParseTrees) throws SQLException {
     routines =
-        Queries.queryRows(connection, FUNCTIONS_SQL, row -> mapRoutine(row, recognizesParseTrees));
+        CatalogQueries.queryRows(
+            connection, FUNCTIONS_SQL, row -> mapRoutine(row, recognizesParseTrees));
     for (Routine routine : routines) {
       for (Matcher matcher = CALL.matcher(routine.text); matcher.find(); ) {
         String name = matcher.group(1).toLowerCase(Locale.ROOT);

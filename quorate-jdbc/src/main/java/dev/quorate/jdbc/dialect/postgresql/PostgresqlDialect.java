@@ -43,11 +43,13 @@ final class PostgresqlDialect implements Dialect {
 
   private final String homeSchema;
   private final String undoTable;
+  private final boolean hasAutosave;
   private final SqlSyntax syntax;
   private final PostgresqlCatalog catalog;
   private final PostgresqlStoredCode storedCode = new PostgresqlStoredCode(this);
 
-  PostgresqlDialect(String homeSchema, boolean hasBackslashEscapes) {
+  PostgresqlDialect(String homeSchema, boolean hasBackslashEscapes, boolean hasAutosave) {
+    this.hasAutosave = hasAutosave;
     this.homeSchema = homeSchema;
     undoTable = quoteTable(new TableName(homeSchema, "quorate_undo"));
     Set<Feature> features =
@@ -263,7 +265,14 @@ final class PostgresqlDialect implements Dialect {
         + " VALUES (?, "
         + new PostgresqlInspector().getExpiringValueSql()
         + ", ?, CASE WHEN current_setting('synchronous_commit') <> 'off'"
-        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN pg_current_wal_insert_lsn() - '0/0' END)";
+        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN pg_current_wal_insert_lsn() - '0/0' END)"
+        + (commit == UndoCommit.NONE ? "" : "; COMMIT");
+  }
+
+  /** With {@code autosave}, the driver would release its savepoint after the commit. */
+  @Override
+  public boolean canCommitWithUndo() {
+    return !hasAutosave;
   }
 
   @Override
@@ -309,7 +318,7 @@ final class PostgresqlDialect implements Dialect {
 
   @Override
   public String getLocalIdleTimeoutSql() {
-    return "SELECT pg_catalog.set_config('idle_in_transaction_session_timeout', CAST(? AS text), true)";
+    return "SET LOCAL idle_in_transaction_session_timeout = ";
   }
 
   /**

@@ -89,7 +89,7 @@ public final class PostgresqlDialectProvider implements DialectProvider {
     }
     boolean hasBackslashEscapes =
         Queries.queryString(connection, "SHOW standard_conforming_strings").equals("off");
-    return new PostgresqlDialect(homeSchema, hasBackslashEscapes);
+    return new PostgresqlDialect(homeSchema, hasBackslashEscapes, mayHaveAutosave(connection));
   }
 
   /**
@@ -107,6 +107,18 @@ public final class PostgresqlDialectProvider implements DialectProvider {
           "Quorate needs pg_current_wal_insert_lsn(), which failed: " + failure.getMessage(),
           "0A000",
           failure);
+    }
+  }
+
+  /** The wrapper does not depend on the driver, and JDBC does not expose its properties. */
+  private static boolean mayHaveAutosave(Connection connection) throws SQLException {
+    Connection driverConnection = connection.unwrap(Connection.class);
+    try {
+      return !String.valueOf(
+              driverConnection.getClass().getMethod("getAutosave").invoke(driverConnection))
+          .equals("NEVER");
+    } catch (ReflectiveOperationException otherDriver) {
+      return true;
     }
   }
 }

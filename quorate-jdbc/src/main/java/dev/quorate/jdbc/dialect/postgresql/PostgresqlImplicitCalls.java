@@ -174,7 +174,8 @@ record PostgresqlImplicitCalls(
       throws SQLException {
     List<User> users =
         routine.needsUserLookup()
-            ? Queries.queryRows(connection, USERS_SQL, row -> mapUser(row, routine), routine.oid())
+            ? CatalogQueries.queryRows(
+                connection, USERS_SQL, row -> mapUser(row, routine), routine.oid())
             : List.of();
     Set<Routine> callers = new HashSet<>(graph.findCallers(routine));
     for (User user : users) {

@@ -3,21 +3,20 @@ package dev.quorate.jdbc.dialect.postgresql;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.ImplicitCall;
-import dev.quorate.jdbc.dialect.SqlExecutor;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads stored functions and views from {@code pg_catalog}. */
@@ -52,24 +51,33 @@ final class PostgresqlStoredCode implements StoredCode {
       Set.of("now", "count", "clock_timestamp", "gen_random_uuid", "lastval");
 
   /**
-   * The counters include earlier transactions until the session reports them, which it does only
-   * between transactions. DDL counts as a write to {@code pg_class}. Only the locks reveal a table
-   * that is newer than the snapshot.
+   * Listing the tables takes a quarter of the time of a scan of {@code pg_class}. A new one has a
+   * higher oid, and DDL counts as a write to {@code pg_class}. Table 2995 has a row per large
+   * object.
    */
-  private static final String WRITE_COUNTS_SQL =
+  @SuppressWarnings("InlineFormatString")
+  private static final String WRITE_COUNT_SQL =
       """
-      SELECT CAST(oid AS bigint), counter.* FROM (
-          SELECT oid FROM pg_catalog.pg_class
+      SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
+        + pg_stat_get_xact_tuples_deleted(id)), '0') + pg_stat_get_xact_tuples_deleted('2995')
+      FROM unnest(array_cat('%s', ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid > '%s' AND relkind = 'r'%s))) AS id
+      WHERE pg_stat_get_xact_blocks_fetched(id) + pg_stat_get_xact_tuples_inserted(id) > '0'\
+      """;
+
+  /** Only the locks reveal a table that is newer than the snapshot. */
+  private static final String HIDDEN_TABLES_SQL =
+      """
+       UNION ALL SELECT relation FROM pg_catalog.pg_locks
+      WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+        AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation OFFSET 0)\
+      """;
+
+  private static final String COUNTED_TABLES_SQL =
+      """
+      SELECT CAST(ARRAY(SELECT oid FROM pg_catalog.pg_class
           WHERE relkind = 'r' AND (oid >= 16384 OR oid = 'pg_catalog.pg_class'::regclass)
-          UNION ALL
-          SELECT relation FROM pg_catalog.pg_locks
-          WHERE current_setting('transaction_isolation') <> 'read committed'
-            AND pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
-            AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation)
-        ) AS written, LATERAL (SELECT pg_stat_get_xact_tuples_inserted(oid),
-          pg_stat_get_xact_tuples_updated(oid), pg_stat_get_xact_tuples_deleted(oid)
-        ) AS counter (insert_count, update_count, delete_count)
-      WHERE insert_count + update_count + delete_count > 0
+            AND relpersistence <> 't' ORDER BY 1) AS text),
+        (SELECT max(oid) FROM pg_catalog.pg_class WHERE relpersistence <> 't')
       """;
 
   private static final String IS_READ_COMMITTED_SQL =
@@ -80,6 +88,7 @@ final class PostgresqlStoredCode implements StoredCode {
       Pattern.compile("(?is)\\s*((SET|RESET|SHOW)\\s.*|SELECT\\s+\\w+(\\(\\))?[\\s;]*)");
 
   private final Dialect dialect;
+  private final Lock loadLock = new ReentrantLock();
   private final AtomicReference<PostgresqlImplicitCalls> implicitCalls =
       new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), Set.of(), "false", false));
 
@@ -161,62 +170,12 @@ final class PostgresqlStoredCode implements StoredCode {
 
   @Override
   public List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
-    PostgresqlImplicitCalls cached = getCachedCalls();
-    if (!evaluateCondition(connection, cached.conditionSql())) {
-      replaceCalls(connection, cached);
-    }
-    return getImplicitCalls();
+    return readImplicitCalls(connection).calls();
   }
 
   @Override
   public boolean mayCallImplicitly(String sql) {
     return !WITHOUT_OPERATOR_OR_CAST.matcher(sql).matches();
-  }
-
-  /**
-   * These functions read the catalog cache, not the snapshot. An error would abort the transaction:
-   * {@code to_regclass} raises one for a schema that the role may not use, and LOCK TABLE for a
-   * name that denotes no table or view. A snapshot can hide a new implicit call.
-   */
-  @Override
-  public boolean lockTables(SqlExecutor executor, List<Name> names) throws SQLException {
-    List<String> parameters = new ArrayList<>();
-    for (Name name : names) {
-      Identifier schema = name.schema();
-      parameters.add(schema == null ? "" : quoteName(schema));
-      parameters.add((schema == null ? "" : quoteName(schema) + ".") + quoteName(name.name()));
-    }
-    parameters.addAll(List.copyOf(parameters));
-    String relations =
-        """
-        FROM (VALUES (?, ?)%s) AS name (schema_name, relation_name),
-          LATERAL (SELECT CASE WHEN schema_name IN ('', '"pg_temp"')
-              OR has_schema_privilege(to_regnamespace(nullif(schema_name, '')), 'USAGE')
-            THEN to_regclass(relation_name) END OFFSET 0) AS relation (id),
-          pg_identify_object('pg_catalog.pg_class'::regclass, id, 0) AS object
-        """
-            .formatted(", (?, ?)".repeat(names.size() - 1));
-    return !executor.executeSql(
-        """
-        SELECT query_to_xml('SELECT FROM ' || relation_name || ' WHERE false', false, true, '') %1$s
-        WHERE id IS NOT NULL AND (object.type IN ('index', 'composite type')) IS NOT TRUE
-          AND has_any_column_privilege(id, 'SELECT') IS NOT FALSE;
-        SELECT 1 %1$s WHERE coalesce(object.type, 'view') = 'view' OR NOT (%2$s)
-          OR NOT %3$s
-        """
-            .formatted(relations, getCachedCalls().conditionSql(), IS_READ_COMMITTED_SQL),
-        parameters.toArray(String[]::new));
-  }
-
-  @Override
-  public boolean lockNames(
-      SqlExecutor executor,
-      String namespace,
-      String sql,
-      List<Name> relations,
-      List<Name> functions)
-      throws SQLException {
-    return relations.isEmpty() || lockTables(executor, relations);
   }
 
   @Override
@@ -225,16 +184,15 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
-  public Map<Long, WriteCounts> readWriteCounts(Connection connection) throws SQLException {
+  public String readWriteCountSql(Connection connection, boolean keepsSnapshot)
+      throws SQLException {
     return Queries.queryRows(
             connection,
-            WRITE_COUNTS_SQL,
+            COUNTED_TABLES_SQL,
             row ->
-                Map.entry(
-                    row.getLong(1),
-                    new WriteCounts(row.getLong(2), row.getLong(3), row.getLong(4))))
-        .stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+                WRITE_COUNT_SQL.formatted(
+                    row.getString(1), row.getString(2), keepsSnapshot ? HIDDEN_TABLES_SQL : ""))
+        .get(0);
   }
 
   @Override
@@ -244,16 +202,10 @@ final class PostgresqlStoredCode implements StoredCode {
 
   /** Returns the calls that {@code connection} sees. An old snapshot does not change the cache. */
   PostgresqlImplicitCalls readImplicitCalls(Connection connection) throws SQLException {
-    while (true) {
-      PostgresqlImplicitCalls cached = getCachedCalls();
-      if (evaluateCondition(connection, cached.conditionSql())) {
-        return cached;
-      }
-      PostgresqlImplicitCalls loaded = PostgresqlImplicitCalls.loadCalls(connection);
-      if (keepsSnapshot(connection) || implicitCalls.compareAndSet(cached, loaded)) {
-        return loaded;
-      }
-    }
+    PostgresqlImplicitCalls cached = getCachedCalls();
+    return evaluateCondition(connection, cached.conditionSql())
+        ? cached
+        : replaceCalls(connection, cached);
   }
 
   /** Runs the query {@code sql}, and verifies the implicit calls in the same round trip. */
@@ -278,20 +230,27 @@ final class PostgresqlStoredCode implements StoredCode {
             },
             parameters);
     if (!validity.get(0)) {
-      replaceCalls(connection, cached);
+      implicitCalls.compareAndSet(cached, replaceCalls(connection, cached));
     }
     return results;
   }
 
-  /** The snapshot of {@code connection} must be more recent than the load of {@code stale}. */
-  private void replaceCalls(Connection connection, PostgresqlImplicitCalls stale)
+  /** One thread loads, and the others use its result. No query of a load waits for a lock. */
+  private PostgresqlImplicitCalls replaceCalls(Connection connection, PostgresqlImplicitCalls stale)
       throws SQLException {
-    // A concurrent load may have finished first although it has seen less DDL.
-    if (!implicitCalls.compareAndSet(stale, PostgresqlImplicitCalls.loadCalls(connection))
-        && !readImplicitCalls(connection).equals(getCachedCalls())
-        && keepsSnapshot(connection)) {
-      throw new SQLTransactionRollbackException(
-          "DDL changed a stored function during the lookup of a statement's calls", "40001");
+    loadLock.lock();
+    try {
+      PostgresqlImplicitCalls cached = getCachedCalls();
+      if (!cached.equals(stale) && evaluateCondition(connection, cached.conditionSql())) {
+        return cached;
+      }
+      PostgresqlImplicitCalls loaded = PostgresqlImplicitCalls.loadCalls(connection);
+      if (!keepsSnapshot(connection)) {
+        implicitCalls.set(loaded);
+      }
+      return loaded;
+    } finally {
+      loadLock.unlock();
     }
   }
 
@@ -305,9 +264,5 @@ final class PostgresqlStoredCode implements StoredCode {
 
   private static boolean evaluateCondition(Connection connection, String sql) throws SQLException {
     return Queries.queryRows(connection, "SELECT " + sql, row -> row.getBoolean(1)).get(0);
-  }
-
-  private String quoteName(Identifier name) {
-    return dialect.quoteIdentifier(dialect.foldIdentifier(name));
   }
 }

@@ -13,38 +13,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * A fingerprint of a table's rows in {@code pg_catalog}.
  *
+ * @param tableOids of the table and its partitions
  * @param lockSql takes the table lock of a write
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  */
 record PostgresqlValidity(
     String oid,
+    List<String> tableOids,
     String lockSql,
     String sql,
     boolean isProtectedByLock,
     List<String> writingDefaultFunctions,
     List<ImplicitCall> implicitCalls)
     implements ValidityCondition {
-  /** SQL has no statement that raises an error, so the check casts this text to a number. */
-  private static final String FAILURE_TEXT = "quorate_definition_has_changed";
 
-  /** A foreign key counts by the internal triggers on both of its tables. */
+  /**
+   * A foreign key counts by the internal triggers on both of its tables. Arrays take half the
+   * planning time of sums.
+   */
   private static final String FINGERPRINT_SQL =
       """
-      (SELECT coalesce(sum(CAST(oid AS bigint)), 0) FROM pg_catalog.pg_trigger
-        WHERE tgrelid IN (%2$s) AND tgenabled <> 'D')
-      + (SELECT coalesce(sum(CAST(indexrelid AS bigint)), 0) FROM pg_catalog.pg_index
-        WHERE indrelid = %1$s AND (indisunique OR indisexclusion))
-      + (SELECT sum(CAST(CAST(xmin AS text) AS bigint)) FROM pg_catalog.pg_attribute
-        WHERE attrelid = %1$s AND attnum > 0)
-      + (SELECT 8 * CAST(oid AS bigint) + 4 * CAST(relhasrules AS int)
-          + 2 * CAST(relhassubclass AS int) + CAST(relrowsecurity AS int) + 8 * relchecks
-        FROM pg_catalog.pg_class WHERE oid = CAST(%3$s AS regclass))
+      ARRAY(SELECT oid FROM pg_catalog.pg_trigger WHERE tgrelid IN (%2$s) AND tgenabled <> 'D' ORDER BY 1),
+      ARRAY(SELECT indexrelid FROM pg_catalog.pg_index
+        WHERE indrelid = '%1$s' AND (indisunique OR indisexclusion) ORDER BY 1),
+      ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = '%1$s' AND attnum > '0' ORDER BY attnum),
+      (SELECT (oid, relhasrules, relhassubclass, relrowsecurity, relchecks)
+        FROM pg_catalog.pg_class WHERE oid = CAST(CAST(%3$s AS regclass) AS oid))
       """;
 
   private static final String PARTITION_FINGERPRINT_SQL =
       """
-      + (SELECT coalesce(sum(CAST(inhrelid AS bigint)), 0) FROM pg_catalog.pg_inherits
-        WHERE inhparent IN (%2$s))
+      , ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent IN (%2$s) ORDER BY 1)
       """;
 
   /**
@@ -96,10 +95,13 @@ record PostgresqlValidity(
         names.get(2).isEmpty()
             ? "LOCK TABLE " + tableSql + " IN ROW EXCLUSIVE MODE"
             : "EXPLAIN UPDATE %s SET %2$s = %2$s".formatted(tableSql, names.get(2));
+    List<String> tableOids = partitionOids.isEmpty() ? List.of(oid) : partitionOids;
     String fingerprint =
-        (FINGERPRINT_SQL + (partitionOids.isEmpty() ? "" : PARTITION_FINGERPRINT_SQL))
-            .formatted(
-                oid, partitionOids.isEmpty() ? oid : String.join(", ", partitionOids), nameLiteral);
+        ("pg_catalog.hashtext(pg_catalog.concat("
+                + FINGERPRINT_SQL
+                + (partitionOids.isEmpty() ? "" : PARTITION_FINGERPRINT_SQL)
+                + "))")
+            .formatted(oid, formatList(tableOids), nameLiteral);
     String condition =
         fingerprint + " = " + Queries.queryString(connection, "SELECT " + fingerprint);
     List<Dependency> dependencies =
@@ -120,12 +122,10 @@ record PostgresqlValidity(
             oid);
     return new PostgresqlValidity(
         oid,
+        tableOids,
         lockSql,
-        condition
-            + " AND "
-            + implicitCalls.conditionSql()
-            + dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
-        dependencies.isEmpty() && partitionOids.isEmpty(),
+        condition + dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
+        partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
         implicitCalls.calls());
   }
@@ -137,24 +137,20 @@ record PostgresqlValidity(
 
   @Override
   public String formatSql(boolean isUnqualified) {
-    return isUnqualified ? sql + " AND (SELECT pg_catalog.pg_table_is_visible(" + oid + "))" : sql;
-  }
-
-  /** As a separate statement, the query takes its snapshot after the wait for the lock. */
-  @Override
-  public List<String> formatCheckStatements(boolean isUnqualified) {
-    return List.of(
-        lockSql,
-        "SELECT CAST(CASE WHEN "
-            + formatSql(isUnqualified)
-            + " THEN '1' ELSE '"
-            + FAILURE_TEXT
-            + "' END AS integer)");
+    return isUnqualified ? sql + " AND pg_catalog.pg_table_is_visible('" + oid + "')" : sql;
   }
 
   @Override
-  public boolean isCheckFailure(SQLException failure) {
-    return "22P02".equals(failure.getSQLState())
-        && String.valueOf(failure.getMessage()).contains(FAILURE_TEXT);
+  public String getLockSql() {
+    return lockSql;
+  }
+
+  @Override
+  public String formatRowCondition(String qualifier) {
+    return qualifier + "tableoid IN (" + formatList(tableOids) + ")";
+  }
+
+  private static String formatList(List<String> oids) {
+    return "'" + String.join("', '", oids) + "'";
   }
 }

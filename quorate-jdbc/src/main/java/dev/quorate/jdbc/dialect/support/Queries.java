@@ -21,11 +21,22 @@ public final class Queries {
   public static <T> List<T> queryRows(
       Connection connection, String sql, RowMapper<T> mapper, String... parameters)
       throws SQLException {
+    return queryScript(connection, sql, 0, mapper, parameters);
+  }
+
+  /** Runs the queries of {@code sql}, and maps the rows of the one at {@code queryIndex}. */
+  public static <T> List<T> queryScript(
+      Connection connection, String sql, int queryIndex, RowMapper<T> mapper, String... parameters)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setString(index + 1, parameters[index]);
       }
-      try (ResultSet rows = statement.executeQuery()) {
+      boolean isScript = queryIndex > 0 && statement.execute();
+      for (int index = 0; index < queryIndex; index++) {
+        statement.getMoreResults();
+      }
+      try (ResultSet rows = isScript ? statement.getResultSet() : statement.executeQuery()) {
         List<T> results = new ArrayList<>();
         while (rows.next()) {
           results.add(mapper.mapRow(rows));
