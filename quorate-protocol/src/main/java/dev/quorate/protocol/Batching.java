@@ -17,6 +17,8 @@ public final class Batching {
   private static final int ROUND_TRIPS_PER_FRAME = 2;
   private static final int TURNS_PER_ROUND_TRIP = 8;
 
+  private static final int ROUND_TRIPS_PER_DEFERRAL = 32;
+
   private Batching() {}
 
   /** Returns the time between two request frames of a client connection. */
@@ -27,5 +29,12 @@ public final class Batching {
   /** Returns the time between two turns of a node's event loop. */
   public static long computeTurnIntervalNanos(int roundTripUs) {
     return MICROSECONDS.toNanos(roundTripUs) / TURNS_PER_ROUND_TRIP;
+  }
+
+  /** Returns how long after an entry the commands that nobody awaits get an entry of their own. */
+  public static long computeDeferralNanos(int roundTripUs) {
+    return Math.min(
+        MICROSECONDS.toNanos(roundTripUs) * ROUND_TRIPS_PER_DEFERRAL,
+        computeFrameIntervalNanos(MAX_ROUND_TRIP_US));
   }
 }

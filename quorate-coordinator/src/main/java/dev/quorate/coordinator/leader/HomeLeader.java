@@ -77,6 +77,10 @@ final class HomeLeader implements HomeObserver {
     }
   }
 
+  boolean isAnyCommitWaiting() {
+    return !commitsAwaitingVotes.isEmpty();
+  }
+
   BeginAdmission getAdmission() {
     return admission;
   }

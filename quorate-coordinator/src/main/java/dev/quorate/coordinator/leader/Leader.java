@@ -107,7 +107,7 @@ public final class Leader {
     if (!context.proposals.isFull()) {
       for (Delivery delivery : message.getDeliveriesList()) {
         if (channel.receiveDelivery(delivery)) {
-          context.proposals.add(delivery.getSerializedSize()).addDeliveries(delivery);
+          context.proposals.addDelivery(delivery);
         }
       }
     }
@@ -123,7 +123,11 @@ public final class Leader {
     context.updateTime();
     resource.flush();
     home.flush();
-    context.proposals.flush();
+    if (!context.proposals.mayDeferFlush(context.nowMs)
+        || home.isAnyCommitWaiting()
+        || resource.isAnyRequestWaiting()) {
+      context.proposals.flush();
+    }
     context.channels.flush(context.nowMs, home.getAdmission().computeTargetDelayMs());
     sessions.flush();
   }

@@ -58,7 +58,10 @@ final class OutcomeSender {
       forgetDueMs = context.nowMs + MAX_FORGET_DELAY_MS;
     } else if (!context.proposals.isEmpty() || context.nowMs >= forgetDueMs) {
       for (int index = 0; index < forgettableIds.size(); index++) {
-        context.proposals.add(Long.BYTES).addForgottenTransactionIds(forgettableIds.getLong(index));
+        context
+            .proposals
+            .addDeferrable(Long.BYTES)
+            .addForgottenTransactionIds(forgettableIds.getLong(index));
       }
       forgettableIds.clear();
     }

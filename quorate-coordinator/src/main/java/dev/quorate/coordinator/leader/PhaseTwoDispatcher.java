@@ -268,7 +268,7 @@ final class PhaseTwoDispatcher {
       lastFailure = "all " + reported.getOrderCount() + " orders of the batch were blocked";
       batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
     }
-    context.proposals.add(result.getSerializedSize()).addPhaseTwoResults(result);
+    context.proposals.addDeferrable(result.getSerializedSize()).addPhaseTwoResults(result);
     for (Conflict conflict : result.getConflictsList()) {
       raiseAlert(Counter.UNDO_CONFLICTS, conflict.getTransactionId(), "is parked on a conflict");
     }

@@ -7,12 +7,15 @@ import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.Decide;
+import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +38,9 @@ final class Proposals {
   private CommandCallbacks callbacks = new CommandCallbacks();
   private int estimatedBytes;
   private long unappliedBytes;
+  private int deferrableBytes;
+  private long lastAppendMs;
+  private long lastDecideIndex;
 
   record Entry(long index, CommandBatch commands, CommandCallbacks callbacks, int sizeBytes) {}
 
@@ -51,6 +57,32 @@ final class Proposals {
   CommandBatch.Builder add(int sizeBytes) {
     reserveBytes(sizeBytes);
     return commands;
+  }
+
+  /**
+   * Like {@link #add(int)}, for a command that only a waiting lock or commit request can need soon.
+   */
+  CommandBatch.Builder addDeferrable(int sizeBytes) {
+    reserveBytes(sizeBytes);
+    deferrableBytes += sizeBytes;
+    return commands;
+  }
+
+  /** Returns whether the commands may wait for others, which saves an fsync on every replica. */
+  boolean mayDeferFlush(long nowMs) {
+    boolean isDecideUnapplied =
+        !unapplied.isEmpty() && unapplied.element().index() <= lastDecideIndex;
+    return !isEmpty()
+        && deferrableBytes == estimatedBytes
+        && !isDecideUnapplied
+        && TimeUnit.MILLISECONDS.toNanos(nowMs - lastAppendMs)
+            < Batching.computeDeferralNanos(runtime.getRoundTripUs());
+  }
+
+  void addDelivery(Delivery delivery) {
+    int sizeBytes = delivery.getSerializedSize();
+    (delivery.getSyncs().isEmpty() ? addDeferrable(sizeBytes) : add(sizeBytes))
+        .addDeliveries(delivery);
   }
 
   void addBegin(int timeoutMs, long initiatorToken, Consumer<Transaction> onResult) {
@@ -99,9 +131,14 @@ final class Proposals {
     byte[] payload = batch.toByteArray();
     unapplied.add(new Entry(runtime.append(payload), batch, callbacks, payload.length));
     unappliedBytes += payload.length;
+    lastAppendMs = runtime.getTimeMs();
+    if (batch.getDecidesCount() > 0) {
+      lastDecideIndex = unapplied.getLast().index();
+    }
     commands = CommandBatch.newBuilder();
     callbacks = new CommandCallbacks();
     estimatedBytes = 0;
+    deferrableBytes = 0;
   }
 
   /** Returns the entry at {@code index}, which saves the leader parsing its commands. */

@@ -61,6 +61,15 @@ final class ResourceLeader implements ResourceObserver {
     context.proposals.addConflictResolution(resolution, onResult);
   }
 
+  boolean isAnyRequestWaiting() {
+    for (AttachedResource resource : resources.getAll()) {
+      if (!resource.waiting.isEmpty() || resource.dependencies.getWaitCount() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void flush() {
     priorityQueries.flush();
     waitMonitor.flush();

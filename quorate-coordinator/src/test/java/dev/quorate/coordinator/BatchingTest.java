@@ -3,11 +3,12 @@ package dev.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.Vote;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ReplyBatchingTest {
+class BatchingTest {
   private static final int ROUND_TRIP_MS = 2;
 
   private final TestCluster cluster = new TestCluster();
@@ -39,6 +40,35 @@ class ReplyBatchingTest {
   void lockWaitHoldsNoOtherReply() {
     stock.prepare(1);
     assertThat(beginWithAcquire(cluster.begin()).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void voteAndOutcomeShareTheNextEntry() {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, 1);
+    long homeIndex = cluster.getGroup(0).getAppliedIndex();
+    long resourceIndex = stock.group.getAppliedIndex();
+
+    stock.vote(transactionId, Vote.PREPARED);
+    assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
+
+    assertThat(cluster.getGroup(0).getAppliedIndex()).isEqualTo(homeIndex + 1);
+    assertThat(stock.group.getAppliedIndex()).isEqualTo(resourceIndex);
+    cluster.runFor(10);
+    assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void voteAndOutcomeThatARequestAwaitsAreLoggedAtOnce() {
+    long holderId = cluster.begin();
+    stock.lock(holderId, 1);
+    TestClient.Call waiter = stock.lock(cluster.begin(), 1);
+    TestClient.Call commit = cluster.commit(holderId);
+
+    stock.vote(holderId, Vote.PREPARED);
+
+    assertThat(commit.getStatus()).isEqualTo(Status.COMMITTED);
+    assertThat(waiter.getStatus()).isEqualTo(Status.OK);
   }
 
   /** Sends a begin in one batch with a request for row 1, and returns the begin. */
