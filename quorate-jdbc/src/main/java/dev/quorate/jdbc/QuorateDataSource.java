@@ -13,6 +13,7 @@ import dev.quorate.jdbc.proxy.LogicalConnection;
 import dev.quorate.jdbc.reads.ReadAnalyzer;
 import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.transaction.ContendedRows;
 import dev.quorate.jdbc.transaction.Participant;
 import dev.quorate.jdbc.transaction.PoolQueue;
 import dev.quorate.jdbc.undo.UndoTable;
@@ -98,6 +99,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               setup.sessions(),
               setup.guard(),
               new PoolQueue(setup.sessions()::openSession),
+              new ContendedRows(),
               catalog,
               new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
               new Planner(dialect, catalog),

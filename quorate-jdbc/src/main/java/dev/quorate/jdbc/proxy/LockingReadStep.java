@@ -106,7 +106,9 @@ final class LockingReadStep implements Step {
     } else {
       query.execute(capture);
     }
-    if (confined == null && plan.collectLocks(capture, parameters) >= 0) {
+    int rowCount = confined == null ? plan.collectLocks(capture, parameters) : -1;
+    if (rowCount >= 0) {
+      getRead().recordLockedRows(rowCount);
       lockedKeys = capture.getLocks().getWriteKeys();
       if (query.getPlan().readsOnlyLockedRows() && lockedKeys.equals(previousKeys)) {
         getRead().keepValidation();

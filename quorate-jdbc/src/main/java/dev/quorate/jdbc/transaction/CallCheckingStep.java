@@ -56,6 +56,21 @@ public final class CallCheckingStep implements Step {
   }
 
   @Override
+  public boolean expectsContention(Capture capture) throws SQLException {
+    return step.expectsContention(capture);
+  }
+
+  @Override
+  public void recordContention(Capture capture, Set<LockKey> lockedKeys) throws SQLException {
+    step.recordContention(capture, lockedKeys);
+  }
+
+  @Override
+  public boolean hasRepeatableResult() {
+    return step.hasRepeatableResult();
+  }
+
+  @Override
   public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
     capture.setPreviewCheck(() -> checkCalls(capture));
     step.predictLocks(capture, mayRead);

@@ -8,6 +8,7 @@ import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.transaction.RecordedRead.Request;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
@@ -29,6 +30,7 @@ final class CommitConditions {
   private final ReadTracker reads;
   private final Set<Mark> unconfirmedMarks = new HashSet<>();
   private LockSet unconfirmedLocks = new LockSet();
+  private boolean hasUnconfirmedRows;
 
   CommitConditions(GlobalLocks locks, ReadTracker reads) {
     this.locks = locks;
@@ -64,6 +66,22 @@ final class CommitConditions {
     }
     unconfirmedLocks = locks.findMissingLocks(unconfirmedLocks);
     return unconfirmedLocks;
+  }
+
+  /** Notes that a write has found existing rows, and has not asked for their locks. */
+  void recordUnconfirmedRows() {
+    hasUnconfirmedRows = true;
+  }
+
+  /**
+   * Returns whether the locks of earlier writes must be confirmed before {@code step}. A query
+   * could return their rows, and a step that must not wait could not wait for them either.
+   */
+  boolean isDueBefore(Step step) {
+    hasUnconfirmedRows &= !unconfirmedLocks.isEmpty();
+    return step.getAccess() == Step.Access.READ
+        ? hasUnconfirmedRows && step.getRead() != null
+        : !unconfirmedLocks.isEmpty() && step.getWaitLimit().policy() != WaitPolicy.WAIT;
   }
 
   /** Follows a rollback of the database transaction. */

@@ -76,6 +76,13 @@ public final class LocalTransaction {
         reads.joinContext(context);
       }
       reads.mergeExcessReads(log.isRecording());
+      if (conditions != null && conditions.isDueBefore(step)) {
+        runner =
+            new StepRunner(
+                participant, holder, log, conditions, new EmptyStep(Access.WRITE), false);
+        runner.confirmConditions();
+        runner = null;
+      }
       if (step.getAccess() == Access.READ) {
         runRead(step);
       } else {

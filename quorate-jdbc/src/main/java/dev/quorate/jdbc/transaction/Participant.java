@@ -24,6 +24,7 @@ public record Participant(
     SessionSource sessions,
     DatabaseGuard guard,
     PoolQueue poolQueue,
+    ContendedRows contendedRows,
     Catalog catalog,
     CatalogReader outsideReader,
     Planner planner,

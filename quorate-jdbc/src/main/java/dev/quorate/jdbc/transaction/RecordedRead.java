@@ -91,6 +91,11 @@ public final class RecordedRead {
     recordChange();
   }
 
+  /** Follows a locking read of {@code rowCount} rows, whose global locks will be confirmed. */
+  public synchronized void recordLockedRows(int rowCount) {
+    executions.forEach(execution -> execution.read.recordUpdateCount(rowCount));
+  }
+
   /** Follows a run with the same effect as the previous one, which is therefore as valid. */
   public synchronized void keepValidation() {
     validatedKeys = previousValidatedKeys;

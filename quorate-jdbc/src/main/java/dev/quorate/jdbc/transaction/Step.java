@@ -38,6 +38,19 @@ public interface Step {
     return false;
   }
 
+  /** Returns whether the step should queue for its locks before it takes database locks. */
+  default boolean expectsContention(Capture capture) throws SQLException {
+    return true;
+  }
+
+  /** Follows a conflict of the step's transaction on {@code lockedKeys}. */
+  default void recordContention(Capture capture, Set<LockKey> lockedKeys) throws SQLException {}
+
+  /** Returns whether a replay after a conflict would probably give the last run's result again. */
+  default boolean hasRepeatableResult() {
+    return false;
+  }
+
   /** See {@link dev.quorate.jdbc.capture.Plan.Write#predictLocks}. */
   default void predictLocks(Capture capture, boolean mayRead) throws SQLException {}
 

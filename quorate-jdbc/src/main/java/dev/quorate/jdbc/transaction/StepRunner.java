@@ -10,8 +10,11 @@ import dev.quorate.jdbc.session.Session;
 import dev.quorate.jdbc.session.StaleSchemaException;
 import dev.quorate.jdbc.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.sql.SqlErrors;
+import dev.quorate.jdbc.undo.Change.RowChange;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StepRunner {
   static final int MAX_FAILED_ATTEMPT_COUNT = 3;
+
+  /** Bounds the work that a long branch does on rows which another transaction may hold. */
+  private static final int MAX_DEFERRED_LOCK_COUNT = 256;
 
   private final Participant participant;
   private final Dialect dialect;
@@ -35,6 +41,10 @@ final class StepRunner {
   private final GlobalWait wait;
   private Capture capture;
   private boolean isReplayPending;
+
+  /** Whether the step runs before it has asked for its locks. */
+  private boolean isOptimistic;
+
   private int failedAttemptCount;
 
   /** The step's previous attempt, if that failed. */
@@ -78,9 +88,9 @@ final class StepRunner {
     return cancellation != null;
   }
 
-  /** Returns once the transaction may commit. */
+  /** Returns once the earlier steps have their locks and valid reads. */
   void confirmConditions() throws SQLException {
-    if (!confirmOrWait(conditions.getUnconfirmedLocks(true))) {
+    if (!confirmOrWait(conditions.getUnconfirmedLocks(precedesCommit))) {
       runStep();
     }
   }
@@ -115,16 +125,23 @@ final class StepRunner {
       participant.sessions().checkAvailable();
       participant.poolQueue().checkAdmission(branchLocks.getContext());
     }
+    // A request after the write would hold the only write lock of a single-writer database.
+    boolean isSingleWriter = dialect.getSingleWriter().isPresent();
+    isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
+    if (isOptimistic) {
+      return;
+    }
     predictLocks(session);
-    // A later request for the marks would hold the only write lock of a single-writer database.
-    boolean includesMarks = precedesCommit || dialect.getSingleWriter().isPresent();
+    LockSet predicted = capture.getLocks();
+    // Likewise, other transactions wait for the database lock of a row that is only reserved.
+    boolean includesMarks = precedesCommit || isSingleWriter || predicted.getWriteKeys().isEmpty();
     LockSet missing =
-        branchLocks.findMissingLocks(
-            includesMarks ? capture.getLocks() : capture.getLocks().withoutMarks());
+        branchLocks.findMissingLocks(includesMarks ? predicted : predicted.withoutMarks());
     if (CommitConditions.isEmpty(missing)) {
       return;
     }
     if (holder.isInUse() || holder.isInTransaction() || !mayWait()) {
+      missing.addAll(conditions.getUnconfirmedLocks(false));
       confirmOrWait(missing);
       return;
     }
@@ -181,7 +198,24 @@ final class StepRunner {
     reads.addRead(step);
     conditions.addLocks(capture.getLocks());
     LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
-    return (!precedesCommit && missing.isEmpty() && !needsValidation()) || confirmOrWait(missing);
+    if (precedesCommit || !(missing.isEmpty() || mayDeferLocks(missing)) || needsValidation()) {
+      return confirmOrWait(missing);
+    }
+    if (!missing.isEmpty()
+        && (capture.getChanges().isEmpty()
+            || !capture.getChanges().stream()
+                .allMatch(change -> change instanceof RowChange row && row.before() == null))) {
+      conditions.recordUnconfirmedRows();
+    }
+    return true;
+  }
+
+  /** Returns whether {@code missing} may wait for the request before the commit. */
+  private boolean mayDeferLocks(LockSet missing) {
+    return isOptimistic
+        && step.hasRepeatableResult()
+        && step.getWaitLimit().equals(WaitLimit.NONE)
+        && missing.getWriteKeys().size() <= MAX_DEFERRED_LOCK_COUNT;
   }
 
   /** Returns the definitions to use, or null if the open transaction cannot write. */
@@ -244,7 +278,8 @@ final class StepRunner {
     }
     failedAttempt.recordRead(capture, previous);
     reads.addRead(step);
-    return !needsValidation() || confirmOrWait(conditions.getUnconfirmedLocks(false));
+    LockSet missing = conditions.getUnconfirmedLocks(false);
+    return (missing.isEmpty() && !needsValidation()) || confirmOrWait(missing);
   }
 
   private boolean needsValidation() throws SQLException {
@@ -274,9 +309,22 @@ final class StepRunner {
               "An undecided global transaction holds or has changed rows of a query with NOWAIT"));
     } else if (mayWait()
         || !step.skipRows(conditions.getLocks().findLockedKeys(missing.getWriteKeys()))) {
+      recordContention(missing);
       wait.awaitConditions(missing.withoutMarks());
     }
     return false;
+  }
+
+  private void recordContention(LockSet missing) throws SQLException {
+    if (branch != null
+        && !missing.getWriteKeys().isEmpty()
+        && dialect.getSingleWriter().isEmpty()) {
+      Set<LockKey> lockedKeys = branch.findLockedKeys(missing.getWriteKeys());
+      step.recordContention(capture, lockedKeys);
+      for (Step earlier : log.getSteps()) {
+        earlier.recordContention(capture, lockedKeys);
+      }
+    }
   }
 
   private void cancelStep(SQLException cause) {

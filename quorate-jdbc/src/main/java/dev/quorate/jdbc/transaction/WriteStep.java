@@ -2,6 +2,7 @@ package dev.quorate.jdbc.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.capture.Capture;
 import dev.quorate.jdbc.capture.KeyRequest;
 import dev.quorate.jdbc.capture.Plan;
@@ -11,6 +12,7 @@ import dev.quorate.jdbc.catalog.LockSet;
 import dev.quorate.jdbc.dialect.TableMetadata;
 import dev.quorate.jdbc.reads.ReadPlan;
 import dev.quorate.jdbc.reads.StatementRead;
+import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.session.Session;
@@ -26,6 +28,7 @@ import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -56,6 +59,7 @@ public final class WriteStep implements Step {
   private boolean mayDeferWrite;
   private boolean isAtomic;
   private boolean isRefused;
+  private boolean hasRepeatableResult;
 
   public WriteStep(
       Participant participant,
@@ -96,6 +100,34 @@ public final class WriteStep implements Step {
   @Override
   public WaitLimit getWaitLimit() {
     return new WaitLimit(WaitPolicy.WAIT, queryTimeoutSeconds);
+  }
+
+  /** A reservable column is declared for a row whose database lock must be held briefly. */
+  @Override
+  public boolean expectsContention(Capture capture) throws SQLException {
+    ContendedRows contended = participant.contendedRows();
+    for (Command command : commands) {
+      Plan.Write plan = getPlan(capture, planCommand(capture, command));
+      if (!plan.getTable().getPolicy().lowerBounds().isEmpty()
+          || (!contended.isEmpty() && contended.containsRows(computeReadKeys(capture, command)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void recordContention(Capture capture, Set<LockKey> lockedKeys) throws SQLException {
+    if (effect != null && !Collections.disjoint(effect.writeKeys, lockedKeys)) {
+      for (Command command : commands) {
+        participant.contendedRows().addRows(computeReadKeys(capture, command));
+      }
+    }
+  }
+
+  @Override
+  public boolean hasRepeatableResult() {
+    return hasRepeatableResult;
   }
 
   @Override
@@ -170,6 +202,7 @@ public final class WriteStep implements Step {
     boolean isOverwrite = false;
     boolean readsOtherRows = false;
     boolean isCaptured = true;
+    hasRepeatableResult = true;
     Session session = capture.getSession();
     List<WriteResult> newResults = new ArrayList<>(commands.size());
     session.setQueryTimeout(queryTimeoutSeconds);
@@ -203,6 +236,7 @@ public final class WriteStep implements Step {
         capture.prepareWrite(plan.getTable());
         WriteResult result = executePlan(capture, planned, plan, command);
         statementRead.recordUpdateCount(result.updateCount());
+        hasRepeatableResult &= isRepeatable(planned, result);
         newResults.add(result);
       }
     } finally {
@@ -234,6 +268,22 @@ public final class WriteStep implements Step {
         read.recordFailedDebit();
       }
     }
+  }
+
+  /** Returns whether the result is a count of found rows, or one key that a replay keeps. */
+  private static boolean isRepeatable(PlannedStatement planned, WriteResult result) {
+    BufferedRows rows = result.rows();
+    return result.updateCount() > 0
+        && (rows == null
+            || (planned.statement() instanceof Insert insert
+                && insert.conflictAction() == ConflictAction.FAIL
+                && rows.rows().size() == 1
+                && rows.columns().size() == 1
+                && rows.rows().get(0).get(0).value() instanceof Number));
+  }
+
+  private Set<ReadKey> computeReadKeys(Capture capture, Command command) throws SQLException {
+    return planReads(capture, command).beginRead(command.parameters).computeKeys(capture).getKeys();
   }
 
   private static boolean addsToColumn(PlannedStatement planned) {

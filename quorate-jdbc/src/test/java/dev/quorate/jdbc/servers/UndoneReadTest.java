@@ -27,6 +27,9 @@ final class UndoneReadTest extends UndecidedWriteTest {
   private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
   private static final String SCAN = "SELECT MIN(quantity) FROM stock";
 
+  /** It makes the transaction validate its reads at once. */
+  private static final String LOCKING_READ = "SELECT total FROM report WHERE id = 2 FOR UPDATE";
+
   @BeforeEach
   void createTables() throws SQLException {
     createStock();
@@ -199,7 +202,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
   void scanWaitsOnlyForWritersThatPrecedeIt() throws Exception {
     for (Scope scope : Scope.values()) {
       for (boolean isResultOpen : List.of(false, true)) {
-        database.execute("DELETE FROM report");
+        database.execute("DELETE FROM report", "UPDATE stock SET quantity = 10 WHERE id = 1");
         GlobalTransaction writer = beginWriter(WRITE);
         ConnectionAction copy =
             connection -> {
@@ -211,6 +214,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
                 if (!isResultOpen) {
                   rows.close();
                 }
+                executeSql(connection, LOCKING_READ);
                 executeSql(connection, insert);
                 assertThat(isResultOpen && rows.next()).isEqualTo(isResultOpen);
               }
@@ -234,6 +238,7 @@ final class UndoneReadTest extends UndecidedWriteTest {
           try (Statement query = connection.createStatement();
               ResultSet rows = query.executeQuery("SELECT quantity FROM stock ORDER BY id")) {
             rows.next();
+            executeSql(connection, LOCKING_READ);
             executeSql(connection, "INSERT INTO report VALUES (1, " + rows.getInt(1) + ")");
             rows.next();
             int quantity = rows.getInt(1);

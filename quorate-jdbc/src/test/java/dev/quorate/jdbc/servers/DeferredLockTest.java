@@ -1,0 +1,71 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.dialect.support.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.SQLException;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A branch asks for the locks of its writes once, before its local commit. */
+@MethodSource("dev.quorate.jdbc.servers.LockingReadTest#listEngines")
+final class DeferredLockTest extends UndecidedWriteTest {
+  private static final String CREDIT = "UPDATE stock SET quantity = quantity + 5 WHERE id = 1";
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    createStock();
+  }
+
+  @Test
+  void locksAreTakenAtLocalCommit() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        inTransaction(
+            connection -> {
+              executeSql(connection, "INSERT INTO stock VALUES (4, 40, 1)");
+              queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
+              executeSql(connection, CREDIT);
+              executeSql(connection, "DELETE FROM stock WHERE id = 2");
+              assertThat(wrapped.readStatus().lockCount()).isZero();
+            }));
+    assertThat(wrapped.readStatus().lockCount()).isGreaterThanOrEqualTo(3);
+    wrapped.rollBack(transaction);
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void conflictAtCommitRepeatsWrite() throws Exception {
+    runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(connection -> executeSql(connection, CREDIT)));
+    assertThat(readQuantities()).containsExactly("15", "20", "30");
+  }
+
+  @Test
+  void queryAfterWriteWaitsForItsLock() throws Exception {
+    ConnectionAction action =
+        connection -> {
+          executeSql(connection, CREDIT);
+          assertThat(queryString(connection, "SELECT quantity FROM stock WHERE id = 1"))
+              .isEqualTo("15");
+        };
+    runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(action));
+  }
+
+  @Test
+  void countThatUndoChangesFailsCommitUntilRowIsKnownAsContended() throws Exception {
+    String debit = "UPDATE stock SET quantity = quantity - 11 WHERE id = 1 AND quantity >= 11";
+    ConnectionAction action = inTransaction(connection -> executeSql(connection, debit));
+    assertSerializationFailure(() -> runAfterUndo(CREDIT, Scope.GLOBAL, action));
+    // The entry expires, so a slow machine may need another conflict.
+    WrappedDatabase.createWait()
+        .ignoreException(CompletionException.class)
+        .untilAsserted(() -> runAfterUndo(CREDIT, Scope.GLOBAL, action));
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+}
