@@ -23,3 +23,31 @@ takes longer, so the credit stayed at its minimum, and a backlog of 3.6 million 
 load. The target now applies to the latency above that of batches without credit.
 
 A backlog now starts slowly; see `latency-tail.md`. The measured drains are in `docs/performance.md`.
+
+## One window, with the retries in it
+
+**Problem.** Outside checks of the first release found two faults in the design above. A report counted as a success even if every order was blocked,
+so an instance without a privilege or an action kept all batches beside a healthy one. And blocked orders went four to a batch: 100,000 took 125 s.
+
+| Before | Now |
+|---|---|
+| A separate path for retries, with a delay for each order | They fill the window. One backoff keeps them out of it while none succeeds |
+| An instance keeps its turn unless a batch fails or is slow | It also loses it after any blocked order. A change only after a batch without progress would leave a missing action with an instance whose other orders succeed |
+| A timeout between 1 and 60 s, after which the report is discarded | After 1 s another instance gets the batch too, and the first report counts. A slow database needs no adaptation |
+| Two batches in flight | One. A batch that waits for a lock timeout now delays the next, so retries get at most half of the time |
+
+The leader's pacing has 10 named constants instead of 18.
+
+**Removing the slow start was wrong.** I expected a window that follows latency to be enough. `failover_backlog.toml --scale 0.25`, cut to 45 s and
+a backlog of 50,000 transactions; SQLite, 32 cores, fsync, loopback, three alternating runs. The release differs in other code too.
+
+| | p99 during the drain (ms; the limit is 100) | Drain (s) | Failed batches per second | Duplicates |
+|---|---|---|---|---|
+| The first release | 134, 134, 99 | 1.9, 1.6, 1.2 | 1.7 at most | 0 |
+| A first window of 512, no slow start | 338, 218, 188 | 1.0, 0.6, 0.5 | 3.1 | 0 |
+| The same with a slow start | 180, 177, 125 | 1.4, 1.0, 1.1 | 3.1 | 0 |
+
+The drain may take 15 s, so the slow start is back, and so is the release's first window of 128. That last change is not in the table.
+
+**Undos first hid their own progress.** An applied undo now leaves a barrier to delete. After a 45 s outage the backlog therefore grew for another 15 s, from 191,000 to
+266,000, which at the backlog limit would have kept the database closed. Barriers now get an eighth of each batch ahead of the undos.

@@ -121,7 +121,7 @@ class PhaseTwoTest {
     while (stock.getStatistics().backlogCount() > 0) {
       batchSizes.add(stock.applyOrders().getCleanupTransactionIdsCount());
     }
-    assertThat(batchSizes).containsExactly(0, 512, 640, 800, 48);
+    assertThat(batchSizes).containsExactly(0, 128, 160, 200, 250, 312, 390, 487, 73);
   }
 
   @Test
@@ -169,7 +169,7 @@ class PhaseTwoTest {
 
   @Test
   void blockedOrdersAreRetriedSlowlyAndThenDrainAtFullSpeed() {
-    IntStream.range(0, 3_000).forEach(row -> cluster.rollBack(stock.prepare(row)));
+    IntStream.range(0, 900).forEach(row -> cluster.rollBack(stock.prepare(row)));
     long startMs = cluster.timeMs;
     int blockedCount = 0;
     while (cluster.timeMs - startMs < 60_000) {
@@ -177,7 +177,7 @@ class PhaseTwoTest {
       blockedCount += batch.getUndosCount();
       stock.report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(listUndoIds(batch)));
     }
-    assertThat(blockedCount).isBetween(3_000, 6_000);
+    assertThat(blockedCount).isBetween(900, 1_500);
     assertThat(stock.getStatistics().delivery().oldestOrderAgeMs()).isGreaterThanOrEqualTo(60_000);
 
     int batchCount = 0;

@@ -94,24 +94,22 @@ final class PhaseTwoBacklog {
   Claim claimWork(int costLimit, boolean includesRetries, long nowMs) {
     List<Pending> claimed = new ArrayList<>();
     // Each applied order leaves a barrier, so the backlog shrinks only as those are deleted.
-    int barrierCount = barriers.claim(costLimit / ORDER_COST);
-    int maxOrderCount = Math.min((costLimit - barrierCount) / ORDER_COST, MAX_ORDERS_PER_BATCH);
+    int reservedCost = (int) Math.min(barriers.getAvailableCount(), costLimit / ORDER_COST);
+    int maxOrderCount = Math.min((costLimit - reservedCost) / ORDER_COST, MAX_ORDERS_PER_BATCH);
     boolean isFirstDelivery = orders.claimNewOrders(claimed, maxOrderCount, nowMs);
     int newCount = claimed.size();
     if (includesRetries) {
       orders.claimBlockedOrders(claimed, maxOrderCount);
     }
     int retryCount = claimed.size() - newCount;
-    int remainingCost = costLimit - barrierCount - claimed.size() * ORDER_COST;
-    int recordCount = records.claim(remainingCost);
+    int remainingCost = costLimit - claimed.size() * ORDER_COST;
+    int barrierCount = barriers.claim(remainingCost);
+    int recordCount = records.claim(remainingCost - barrierCount);
     if (recordCount + barrierCount > 0) {
       nextCleanupMs = nowMs + CLEANUP_INTERVAL_MS;
     }
     isFirstDelivery &= retryCount == 0 && (recordCount == 0 || records.isFirstDelivery());
-    boolean isFull =
-        claimed.size() == maxOrderCount
-            || recordCount == remainingCost
-            || barrierCount == costLimit / ORDER_COST;
+    boolean isFull = claimed.size() == maxOrderCount || recordCount + barrierCount == remainingCost;
     return new Claim(claimed, retryCount, recordCount, barrierCount, isFirstDelivery, isFull);
   }
 

@@ -11,7 +11,13 @@ final class PhaseTwoWindow {
 
   static final int MAX_SIZE = 8_192;
 
-  private static final int MIN_SIZE = 512;
+  private static final int MIN_SIZE = 128;
+
+  /**
+   * The first pause within a backlog, which follows a failure that the services also recover from.
+   * The pauses then shrink, and add up to 2 s.
+   */
+  private static final long SLOW_START_PAUSE_MS = 100;
 
   /** How long the window may occupy the database, and so delay a new branch. */
   private static final long TARGET_LATENCY_MS = 15;
@@ -22,6 +28,7 @@ final class PhaseTwoWindow {
   /** The latency of a batch with the smallest window, which includes the network's. */
   private long baseLatencyMs;
 
+  private long slowStartPauseMs = SLOW_START_PAUSE_MS;
   private long resumeMs;
 
   boolean isOpen(long nowMs) {
@@ -47,12 +54,14 @@ final class PhaseTwoWindow {
       int change = latencyMs - baseLatencyMs <= TARGET_LATENCY_MS ? size / 4 : -size / 4;
       size = Math.clamp(Math.min(size, appliedCost) + change, MIN_SIZE, MAX_SIZE);
       // A backlog leaves the database a third of its time for new branches.
-      resumeMs = nowMs + Math.min(latencyMs / 2, TARGET_LATENCY_MS);
+      resumeMs = nowMs + Math.max(slowStartPauseMs, Math.min(latencyMs / 2, TARGET_LATENCY_MS));
+      slowStartPauseMs = slowStartPauseMs * 31 / 32;
     }
   }
 
   void recordFailure() {
     size = MIN_SIZE;
     arrivedCost = 0;
+    slowStartPauseMs = SLOW_START_PAUSE_MS;
   }
 }

@@ -12,6 +12,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.phasetwo.RecordRepair;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.wire.UndoOrder;
 import java.sql.SQLException;
@@ -108,6 +109,41 @@ final class DatabaseIdentityTest {
       service.debitAccount().commit();
       assertThat(readBalance(database.getUrl())).isEqualTo(70);
     }
+  }
+
+  @Test
+  void restoredDatabaseIsRepairedWhileItIsRefusedAndThenRebound() throws Exception {
+    List<String> tables = List.of("account", "quorate_undo", "quorate_checkpoint");
+    GlobalTransaction transaction;
+    try (AccountService service = new AccountService(name, database.getUrl())) {
+      transaction = service.debitAccount();
+      for (String table : tables) {
+        database.execute("CREATE TABLE backup_%1$s AS SELECT * FROM %1$s".formatted(table));
+      }
+      // The second new checkpoint follows the report of the first.
+      for (int count = 0; count < 2; count++) {
+        List<String> checkpoint = database.dumpTable("quorate_checkpoint");
+        createWait().until(() -> !database.dumpTable("quorate_checkpoint").equals(checkpoint));
+      }
+      transaction.rollback();
+      TestCluster.waitUntilIdle(name);
+    }
+    for (String table : tables) {
+      database.execute(
+          "DELETE FROM " + table, "INSERT INTO %1$s SELECT * FROM backup_%1$s".formatted(table));
+    }
+
+    Throwable refusal = catchThrowable(() -> new AccountService(name, database.getUrl()));
+    assertThat(refusal).hasMessageContaining("lacks commits");
+    try (RecordRepair repair = new RecordRepair(database.createDataSource(""), name)) {
+      repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+    }
+    TestCluster.rebindResource(name, refusal.getMessage());
+
+    try (AccountService service = new AccountService(name, database.getUrl())) {
+      service.debitAccount().commit();
+    }
+    assertThat(readBalance(database.getUrl())).isEqualTo(90);
   }
 
   @Test
