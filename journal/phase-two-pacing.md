@@ -33,10 +33,11 @@ so an instance without a privilege or an action kept all batches beside a health
 |---|---|
 | A separate path for retries, with a delay for each order | They fill the window. One backoff keeps them out of it while none succeeds |
 | An instance keeps its turn unless a batch fails or is slow | It also loses it after any blocked order. A change only after a batch without progress would leave a missing action with an instance whose other orders succeed |
-| A timeout between 1 and 60 s, after which the report is discarded | After 1 s another instance gets the batch too, and the first report counts. A slow database needs no adaptation |
+| A timeout between 1 and 60 s, after which the report is discarded | After 1 s, or up to 4 s on a slow database, another instance gets the batch too, and the first report counts |
 | Two batches in flight | One. A batch that waits for a lock timeout now delays the next, so retries get at most half of the time |
 
-The leader's pacing has 10 named constants instead of 18.
+The leader's pacing has 11 named constants instead of 18. I first tried a fixed 1 s: on a machine with a load average of 80 on 32 cores, a shortened
+`database_outage.toml` then delivered 13% of its backlog twice, where 5% is allowed.
 
 **Removing the slow start was wrong.** I expected a window that follows latency to be enough. `failover_backlog.toml --scale 0.25`, cut to 45 s and
 a backlog of 50,000 transactions; SQLite, 32 cores, fsync, loopback, three alternating runs. The release differs in other code too.

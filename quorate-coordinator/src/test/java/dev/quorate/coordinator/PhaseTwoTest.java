@@ -146,6 +146,22 @@ class PhaseTwoTest {
   }
 
   @Test
+  void slowDatabaseGetsABatchTwiceOnlyAfterFourSeconds() {
+    cluster.rollBack(stock.prepare(1));
+    OrderBatch slowBatch = stock.receiveOrders();
+    cluster.runFor(2_000);
+    stock.report(slowBatch, OrderReport.newBuilder());
+    cluster.rollBack(stock.prepare(2));
+    stock.receiveOrders();
+    Call otherPoll = cluster.connectInstance(1).poll();
+
+    cluster.runFor(3_900);
+    assertThat(otherPoll.isAnswered()).isFalse();
+    cluster.runFor(200);
+    assertThat(otherPoll.getReply().getOrders().getUndosList()).hasSize(1);
+  }
+
+  @Test
   void blockedOrdersGoToAnotherInstanceEvenIfTheirBatchMadeProgress() {
     long blockedUndo = stock.prepare(1);
     long blockedCleanup = stock.prepare(2);

@@ -26,6 +26,9 @@ final class PhaseTwoDispatcher {
   /** After this time the next instance gets the batch too. The first report ends it. */
   private static final long REPORT_TIMEOUT_MS = 1_000;
 
+  /** A slow database gets up to this many timeouts at first, so that it does no work twice. */
+  private static final int SLOW_TIMEOUT_FACTOR = 4;
+
   private final LeaderContext context;
   private final Resource resource;
   private final PhaseTwoBacklog backlog;
@@ -39,6 +42,7 @@ final class PhaseTwoDispatcher {
   private final PollQueue polls;
   private long serverId;
   private long nextBatchId = 1;
+  private long lastLatencyMs;
   private boolean isAwaitingQuorum;
 
   /** Whether the database has seen this leader's term, and so refuses earlier leaders (R8). */
@@ -137,7 +141,7 @@ final class PhaseTwoDispatcher {
     recordArrivals(backlog.takeCleanupArrivalCount(context.nowMs));
     if (batch != null && !batch.isOverdue && context.nowMs >= batch.deadlineMs) {
       batch.isOverdue = true;
-      recordFailure("an instance", "no report within " + REPORT_TIMEOUT_MS + " ms");
+      recordFailure("an instance", "no report for at least " + REPORT_TIMEOUT_MS + " ms");
     }
     if (!isAwaitingQuorum && polls.getPollCount() > 0 && isDeliveryDue()) {
       // A quorum confirms this leader after the poll arrived and just before the orders leave (R8).
@@ -196,9 +200,11 @@ final class PhaseTwoDispatcher {
       handlePoll(poll);
       return;
     }
+    long slowTimeoutMs =
+        batch == null ? SLOW_TIMEOUT_FACTOR * Math.min(lastLatencyMs, REPORT_TIMEOUT_MS) : 0;
     batch = sent;
     sent.sendTimesMs.put(poll.session(), context.nowMs);
-    sent.deadlineMs = context.nowMs + REPORT_TIMEOUT_MS;
+    sent.deadlineMs = context.nowMs + Math.max(REPORT_TIMEOUT_MS, slowTimeoutMs);
     sent.isOverdue = false;
     if (sent.claim != null) {
       sent.message.setIsFirstDelivery(claimDeliveryCount++ == 0 && sent.claim.isFirstDelivery());
@@ -242,6 +248,7 @@ final class PhaseTwoDispatcher {
     polls.setPreferredSession(isPreferred ? session : null);
     if (sent.claim != null) {
       claim = null;
+      lastLatencyMs = latencyMs;
       logResults(sent.claim, report, latencyMs);
       return;
     }
@@ -304,6 +311,7 @@ final class PhaseTwoDispatcher {
               .formatted(resource.getName(), instanceName, cause));
     }
     lastFailure = cause;
+    lastLatencyMs = 0;
     polls.setPreferredSession(null);
     window.recordFailure();
   }
