@@ -3,6 +3,7 @@ package dev.quorate.jdbc.proxy;
 import dev.quorate.jdbc.session.BufferedRows;
 import dev.quorate.jdbc.session.BufferedRows.Cell;
 import dev.quorate.jdbc.session.BufferedRows.ColumnDescription;
+import dev.quorate.jdbc.transaction.ReceivedColumns;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -16,11 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class BufferedResultSet extends JdbcProxy {
   private final BufferedRows buffer;
   private final Statement statement;
+  private final ReceivedColumns received;
   private int rowIndex = -1;
   private boolean wasNull;
   private boolean isClosed;
 
   BufferedResultSet(BufferedRows buffer, Statement statement) {
+    this(buffer, statement, new ReceivedColumns());
+  }
+
+  BufferedResultSet(BufferedRows buffer, Statement statement, ReceivedColumns received) {
+    this.received = received;
     this.buffer = buffer;
     this.statement = statement;
   }
@@ -61,10 +68,15 @@ final class BufferedResultSet extends JdbcProxy {
     if (!getter.getName().startsWith("get") || arguments.size() == 0) {
       throw new SQLFeatureNotSupportedException(
           getter.getName() + " on the rows that a write returned", "0A000");
-    } else if (isClosed || rowIndex < 0 || rowIndex >= buffer.rows().size()) {
+    } else if (isClosed
+        || received.isClosed()
+        || rowIndex < 0
+        || rowIndex >= buffer.rows().size()) {
       throw new SQLException("The result set is closed or not on a row", "24000");
     }
-    Cell cell = buffer.rows().get(rowIndex).get(findColumn(arguments.getValue(0)));
+    int columnIndex = findColumn(arguments.getValue(0));
+    received.addColumn(columnIndex);
+    Cell cell = buffer.rows().get(rowIndex).get(columnIndex);
     wasNull = cell.value() == null;
     Class<?> type =
         arguments.size() > 1 && arguments.getValue(1) instanceof Class<?> requested

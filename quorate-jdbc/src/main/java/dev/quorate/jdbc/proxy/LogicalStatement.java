@@ -236,9 +236,11 @@ final class LogicalStatement extends JdbcProxy {
         yield resultSet != null;
       }
       case "getGeneratedKeys" -> {
-        BufferedRows keys = execution == null ? null : execution.generatedKeys();
-        yield new BufferedResultSet(keys == null ? BufferedRows.EMPTY : keys, proxy)
-            .createProxy(ResultSet.class);
+        BufferedResultSet keys =
+            execution == null || execution.generatedKeys() == null
+                ? new BufferedResultSet(BufferedRows.EMPTY, proxy)
+                : new BufferedResultSet(execution.generatedKeys(), proxy, execution.receivedKeys());
+        yield keys.createProxy(ResultSet.class);
       }
       case "getWarnings" -> warnings != null ? warnings : callPhysicalStatement(method, arguments);
       case "getResultSetType" -> options.resultSetType();
@@ -311,7 +313,9 @@ final class LogicalStatement extends JdbcProxy {
     updateCount = -1;
     resultIndex = 0;
     while (!results.isEmpty()) {
-      DirectStep direct = results.remove(results.size() - 1).execution().directStep();
+      Execution closing = results.remove(results.size() - 1).execution();
+      closing.receivedKeys().markClosed();
+      DirectStep direct = closing.directStep();
       if (direct != null) {
         direct.getResults().closeResults();
         direct.closeCursor();

@@ -17,6 +17,7 @@ import dev.quorate.jdbc.sql.SessionUse;
 import dev.quorate.jdbc.sql.TransactionControl;
 import dev.quorate.jdbc.transaction.CallCheckingStep;
 import dev.quorate.jdbc.transaction.ContextReads;
+import dev.quorate.jdbc.transaction.ReceivedColumns;
 import dev.quorate.jdbc.transaction.SessionHolder;
 import dev.quorate.jdbc.transaction.Step;
 import dev.quorate.jdbc.transaction.WriteStep;
@@ -47,7 +48,16 @@ record StatementRouter(
       List<Long> updateCounts,
       @Nullable BufferedRows returnedRows,
       @Nullable BufferedRows generatedKeys,
-      @Nullable DirectStep directStep) {}
+      @Nullable DirectStep directStep,
+      ReceivedColumns receivedKeys) {
+    Execution(
+        List<Long> updateCounts,
+        @Nullable BufferedRows returnedRows,
+        @Nullable BufferedRows generatedKeys,
+        @Nullable DirectStep directStep) {
+      this(updateCounts, returnedRows, generatedKeys, directStep, new ReceivedColumns());
+    }
+  }
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
     ContextReads.awaitUndoOfThread(connection.getParticipant(), connection.getHolder());
@@ -196,7 +206,7 @@ record StatementRouter(
     step.getResults().forEach(result -> updateCounts.add(result.updateCount()));
     BufferedRows rows = WriteResult.combineResults(step.getResults()).rows();
     return keyRequest.isRequested()
-        ? new Execution(updateCounts, null, rows, null)
+        ? new Execution(updateCounts, null, rows, null, step.getReceivedKeys())
         : new Execution(updateCounts, isBatch ? null : rows, null, null);
   }
 

@@ -50,6 +50,7 @@ public final class WriteStep implements Step {
   private final SessionHolder holder;
   private final ReadTracker tracker;
   private final RecordedRead read = new RecordedRead();
+  private final ReceivedColumns receivedKeys = new ReceivedColumns();
   private final String namespace;
   private final List<Command> commands;
   private final KeyRequest keyRequest;
@@ -80,6 +81,10 @@ public final class WriteStep implements Step {
   /** Notes that the step is its whole transaction, whose results are read after the commit. */
   public void markAutoCommit() {
     mayDeferWrite = commands.size() == 1 && queryTimeoutSeconds == 0;
+  }
+
+  public ReceivedColumns getReceivedKeys() {
+    return receivedKeys;
   }
 
   /** Returns the result of each command. */
@@ -187,7 +192,11 @@ public final class WriteStep implements Step {
 
   private boolean hasSameResults(List<WriteResult> replayed) {
     return IntStream.range(0, results.size())
-        .allMatch(index -> results.get(index).hasSameValues(replayed.get(index)));
+        .allMatch(
+            index ->
+                receivedKeys
+                    .selectColumns(results.get(index))
+                    .hasSameValues(receivedKeys.selectColumns(replayed.get(index))));
   }
 
   @Override
@@ -270,16 +279,15 @@ public final class WriteStep implements Step {
     }
   }
 
-  /** Returns whether the result is a count of found rows, or one key that a replay keeps. */
-  private static boolean isRepeatable(PlannedStatement planned, WriteResult result) {
+  /** Returns whether the result is a count of found rows, or the key of one inserted row. */
+  private boolean isRepeatable(PlannedStatement planned, WriteResult result) {
     BufferedRows rows = result.rows();
     return result.updateCount() > 0
         && (rows == null
             || (planned.statement() instanceof Insert insert
                 && insert.conflictAction() == ConflictAction.FAIL
                 && rows.rows().size() == 1
-                && rows.columns().size() == 1
-                && rows.rows().get(0).get(0).value() instanceof Number));
+                && (keyRequest.isRequested() || rows.columns().size() == 1)));
   }
 
   private Set<ReadKey> computeReadKeys(Capture capture, Command command) throws SQLException {

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +48,29 @@ final class DeferredLockTest extends UndecidedWriteTest {
   void conflictAtCommitRepeatsWrite() throws Exception {
     runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(connection -> executeSql(connection, CREDIT)));
     assertThat(readQuantities()).containsExactly("15", "20", "30");
+  }
+
+  @Test
+  void replayIgnoresGeneratedValueThatApplicationHasNotRead() throws Exception {
+    database.execute(
+        "CREATE TABLE purchase ("
+            + getGeneratedKeyDefinition()
+            + ", note INT, created_at TIMESTAMP(6) DEFAULT CURRENT_TIMESTAMP(6))");
+    List<String> keys = new ArrayList<>();
+    ConnectionAction action =
+        connection -> {
+          executeSql(connection, CREDIT);
+          try (Statement insert = connection.createStatement()) {
+            insert.executeUpdate(
+                "INSERT INTO purchase (note) VALUES (1)", Statement.RETURN_GENERATED_KEYS);
+            ResultSet generated = insert.getGeneratedKeys();
+            generated.next();
+            keys.add(generated.getString(1));
+          }
+          assertThat(wrapped.readStatus().lockCount()).as("the writer's lock").isEqualTo(1);
+        };
+    runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(action));
+    assertThat(database.queryRows("SELECT id FROM purchase")).isEqualTo(keys);
   }
 
   @Test
