@@ -79,6 +79,8 @@ and a failure prints the round. It has no reservable or version columns, functio
   apparently caused JIT compilation. With an array, estimated at 10, and one query per function, a whole table load takes about 30 ms.
 - Reads load definitions too, at 25 to 30 ms per table with its parent. The catalog reloaded every table that it had ever seen in one
   request, which would be 2 s for 75 tables. It now reloads one table per statement, and only those in use.
+- Following every routine with the called name, in any schema, looked merely imprecise. With two services on one server it
+  reached the other's tables, which is refused.
 - One apparent wrong result was MariaDB 10.11's own: by an index on a binary collation, `id BETWEEN 'E' AND 'e '` returns only `'E'`.
   The generator avoids bounds that are equal in the connection's collation.
 

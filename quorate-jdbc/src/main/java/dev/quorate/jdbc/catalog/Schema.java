@@ -172,7 +172,7 @@ public final class Schema {
   }
 
   /** The home schema of every resource has the table that names the resource. */
-  private boolean isOtherResource(Connection connection, String schema) throws SQLException {
+  public boolean isOtherResource(Connection connection, String schema) throws SQLException {
     return !schema.equalsIgnoreCase(dialect.getHomeSchema())
         && dialect
             .resolveTable(

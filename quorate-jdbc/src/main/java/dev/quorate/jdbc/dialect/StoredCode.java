@@ -12,7 +12,8 @@ public interface StoredCode {
    *
    * @param version changes with its definition; null if the database {@link #locksAllNames}
    */
-  record Function(String name, boolean mayWrite, @Nullable String version, SqlBody body) {}
+  record Function(
+      String schema, String name, boolean mayWrite, @Nullable String version, SqlBody body) {}
 
   /** The name of a table, a view or a function, as written. */
   record Name(@Nullable Identifier schema, Identifier name) {}

@@ -2,7 +2,6 @@ package dev.quorate.jdbc.reads;
 
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.dialect.ForeignKey;
-import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.TableName;
@@ -97,19 +96,19 @@ final class IndirectAccess {
     }
   }
 
-  /** Adds the bodies of the routines that {@code effects} call. */
-  void addCalls(SqlEffects effects, boolean collectsWrites) throws SQLException {
-    StoredCode storedCode = resolver.dialect().getStoredCode();
+  /** Adds the bodies of the routines that {@code effects}, of code in {@code schemas}, call. */
+  void addCalls(SqlEffects effects, List<String> schemas, boolean collectsWrites)
+      throws SQLException {
     for (Call call : effects.calls()) {
-      String name = resolver.dialect().foldIdentifier(call.name());
-      if (storedCode != null
-          && !(call.isPlain() && storedCode.isBuiltInFunction(name, call.hasArguments()))) {
-        addRoutines(name, collectsWrites);
+      List<StoredCode.Function> routines = resolver.resolveRoutines(call, schemas);
+      if (routines.isEmpty() && effects.procedureNames().contains(call.name())) {
+        addUnknownAccess("the procedure " + call.name(), collectsWrites);
       }
-    }
-    for (Identifier name : effects.procedureNames()) {
-      if (!addRoutines(resolver.dialect().foldIdentifier(name), collectsWrites)) {
-        addUnknownAccess("the procedure " + name, collectsWrites);
+      for (StoredCode.Function routine : routines) {
+        addBody(
+            routine.body(),
+            "the routine " + routine.name(),
+            collectsWrites && !resolver.schema().isSafeFunction(routine.name()));
       }
     }
   }
@@ -119,18 +118,6 @@ final class IndirectAccess {
     if (collectsWrites) {
       writes.addUnknownReads(cause);
     }
-  }
-
-  /** Returns whether there is a routine with the folded {@code name}. */
-  private boolean addRoutines(String name, boolean collectsWrites) throws SQLException {
-    List<StoredCode.Function> routines = resolver.schema().findRoutines(resolver.sessions(), name);
-    for (StoredCode.Function routine : routines) {
-      addBody(
-          routine.body(),
-          "the routine " + name,
-          collectsWrites && !resolver.schema().isSafeFunction(name));
-    }
-    return !routines.isEmpty();
   }
 
   private void addBody(SqlBody body, String owner, boolean collectsWrites) throws SQLException {
@@ -149,7 +136,7 @@ final class IndirectAccess {
         addWrite(name, body.schemas());
       }
     }
-    addCalls(effects, collectsWrites);
+    addCalls(effects, body.schemas(), collectsWrites);
   }
 
   /** Returns null, and adds an access to any table, unless the text of {@code body} tells. */

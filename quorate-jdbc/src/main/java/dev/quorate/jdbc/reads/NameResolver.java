@@ -4,10 +4,13 @@ import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.Identifier;
+import dev.quorate.jdbc.dialect.StoredCode;
 import dev.quorate.jdbc.dialect.TableName;
 import dev.quorate.jdbc.session.SessionSupplier;
+import dev.quorate.jdbc.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +47,33 @@ record NameResolver(Dialect dialect, Schema schema, SessionSupplier sessions, St
           .ifPresent(tables::add);
     }
     return tables;
+  }
+
+  /** Like {@link #resolveTables}, for the routines that {@code call} can mean. */
+  List<StoredCode.Function> resolveRoutines(Call call, List<String> schemas) throws SQLException {
+    StoredCode storedCode = dialect.getStoredCode();
+    String name = dialect.foldIdentifier(call.name());
+    if (storedCode == null
+        || (call.isPlain() && storedCode.isBuiltInFunction(name, call.hasArguments()))) {
+      return List.of();
+    }
+    List<StoredCode.Function> candidates = schema.findRoutines(sessions, name);
+    List<StoredCode.Function> routines = new ArrayList<>();
+    for (StoredCode.Function routine : candidates) {
+      // A parse tree gives no qualifier, so a routine of any schema in this resource may be meant.
+      if (isInScope(routine.schema(), call, schemas)
+          || !schema.isOtherResource(sessions.getSession().getConnection(), routine.schema())) {
+        routines.add(routine);
+      }
+    }
+    return routines.isEmpty() ? candidates : routines;
+  }
+
+  private boolean isInScope(String schemaName, Call call, List<String> schemas) {
+    Identifier qualifier = call.schema();
+    return qualifier != null
+        ? qualifier.text().equalsIgnoreCase(schemaName)
+        : schemas.contains(schemaName) || List.of(namespace.split("\\W+", -1)).contains(schemaName);
   }
 
   boolean isSameName(Identifier first, @Nullable Identifier second) {

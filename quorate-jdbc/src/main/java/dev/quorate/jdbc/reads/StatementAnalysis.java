@@ -107,7 +107,7 @@ final class StatementAnalysis {
             indirectAccess,
             statement instanceof Direct || statement instanceof LockingRead);
     isCacheable = !binder.hasMissingTable();
-    indirectAccess.addCalls(effects, true);
+    indirectAccess.addCalls(effects, List.of(), true);
     boolean isUnsupported = statement instanceof Unsupported;
     if (effects.isDynamic() || (isUnsupported && !SqlEffects.hasOnlyKnownVerbs(sql, syntax))) {
       indirectAccess.addUnknownAccess("the statement", isUnsupported);

@@ -5,12 +5,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.jdbc.dialect.support.Queries;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The locks of one resource do not protect the tables of another on the same server. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
 class OtherResourceTest extends EngineTest {
+  @Test
+  void functionOfTheSameNameInAnotherResourceIsIgnored() throws Exception {
+    try (WrappedDatabase other = new WrappedDatabase(engine)) {
+      for (ScratchDatabase each : List.of(database, other.getDatabase())) {
+        each.execute(
+            "CREATE TABLE sale (id INT PRIMARY KEY)",
+            "CREATE FUNCTION count_sales() RETURNS BIGINT %s RETURN (SELECT count(*) FROM sale)"
+                .formatted(chooseSql("", "READS SQL DATA")));
+      }
+      wrapped.assertUndone("sale", "SELECT count_sales()", "INSERT INTO sale VALUES (1)");
+    }
+  }
+
   @Test
   void writeToSchemaOfAnotherResourceIsRefused() throws Exception {
     createStock();

@@ -91,6 +91,25 @@ class RoutineBodyTest extends EngineTest {
     }
   }
 
+  @Test
+  void viewDependsOnTheFunctionThatItCallsInAnotherSchema() throws Exception {
+    try (ScratchDatabase library = new ScratchDatabase(engine);
+        KeyMatcher matcher = new KeyMatcher(database, List.of())) {
+      library.execute(
+          "CREATE FUNCTION get_factor() RETURNS INT %s RETURN (SELECT factor FROM %s.rate)"
+              .formatted(chooseSql("", "READS SQL DATA"), database.getName()));
+      createFunction("get_factor", "RETURN 1;");
+      database.execute(
+          "CREATE VIEW price AS SELECT " + library.getName() + ".get_factor() AS cents");
+      assertThat(
+              matcher
+                  .observeCall(SqlCall.of("SELECT * FROM price"), List.of(), false)
+                  .keys()
+                  .getKeys())
+          .contains(matcher.findTable("rate").getMarkFormat().getTableKey());
+    }
+  }
+
   private void createFunction(String name, String statements) throws SQLException {
     database.execute(
         ("CREATE FUNCTION %s() RETURNS INT "

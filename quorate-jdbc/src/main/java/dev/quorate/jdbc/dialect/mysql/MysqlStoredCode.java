@@ -71,6 +71,7 @@ final class MysqlStoredCode implements StoredCode {
       SqlEffects effects = SqlEffects.findStaticEffects(body, settings.getSyntax());
       functions.add(
           new Function(
+              routine.schema(),
               routine.name().toLowerCase(Locale.ROOT),
               effects == null || effects.mayWrite(),
               null,

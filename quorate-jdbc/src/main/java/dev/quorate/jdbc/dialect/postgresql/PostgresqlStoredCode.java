@@ -108,7 +108,9 @@ final class PostgresqlStoredCode implements StoredCode {
         runLookup(
             connection,
             """
-        SELECT proname, %s, concat(oid, ':', xmin), %s FROM pg_catalog.pg_proc routine
+        SELECT proname, %s, concat(oid, ':', xmin), %s,
+          (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = pronamespace) AS schema_name
+        FROM pg_catalog.pg_proc routine
         WHERE proname IN (CAST(? AS name)%s) AND (pronamespace <> 'pg_catalog'::regnamespace OR %1$s)
         """
                 .formatted(
@@ -117,6 +119,7 @@ final class PostgresqlStoredCode implements StoredCode {
                     ", CAST(? AS name)".repeat(names.size() - 1)),
             row ->
                 new Function(
+                    row.getString("schema_name"),
                     row.getString(1),
                     row.getBoolean(2),
                     row.getString(3),
@@ -128,6 +131,7 @@ final class PostgresqlStoredCode implements StoredCode {
         .map(
             found ->
                 new Function(
+                    found.schema(),
                     found.name(),
                     found.mayWrite() && !readers.contains(found.version()),
                     found.version(),
