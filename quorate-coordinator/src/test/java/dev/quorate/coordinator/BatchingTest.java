@@ -25,12 +25,12 @@ class BatchingTest {
   }
 
   @Test
-  void replyWaitsFourRoundTripsAtMostForTheRestOfItsBatch() {
+  void replyWaitsSixRoundTripsAtMostForTheRestOfItsBatch() {
     long transactionId = cluster.begin();
     cluster.unreachableGroupIds = Set.of(0);
     TestClient.Call begin = beginWithAcquire(transactionId);
 
-    cluster.runFor(4 * ROUND_TRIP_MS - 1);
+    cluster.runFor(6 * ROUND_TRIP_MS - 1);
     assertThat(begin.isAnswered()).isFalse();
     cluster.runFor(1);
     assertThat(begin.getStatus()).isEqualTo(Status.OK);

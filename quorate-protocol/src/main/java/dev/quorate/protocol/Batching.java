@@ -12,10 +12,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
  */
 public final class Batching {
   /** A longer round trip counts as this, because still larger batches would save nothing. */
-  public static final int MAX_ROUND_TRIP_US = 4_000;
+  public static final int MAX_ROUND_TRIP_US = 2_500;
 
-  private static final int ROUND_TRIPS_PER_FRAME = 2;
-  private static final int TURNS_PER_ROUND_TRIP = 8;
+  private static final int ROUND_TRIPS_PER_FRAME = 3;
+  private static final int TURNS_PER_ROUND_TRIP = 4;
 
   private static final int ROUND_TRIPS_PER_DEFERRAL = 32;
 

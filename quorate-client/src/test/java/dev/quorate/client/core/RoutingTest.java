@@ -104,8 +104,8 @@ class RoutingTest extends ClientFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"250, 10, 1", "2500, 10, 5", "2500, 3, 3", "2500, 0, 1"})
-  void framesAreTwoRoundTripsApartUpToMaxBatchDelay(
+  @CsvSource({"250, 10, 1", "2000, 10, 6", "2000, 3, 3", "2000, 0, 1"})
+  void framesAreThreeRoundTripsApartUpToMaxBatchDelay(
       int roundTripUs, int maxBatchDelayMs, int expectedIntervalMs) {
     client =
         cluster.connectClient(

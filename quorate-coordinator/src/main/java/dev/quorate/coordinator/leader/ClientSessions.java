@@ -57,7 +57,8 @@ final class ClientSessions {
   }
 
   /**
-   * A healthy request takes two round trips, so one that is twice as slow does not hold the others.
+   * A healthy request takes two round trips, so one that is three times as slow does not hold the
+   * others.
    */
   void scheduleBatchTimeout(ClientSession session, AwaitedReplies awaited) {
     long timeoutMs =

@@ -5,11 +5,17 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.protocol.Batching;
 import dev.quorate.server.core.LoopCore;
+import java.util.Arrays;
 
-/** Smooths the round trips of a connection's pings as TCP does. One ping is in flight at a time. */
+/**
+ * The shortest round trip of a connection's recent pings. A standing queue raises it, and the
+ * random delays of a busy machine do not.
+ */
 final class RoundTripEstimator {
-  private static final int SMOOTHING_SAMPLE_COUNT = 8;
+  private static final int SAMPLE_COUNT = 16;
 
+  private final int[] samplesUs = new int[SAMPLE_COUNT];
+  private int nextSampleIndex;
   private long pingNanos = System.nanoTime();
   private boolean isPingInFlight;
   private int roundTripUs;
@@ -26,9 +32,10 @@ final class RoundTripEstimator {
 
   void recordPingResponse(long nowNanos) {
     isPingInFlight = false;
-    int sampleUs =
+    samplesUs[nextSampleIndex] =
         (int) Math.min(NANOSECONDS.toMicros(nowNanos - pingNanos), Batching.MAX_ROUND_TRIP_US);
-    roundTripUs += (sampleUs - roundTripUs) / SMOOTHING_SAMPLE_COUNT;
+    nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+    roundTripUs = Arrays.stream(samplesUs).min().orElseThrow();
   }
 
   int getRoundTripUs() {
