@@ -169,6 +169,11 @@ public final class GroupCoordinator {
     chargeMemoryBudget();
   }
 
+  /** Returns whether this replica leads, and a lock of any group is being passed along a queue. */
+  public boolean isAnyLockContended() {
+    return leader != null && leader.isAnyLockContended();
+  }
+
   public GroupStatistics getStatistics() {
     TransactionTable table = state.getTransactions();
     return new GroupStatistics(

@@ -71,6 +71,21 @@ class BatchingTest {
     assertThat(waiter.getStatus()).isEqualTo(Status.OK);
   }
 
+  @Test
+  void everyLeaderLearnsThatALockIsPassedAlongAQueue() {
+    GroupCoordinator unrelated = cluster.getGroup(2).coordinator;
+    long holderId = stock.prepare(1);
+    for (int count = 0; count < 3; count++) {
+      stock.lock(cluster.begin(), 1);
+    }
+    assertThat(unrelated.isAnyLockContended()).isFalse();
+
+    cluster.commit(holderId);
+    assertThat(unrelated.isAnyLockContended()).isTrue();
+    cluster.runFor(100);
+    assertThat(unrelated.isAnyLockContended()).isFalse();
+  }
+
   /** Sends a begin in one batch with a request for row 1, and returns the begin. */
   private TestClient.Call beginWithAcquire(long transactionId) {
     return stock.call(

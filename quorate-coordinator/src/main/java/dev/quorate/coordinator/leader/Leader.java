@@ -101,6 +101,9 @@ public final class Leader {
       channel.handleAcknowledgement(acknowledgement, context.nowMs);
     }
     channel.observeTargetTerm(message.getSourceTerm());
+    if (message.getHasContendedLock()) {
+      context.contention.handleBroadcast();
+    }
     channel.setTargetDelayMs(message.getTargetDelayMs());
     home.getAdmission().recordBranchCongestion(message.getCongestion());
     // The sender repeats what is dropped here.
@@ -130,6 +133,10 @@ public final class Leader {
     }
     context.channels.flush(context.nowMs, home.getAdmission().computeTargetDelayMs());
     sessions.flush();
+  }
+
+  public boolean isAnyLockContended() {
+    return context.contention.isActive();
   }
 
   public GroupInspector createInspector() {

@@ -19,6 +19,7 @@ final class LeaderContext {
   final Proposals proposals;
   final GroupChannels channels;
   final MemoryAdmission memory;
+  final ContentionSignal contention = new ContentionSignal(this);
   final AlertLog alerts = new AlertLog();
 
   /** The group time, read once per batch of work. */

@@ -163,6 +163,7 @@ final class LockService {
     if (pending.hotKey != null) {
       pending.hotKey.recordGrant(context.nowMs);
     }
+    context.contention.recordGrant(resource.waiting.size());
     pending.setLockStatus(Status.OK);
   }
 

@@ -28,6 +28,9 @@ import java.util.function.IntSupplier;
 final class EventLoop implements Executor {
   static final int TIMEOUT_CHECK_INTERVAL_MS = 250;
 
+  /** Waking a thread takes about this long. */
+  static final long POLL_NANOS = 100_000;
+
   private static final int SCRATCH_BYTES = 256 << 10;
 
   private static final long WAIT_FOR_INPUT = 0;
@@ -44,6 +47,7 @@ final class EventLoop implements Executor {
 
   private BooleanSupplier turnFinisher = () -> false;
   private IntSupplier roundTripSource = () -> 0;
+  private boolean isPolling;
   private volatile boolean isStopping;
 
   EventLoop(String threadName, Consumer<Throwable> failureHandler) {
@@ -123,6 +127,11 @@ final class EventLoop implements Executor {
     roundTripSource = source;
   }
 
+  /** Sets whether the loop polls for {@link #POLL_NANOS} before it sleeps. */
+  void setPolling(boolean shouldPoll) {
+    isPolling = shouldPoll;
+  }
+
   void addChannel(FramedChannel channel) {
     channels.add(channel);
   }
@@ -142,7 +151,11 @@ final class EventLoop implements Executor {
   private void runTurns() {
     boolean hasWork = false;
     while (!isStopping) {
-      nettyLoop.run(hasWork ? DO_NOT_WAIT : WAIT_FOR_INPUT);
+      if (hasWork) {
+        nettyLoop.run(DO_NOT_WAIT);
+      } else {
+        awaitInput();
+      }
       long startNanos = System.nanoTime();
       if (isStopping) {
         return;
@@ -154,6 +167,19 @@ final class EventLoop implements Executor {
         long intervalNanos = Batching.computeTurnIntervalNanos(roundTripSource.getAsInt());
         LockSupport.parkNanos(startNanos + intervalNanos - System.nanoTime());
       }
+    }
+  }
+
+  private void awaitInput() {
+    long startNanos = System.nanoTime();
+    while (isPolling && System.nanoTime() - startNanos < POLL_NANOS) {
+      if (nettyLoop.run(DO_NOT_WAIT) > 0) {
+        return;
+      }
+    }
+    // A poll may have consumed the wake-up that announced the stop.
+    if (!isStopping) {
+      nettyLoop.run(WAIT_FOR_INPUT);
     }
   }
 

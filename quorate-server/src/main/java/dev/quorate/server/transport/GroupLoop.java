@@ -1,5 +1,6 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.protocol.Batching;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.DataDirectory;
 import dev.quorate.server.core.LoopCore;
@@ -132,6 +133,15 @@ final class GroupLoop implements LoopRuntime {
             .filter(linkUs -> linkUs > 0)
             .min()
             .orElse(0);
+    // On a slower network the added packets would cost the lock's holder more than the waits do.
+    boolean shouldPoll =
+        Batching.computeTurnIntervalNanos(roundTripUs) < EventLoop.POLL_NANOS
+            && getCore().listGroups().stream()
+                .anyMatch(group -> group.getCoordinator().isAnyLockContended());
+    eventLoop.setPolling(shouldPoll);
+    if (shouldPoll) {
+      roundTripUs = 0;
+    }
     getCore().tick();
   }
 }
