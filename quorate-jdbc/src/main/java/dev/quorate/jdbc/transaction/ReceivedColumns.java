@@ -36,7 +36,8 @@ public final class ReceivedColumns {
             result.updateCount(),
             new BufferedRows(
                 selectValues(rows.columns()),
-                rows.rows().stream().map(this::selectValues).toList()));
+                rows.rows().stream().map(this::selectValues).toList()),
+            result.counterValues());
   }
 
   private <T> List<T> selectValues(List<T> row) {
