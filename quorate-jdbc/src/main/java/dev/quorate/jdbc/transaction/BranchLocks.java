@@ -31,7 +31,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
@@ -97,12 +96,6 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public CheckResult checkLocks(Collection<LockKey> keys, List<ReadSet> reads) {
     return branch.check(keys, reads);
-  }
-
-  CompletableFuture<?> tryAcquireAsync(LockSet missing) {
-    return branch
-        .acquireAsync(GlobalLocks.createRequest(missing, List.of()), Duration.ZERO)
-        .thenAccept(result -> held.addAll(result.isGranted() ? missing : new LockSet()));
   }
 
   /** Returns the vote for after the commit. */

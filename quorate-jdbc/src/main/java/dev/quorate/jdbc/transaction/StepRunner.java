@@ -15,7 +15,6 @@ import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +29,6 @@ final class StepRunner {
   /** Bounds the work that a long branch does on rows which another transaction may hold. */
   private static final int MAX_DEFERRED_LOCK_COUNT = 256;
 
-  /** An experiment of journal/one-acquire-per-branch.md: first, overlap, commit or all. */
-  private static final String MODE = System.getProperty("quorate.acquire", "commit");
-
-  private @Nullable CompletableFuture<?> overlappingRequest;
   private final Participant participant;
   private final Dialect dialect;
   private final SessionHolder holder;
@@ -133,10 +128,6 @@ final class StepRunner {
     // A request after the write would hold the only write lock of a single-writer database.
     boolean isSingleWriter = dialect.getSingleWriter().isPresent();
     isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
-    isOptimistic =
-        MODE.equals("all")
-            ? isOptimistic || step.getAccess() == Step.Access.LOCK
-            : isOptimistic && MODE.equals("commit");
     if (isOptimistic) {
       return;
     }
@@ -147,10 +138,6 @@ final class StepRunner {
     LockSet missing =
         branchLocks.findMissingLocks(includesMarks ? predicted : predicted.withoutMarks());
     if (CommitConditions.isEmpty(missing)) {
-      return;
-    }
-    if (MODE.equals("overlap")) {
-      overlappingRequest = branchLocks.tryAcquireAsync(missing);
       return;
     }
     if (holder.isInUse() || holder.isInTransaction() || !mayWait()) {
@@ -206,10 +193,6 @@ final class StepRunner {
         throw failure;
       }
       return false;
-    } finally {
-      if (overlappingRequest != null) {
-        overlappingRequest.join();
-      }
     }
     failedAttempt = null;
     reads.addRead(step);
@@ -230,7 +213,7 @@ final class StepRunner {
   /** Returns whether {@code missing} may wait for the request before the commit. */
   private boolean mayDeferLocks(LockSet missing) {
     return isOptimistic
-        && (step.hasRepeatableResult() || step.getAccess() == Step.Access.LOCK)
+        && step.hasRepeatableResult()
         && step.getWaitLimit().equals(WaitLimit.NONE)
         && missing.getWriteKeys().size() <= MAX_DEFERRED_LOCK_COUNT;
   }
@@ -302,7 +285,6 @@ final class StepRunner {
   private boolean needsValidation() throws SQLException {
     RecordedRead read = step.getRead();
     return read != null
-        && !(step.getAccess() == Step.Access.LOCK && (isOptimistic || overlappingRequest != null))
         && step.getWaitLimit().policy() != WaitPolicy.SKIP_LOCKED
         && conditions.needsValidation(read);
   }
