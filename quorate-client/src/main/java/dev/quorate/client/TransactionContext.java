@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -234,6 +236,23 @@ public final class TransactionContext {
           "Validating the reads of transaction " + this + " failed: " + failure.getMessage(),
           failure);
     }
+  }
+
+  /**
+   * For framework integrations: waits for work that must precede the commit. If the transaction's
+   * timeout or an interrupt comes first, it marks this context rollback-only, keeps the interrupt
+   * status and returns false.
+   */
+  public boolean waitForWork(CountDownLatch completion) {
+    try {
+      if (completion.await(getRemainingTime().toNanos(), TimeUnit.NANOSECONDS)) {
+        return true;
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+    markRollbackOnly();
+    return false;
   }
 
   /** For framework integrations: returns this context's value of {@code type}, created once. */

@@ -6,6 +6,7 @@ import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.ConcurrentCalls;
 import dev.quorate.client.TransactionRolledBackException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,41 @@ class PendingTaskTest {
         });
 
     assertThat(readSettledEntries(database)).doesNotContain("duplicate");
+  }
+
+  @Test
+  void concurrentCallsCommitTogether() throws Exception {
+    transactions.runGlobal(
+        () ->
+            ConcurrentCalls.runAll(
+                new SimpleAsyncTaskExecutor(),
+                () -> insertEntry(database, "first call"),
+                () -> insertEntry(database, "second call")));
+
+    assertThat(readSettledEntries(database)).contains("first call", "second call");
+  }
+
+  @Test
+  void caughtFailureOfConcurrentCallUndoesTheOthers() {
+    CompletableFuture<Void> insertion = new CompletableFuture<>();
+
+    transactions.assertRollback(
+        () ->
+            assertThatThrownBy(
+                    () ->
+                        ConcurrentCalls.runAll(
+                            new SimpleAsyncTaskExecutor(),
+                            () -> {
+                              insertEntry(database, "sibling");
+                              insertion.complete(null);
+                            },
+                            () -> {
+                              insertion.join();
+                              throw new Transactions.IntendedFailure();
+                            }))
+                .isInstanceOf(Transactions.IntendedFailure.class));
+
+    assertThat(readSettledEntries(database)).doesNotContain("sibling");
   }
 
   @Test

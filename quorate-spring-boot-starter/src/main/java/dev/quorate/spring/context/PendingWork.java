@@ -1,7 +1,5 @@
 package dev.quorate.spring.context;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.quorate.client.TransactionContext;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -38,22 +36,16 @@ public final class PendingWork {
   public static void waitUntilFinished(TransactionContext context) {
     Queue<PendingWork> queue = getQueue(context);
     endCallingTask(context);
-    try {
-      for (PendingWork work = queue.peek();
-          work != null && !context.isRollbackOnly();
-          work = queue.peek()) {
-        if (work.completion.await(context.getRemainingTime().toNanos(), NANOSECONDS)) {
-          queue.remove(work);
-        } else {
-          context.markRollbackOnly();
-          LOGGER.warn(
-              "Transaction {} timed out while waiting for a task or call that it started. Start work that outlives it from an after-commit listener or a NOT_SUPPORTED method",
-              context);
-        }
+    for (PendingWork work = queue.peek();
+        work != null && !context.isRollbackOnly();
+        work = queue.peek()) {
+      if (context.waitForWork(work.completion)) {
+        queue.remove(work);
+      } else if (context.getRemainingTime().isZero()) {
+        LOGGER.warn(
+            "Transaction {} timed out while waiting for a task or call that it started. Start work that outlives it from an after-commit listener or a NOT_SUPPORTED method",
+            context);
       }
-    } catch (InterruptedException interruption) {
-      context.markRollbackOnly();
-      Thread.currentThread().interrupt();
     }
   }
 

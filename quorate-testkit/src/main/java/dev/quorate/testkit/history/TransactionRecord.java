@@ -11,7 +11,7 @@ import java.util.List;
  * @param phaseIndex the index of its load phase
  * @param isHot whether it touches a row that is offered over 20 writes per second
  * @param scriptedEnding the ending that the workload chose in advance
- * @param scriptedDelayUs the sum of all planned think times and local commit delays
+ * @param scriptedDelayUs the sum of the planned think times and local commit delays in series
  * @param arrivalTimeUs the scheduled arrival, from which latency counts
  * @param beginTimeUs when the begin succeeded or failed
  * @param requestedEnding what the initiator asked for; ABANDON also if the begin did not succeed

@@ -25,7 +25,7 @@ final class BranchRouter {
   /** Receives the result of a call, and the instance that was called last. */
   @FunctionalInterface
   interface ResultHandler {
-    void handleResult(int instanceIndex, BranchResult result);
+    void handleResult(int branchIndex, int instanceIndex, BranchResult result);
   }
 
   /** Calls a responsive instance, if there is one, and another only if the branch did not run. */
@@ -62,7 +62,7 @@ final class BranchRouter {
                 deadlineUs,
                 handler);
           } else {
-            handler.handleResult(instanceIndex, result);
+            handler.handleResult(call.branchIndex(), instanceIndex, result);
           }
         });
   }

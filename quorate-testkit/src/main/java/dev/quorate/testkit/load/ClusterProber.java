@@ -113,7 +113,7 @@ record ClusterProber(
                       write,
                       0),
                   HistoryClock.getTimeUs() + TimeUnit.MICROSECONDS.convert(PROBE_TIMEOUT),
-                  (_, branchResult) -> result.complete(branchResult));
+                  (_, _, branchResult) -> result.complete(branchResult));
               return result.thenCompose(
                   branchResult -> transaction.rollbackAsync().thenApply(_ -> branchResult));
             })

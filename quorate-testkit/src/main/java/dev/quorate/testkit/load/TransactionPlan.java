@@ -25,12 +25,20 @@ public record TransactionPlan(
     List<PlannedBranch> branches,
     List<LongList> rowsByEntry) {
 
-  public record PlannedBranch(BranchWrite write, long thinkTimeUs, long localCommitDelayUs) {}
+  public record PlannedBranch(
+      BranchWrite write, long thinkTimeUs, long localCommitDelayUs, boolean isConcurrent) {}
 
+  /** Returns the scripted delays in series: the sum of the longest one of each stage. */
   long sumDelaysUs() {
     long delayUs = 0;
+    long stageStartUs = 0;
     for (int index = 0; index < calledBranchCount; index++) {
-      delayUs += branches.get(index).thinkTimeUs() + branches.get(index).localCommitDelayUs();
+      PlannedBranch branch = branches.get(index);
+      if (!branch.isConcurrent()) {
+        stageStartUs = delayUs;
+      }
+      delayUs =
+          Math.max(delayUs, stageStartUs + branch.thinkTimeUs() + branch.localCommitDelayUs());
     }
     return delayUs;
   }

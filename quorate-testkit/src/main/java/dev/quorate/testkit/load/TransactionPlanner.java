@@ -207,7 +207,9 @@ final class TransactionPlanner {
       int databaseIndex = catalog.getDatabaseIndex(table, databaseRows.getLong(0));
       BranchWrite write =
           new BranchWrite(databaseIndex, table.index(), branch.statement(), operand, databaseRows);
-      branches.add(new TransactionPlan.PlannedBranch(write, thinkTimeUs, commitDelayUs));
+      branches.add(
+          new TransactionPlan.PlannedBranch(
+              write, thinkTimeUs, commitDelayUs, branch.isConcurrent()));
       thinkTimeUs = 0;
       commitDelayUs = 0;
     }

@@ -8,7 +8,6 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.core.ClientEnvironment;
 import dev.quorate.testkit.history.BranchRecord;
 import dev.quorate.testkit.history.BranchResult;
-import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Ending;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.history.TransactionRecord;
@@ -17,14 +16,18 @@ import dev.quorate.testkit.participant.BranchCall;
 import dev.quorate.testkit.participant.BranchFailures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes one plan as a chain of callbacks. A branch is called on the thread that completed the
- * previous step, and the decision is requested on the initiator's event loop.
+ * Executes one plan as a chain of callbacks. A stage is a branch and the concurrent ones that
+ * follow it. Its calls start on the thread that completed the previous step, and all of them end
+ * before the next step, also after a failure. The decision is requested on the initiator's event
+ * loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every callback receives the failure.
 final class TransactionRun implements BranchRouter.ResultHandler {
@@ -32,6 +35,8 @@ final class TransactionRun implements BranchRouter.ResultHandler {
   private static final long RESPONSE_TIMEOUT_US = 3_000_000;
 
   private static final int NO_INSTANCE = -1;
+  private static final AtomicIntegerFieldUpdater<TransactionRun> OPEN_CALL_COUNT =
+      AtomicIntegerFieldUpdater.newUpdater(TransactionRun.class, "openCallCount");
 
   /** What all runs of a worker share. */
   record Environment(BranchRouter router, TransactionRecorder recorder) {}
@@ -62,10 +67,12 @@ final class TransactionRun implements BranchRouter.ResultHandler {
   /** By branch index: the instance that was called last. */
   private final int[] instanceIndexes;
 
-  private int finishedBranchCount;
+  private final BranchResult[] results;
+  private int startedBranchCount;
+  private boolean hasFailedBranch;
 
-  /** Of the last finished branch; all earlier ones have succeeded. */
-  private BranchResult lastResult = BranchResult.NOT_CALLED;
+  /** Of the current stage. Its decrement publishes a call's result to the next step. */
+  private volatile int openCallCount;
 
   private @Nullable GlobalTransaction transaction;
   private long beginTimeUs;
@@ -82,6 +89,9 @@ final class TransactionRun implements BranchRouter.ResultHandler {
     calledBranchCount = plan.calledBranchCount();
     scriptedDelayUs = plan.sumDelaysUs();
     instanceIndexes = new int[branches.length];
+    results = new BranchResult[branches.length];
+    Arrays.fill(instanceIndexes, NO_INSTANCE);
+    Arrays.fill(results, BranchResult.NOT_CALLED);
   }
 
   void start() {
@@ -111,46 +121,66 @@ final class TransactionRun implements BranchRouter.ResultHandler {
     responseDeadlineUs =
         beginTimeUs + plan.timeoutMs() * 1_000L + scriptedDelayUs + RESPONSE_TIMEOUT_US;
     if (plan.lacksSource()) {
-      handleResult(NO_INSTANCE, BranchResult.MISSING_ROW);
+      results[0] = BranchResult.MISSING_ROW;
+      initiator.eventLoop().execute(() -> requestDecision(Ending.ROLLBACK));
     } else {
-      scheduleNextBranch();
+      startNextStage();
     }
   }
 
-  private void scheduleNextBranch() {
-    long thinkTimeUs = getNextBranch().thinkTimeUs();
+  private void startNextStage() {
+    int startIndex = startedBranchCount;
+    int endIndex = startIndex + 1;
+    while (endIndex < calledBranchCount && branches[endIndex].isConcurrent()) {
+      endIndex++;
+    }
+    startedBranchCount = endIndex;
+    openCallCount = endIndex - startIndex;
+    for (int index = startIndex; index < endIndex; index++) {
+      scheduleBranch(index);
+    }
+  }
+
+  private void scheduleBranch(int branchIndex) {
+    long thinkTimeUs = branches[branchIndex].thinkTimeUs();
     if (thinkTimeUs == 0) {
-      callNextBranch();
+      callBranch(branchIndex);
     } else {
-      initiator.scheduleTask(thinkTimeUs, this::callNextBranch);
+      initiator.scheduleTask(thinkTimeUs, () -> callBranch(branchIndex));
     }
   }
 
-  private void callNextBranch() {
-    TransactionPlan.PlannedBranch branch = getNextBranch();
+  private void callBranch(int branchIndex) {
+    TransactionPlan.PlannedBranch branch = branches[branchIndex];
     BranchCall call =
         new BranchCall(
             transactionId,
             requireNonNull(transaction).getContext().getRemainingTime().toMillis(),
-            finishedBranchCount,
+            branchIndex,
             branch.write(),
             branch.localCommitDelayUs());
     environment.router().routeCall(call, responseDeadlineUs, this);
   }
 
   @Override
-  public void handleResult(int instanceIndex, BranchResult result) {
-    instanceIndexes[finishedBranchCount++] = instanceIndex;
-    lastResult = result;
-    if (result == BranchResult.SUCCEEDED && finishedBranchCount < calledBranchCount) {
-      scheduleNextBranch();
+  public void handleResult(int branchIndex, int instanceIndex, BranchResult result) {
+    instanceIndexes[branchIndex] = instanceIndex;
+    results[branchIndex] = result;
+    if (result != BranchResult.SUCCEEDED) {
+      hasFailedBranch = true;
+    }
+    if (OPEN_CALL_COUNT.decrementAndGet(this) > 0) {
+      return;
+    }
+    if (!hasFailedBranch && startedBranchCount < calledBranchCount) {
+      startNextStage();
     } else {
       initiator.eventLoop().execute(this::endTransaction);
     }
   }
 
   private void endTransaction() {
-    if (lastResult != BranchResult.SUCCEEDED) {
+    if (hasFailedBranch) {
       requestDecision(Ending.ROLLBACK);
     } else if (plan.ending() == Ending.ABANDON) {
       finish(TransactionResult.UNKNOWN, HistoryClock.NEVER);
@@ -205,19 +235,9 @@ final class TransactionRun implements BranchRouter.ResultHandler {
   private List<BranchRecord> createBranchRecords() {
     List<BranchRecord> records = new ArrayList<>(branches.length);
     for (int index = 0; index < branches.length; index++) {
-      BranchWrite write = branches[index].write();
-      if (index < finishedBranchCount) {
-        BranchResult result =
-            index == finishedBranchCount - 1 ? lastResult : BranchResult.SUCCEEDED;
-        records.add(new BranchRecord(write, instanceIndexes[index], result));
-      } else {
-        records.add(new BranchRecord(write, NO_INSTANCE, BranchResult.NOT_CALLED));
-      }
+      records.add(
+          new BranchRecord(branches[index].write(), instanceIndexes[index], results[index]));
     }
     return records;
-  }
-
-  private TransactionPlan.PlannedBranch getNextBranch() {
-    return branches[finishedBranchCount];
   }
 }

@@ -10,6 +10,8 @@ import java.util.OptionalLong;
  *     per transaction and branch
  * @param thinkTime the delay before this branch, with the transaction's default resolved
  * @param localCommitDelay the delay immediately before the local commit
+ * @param isConcurrent whether it starts together with the previous branch, rather than after all
+ *     earlier ones have ended
  */
 public record Branch(
     Table table,
@@ -19,4 +21,5 @@ public record Branch(
     OptionalLong value,
     KeySource keySource,
     DurationRange thinkTime,
-    DurationRange localCommitDelay) {}
+    DurationRange localCommitDelay,
+    boolean isConcurrent) {}

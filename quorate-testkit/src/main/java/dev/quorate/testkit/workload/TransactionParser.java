@@ -33,6 +33,7 @@ final class TransactionParser {
           "timeout_ms",
           "source_transaction",
           "duplicate_share",
+          "concurrent",
           "branches");
       String name = entry.getString("name");
       if (names.contains(name)) {
@@ -78,6 +79,7 @@ final class TransactionParser {
       TomlTable transaction, Schema schema, int sourceBranchCount) {
     DurationRange thinkTime =
         RangeFields.getDurationRange(transaction, "think_time_ms", 0, DurationRange.ZERO);
+    boolean isConcurrent = transaction.getBoolean("concurrent", false);
     List<Branch> branches = new ArrayList<>();
     for (TomlTable entry : transaction.getTables("branches")) {
       entry.checkFields(
@@ -89,7 +91,8 @@ final class TransactionParser {
           "value",
           "key",
           "think_time_ms",
-          "local_commit_delay_ms");
+          "local_commit_delay_ms",
+          "concurrent");
       Table table = schema.getTable(entry.getString("table"), entry, "table");
       if (entry.hasField("service") && !entry.getString("service").equals(table.service().name())) {
         throw entry.createError(
@@ -112,12 +115,35 @@ final class TransactionParser {
               parseKeySource(entry, branches.size(), sourceBranchCount),
               RangeFields.getDurationRange(
                   entry, "think_time_ms", 0, branches.isEmpty() ? DurationRange.ZERO : thinkTime),
-              RangeFields.getDurationRange(entry, "local_commit_delay_ms", 0, DurationRange.ZERO)));
+              RangeFields.getDurationRange(entry, "local_commit_delay_ms", 0, DurationRange.ZERO),
+              entry.getBoolean("concurrent", isConcurrent)));
+      checkConcurrentWrites(entry, branches);
     }
     if (branches.isEmpty()) {
       throw transaction.createError("branches", "expected at least one branch");
     }
     return List.copyOf(branches);
+  }
+
+  /** The replay applies a transaction's writes in branch order, which concurrent ones lack. */
+  private static void checkConcurrentWrites(TomlTable lastEntry, List<Branch> branches) {
+    Branch last = branches.getLast();
+    for (int index = branches.size() - 1;
+        index > 0 && branches.get(index).isConcurrent();
+        index--) {
+      Branch earlier = branches.get(index - 1);
+      if (earlier.table().equals(last.table()) && !(drawsNewKeys(earlier) && drawsNewKeys(last))) {
+        throw lastEntry.createError(
+            "table",
+            "the concurrent branch %d can write the same row of \"%s\"; set concurrent = false"
+                .formatted(index - 1, last.table().name()));
+      }
+    }
+  }
+
+  private static boolean drawsNewKeys(Branch branch) {
+    return branch.keySource() instanceof KeySource.Draw
+        && branch.table().distribution() instanceof KeyDistribution.Unique;
   }
 
   private static KeySource parseKeySource(TomlTable entry, int branchIndex, int sourceBranchCount) {

@@ -128,6 +128,22 @@ class TransactionPlannerTest {
     assertThat(refunds.getLast().lacksSource()).isTrue();
   }
 
+  @Test
+  void onlyTheLongestDelayOfConcurrentBranchesIsScripted() {
+    BranchWrite write = planSales(1, 0, 1).getFirst().branches().getFirst().write();
+    List<TransactionPlan.PlannedBranch> branches =
+        List.of(
+            new TransactionPlan.PlannedBranch(write, 10, 20, true),
+            new TransactionPlan.PlannedBranch(write, 25, 0, true),
+            new TransactionPlan.PlannedBranch(write, 100, 0, false),
+            new TransactionPlan.PlannedBranch(write, 0, 200, true));
+
+    assertThat(
+            new TransactionPlan(0, 0, 0, false, 1, Ending.COMMIT, 4, false, branches, List.of())
+                .sumDelaysUs())
+        .isEqualTo(230);
+  }
+
   private static List<TransactionPlan> planSales(long seed, int generatorIndex, int count) {
     Catalog catalog = createCatalog(seed);
     TransactionPlanner planner =

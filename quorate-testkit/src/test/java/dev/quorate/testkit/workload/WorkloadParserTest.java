@@ -92,6 +92,17 @@ class WorkloadParserTest {
             DurationRange.ZERO, new DurationRange(0, 2_000), new DurationRange(0, 2_000));
   }
 
+  @Test
+  void branchOverridesTheConcurrencyOfItsTransaction() {
+    String toml =
+        readWorkload("checkout_concurrent.toml")
+            .replace("delta = -25", "delta = -25, concurrent = false");
+
+    assertThat(WorkloadSource.fromText(toml).parseWorkload().transactionTypes().get(1).branches())
+        .extracting(Branch::isConcurrent)
+        .containsExactly(true, true, false, true);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -111,6 +122,7 @@ class WorkloadParserTest {
       rows = [1, 2]             | key = "same:1"            | transaction[0].branches[1].key: branch 1 does not precede
       rows = [1, 2]             | key = "source:0"          | transaction[0].branches[1].key: needs a source_transaction
       table = "wallet"          | table = "stock"           | transaction[0].branches[2].service: table "stock" belongs to
+      "wallet", table = "wallet" | "stock", table = "stock", concurrent = true | transaction[0].branches[2].table: the concurrent branch 1
       share = 0.03              | share = 3                 | transaction[0].business_rollback_share: expected a number in 0.0..1.0
       instance:stock.0          | instance:stock.100        | fault[1].target: expected an index in 0..99
       target = "leader"         | target = "leader:nothing" | fault[0].target: unknown table

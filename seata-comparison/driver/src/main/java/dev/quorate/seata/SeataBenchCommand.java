@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.quorate.testkit.cluster.Json;
 import dev.quorate.testkit.cluster.Workspace;
 import dev.quorate.testkit.history.Catalog;
+import dev.quorate.testkit.workload.Branch;
 import dev.quorate.testkit.workload.Workload;
 import dev.quorate.testkit.workload.WorkloadSource;
 import java.nio.file.Path;
@@ -130,6 +131,12 @@ public final class SeataBenchCommand implements Callable<Integer> {
     if (!workload.faults().isEmpty()) {
       throw new IllegalArgumentException(
           workloadFile + " has [[fault]] entries, and this driver injects no faults");
+    }
+    if (workload.transactionTypes().stream()
+        .flatMap(type -> type.branches().stream())
+        .anyMatch(Branch::isConcurrent)) {
+      throw new IllegalArgumentException(
+          workloadFile + " has concurrent branches, and this driver calls branches in order");
     }
     return workload;
   }

@@ -63,7 +63,7 @@ final class ReplayTest {
     BranchWrite write =
         new BranchWrite(
             databaseIndex, STOCK_TABLE_INDEX, Statement.ABSOLUTE_UPDATE, value, LongList.of(ROW));
-    var branches = List.of(new TransactionPlan.PlannedBranch(write, 0, 0));
+    var branches = List.of(new TransactionPlan.PlannedBranch(write, 0, 0, false));
     TrackedTransaction transaction =
         new TrackedTransaction(
             new TransactionPlan(0, 0, 0, false, 1, Ending.COMMIT, 1, false, branches, List.of()));
