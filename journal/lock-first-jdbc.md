@@ -11,6 +11,9 @@ prediction missed is requested without queueing. On a conflict the transaction r
 and replays. Safety rests on the images alone, so a codec that is unsure of a conversion may decline
 to predict. That is why SQLite's affinities and MySQL's collations need no exact model in Java.
 
+Uncontended rows have since moved to [one acquire per branch](one-acquire-per-branch.md), and the rule for closed
+results below [was wrong](read-validation-in-the-wrapper.md).
+
 ## Options that were reasoned about and not built
 
 | Option | Why not |

@@ -1,0 +1,53 @@
+# One acquire per branch
+
+**Problem.** An ORM checkout waited for the coordinator 14 times in a new user's trial, and the reference checkout 16 times once marks needed a
+round before each local commit. Every generated key and every statement was a consensus round, and a write by a unique key
+also made a preliminary read. Four branches need six waits.
+
+**Decision.** The request that carries the marks also carries the locks. That is safe for the reason that it always was for unpredicted
+keys: the undo of a row needs the database lock that the branch holds, so a grant proves that the row held no undecided write. Rows that
+were *not* found are covered by read validation. A request comes earlier only where a replay would probably contradict the application:
+
+- a count of 0, an error, returned values, or a predicate that is not a unique key;
+- before a query that follows an update, and for a locking read;
+- a row that had a conflict in the last second, named by the statement's read keys, so that no preliminary read is needed to recognize it;
+- a table with a reservable column, and SQLite: there a database lock that is held through a round limits the rate to one per round.
+
+## Measurements
+
+The reference checkout's statements in plain JDBC on three PostgreSQL databases, 40/s open loop, 3% rollbacks, three coordinator nodes in the same
+process, a round trip of 1 ms to them and to the databases. The 32 cores were shared, at a load average of 25 to 70, so **the counts are exact
+and the times are not**; the third round of times shows it. Every audit passed. Commit 1ed39c5 has all four variants.
+
+| Variant | Waits | p50 in ms, three alternating rounds, hottest key 1% |
+|---|---|---|
+| Lock before each statement | 18.0 | 196, 251, 1,648 |
+| The acquire overlaps its statement | 18.1 requests | 180, 187, 543 |
+| **One acquire per branch** | 7.04 | 135, 139, 239 |
+| The locking read is deferred too | 6.04 | 207, 199, 152 |
+
+With 16% of the accesses on one key, on loopback, two rounds of about 400 checkouts:
+
+| Variant | Waits | Refused by a full lock queue | Failed replay |
+|---|---|---|---|
+| Lock before each statement | 15.9, 18.1 | 104, 0 | 0, 0 |
+| **One acquire per branch** | 7.3, 7.5 | 32, 0 | 0, 0 |
+| The locking read is deferred too, also on contended rows | 6.5, 6.5 | 11, 23 | 0, 3 |
+
+`scripts/bench-checkout` went from 16 waits to 7.
+
+Overlap hides a round only where the key is known beforehand, which excludes every insert of this checkout, and it saves no log entry.
+Deferring `SELECT ... FOR UPDATE` reaches six waits, but returns undecided values from the one statement that applications use to avoid them;
+it was rejected for that, not for its speed.
+
+## What it costs
+
+- A guarded debit that passes only because of an undecided write gets 40001 at the commit if that write is undone. It used to wait and count 0.
+- A branch holds its connection through one round, and can delay another transaction's undo until its own commit.
+- A contended row in an explicit transaction takes two rounds, the lock and then the marks.
+
+## Wrong guess
+
+The JDBC imitation showed 7 waits and the real services 11. Hibernate asks for generated keys without naming them, so pgJDBC returns every
+column, and such a result did not count as repeatable. A replay now compares only the columns that the application has read. That also
+ended the 40001 after every replayed insert into a table with a default of `now()`.
