@@ -2,7 +2,9 @@ package dev.quorate.jdbc.capture;
 
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Column.Trait;
+import dev.quorate.jdbc.dialect.DefinitionVersion;
 import dev.quorate.jdbc.dialect.Identifier;
 import dev.quorate.jdbc.session.Parameters;
 import dev.quorate.jdbc.sql.Operand;
@@ -59,7 +61,7 @@ final class Assignments {
                 .filter(column -> !column.hasTrait(Trait.VIOLATION))
                 .anyMatch(
                     column ->
-                        column.hasTrait(Trait.GENERATED) || column.hasTrait(Trait.AUTO_UPDATED))
+                        column.hasTrait(Trait.GENERATED) || isIndexedUpdateTime(table, column))
             || (table.getImageFormat().getSlotCount() > table.getColumnCount()
                 && values.keySet().stream()
                     .anyMatch(index -> !table.getColumn(index).hasTrait(Trait.EXACT_NUMERIC)));
@@ -97,7 +99,10 @@ final class Assignments {
     return new Tuple(after);
   }
 
-  /** Returns the exact after images of {@code images}, or null if only the database knows them. */
+  /**
+   * Returns the after images of {@code images}, or null if only the database knows them. They are
+   * exact but for {@code ON UPDATE} times, which the commit reads.
+   */
   @Nullable List<Tuple> computeAfterImages(List<Tuple> images, Parameters parameters)
       throws SQLException {
     if (hasImplicitChanges) {
@@ -114,5 +119,12 @@ final class Assignments {
       afterImages.add(after);
     }
     return afterImages;
+  }
+
+  /** Locks and marks need such a value at once. */
+  private static boolean isIndexedUpdateTime(Table table, Column column) {
+    DefinitionVersion version = table.getMetadata().version();
+    return column.hasTrait(Trait.AUTO_UPDATED)
+        && (version == null || version.indexedColumns().contains(column.name()));
   }
 }

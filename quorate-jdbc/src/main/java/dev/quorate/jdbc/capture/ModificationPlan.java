@@ -3,6 +3,7 @@ package dev.quorate.jdbc.capture;
 import dev.quorate.jdbc.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
+import dev.quorate.jdbc.dialect.Column;
 import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.dialect.ForeignKey;
 import dev.quorate.jdbc.dialect.WriteKind;
@@ -203,7 +204,9 @@ final class ModificationPlan implements Plan.Write {
         && !computed.equals(images)
         && returningList.isEmpty()
         && !keyRequest.isRequested()
-        && capture.mayDeferWrite(table)) {
+        && capture.mayDeferWrite(table)
+        && table.getMetadata().columns().stream()
+            .noneMatch(column -> column.hasTrait(Column.Trait.AUTO_UPDATED))) {
       recordUpdate(capture, images.get(0), computed.get(0));
       return capture.deferWrite(sql);
     }

@@ -4,8 +4,15 @@ import java.util.List;
 
 /** An SQL condition that is false once DDL has changed what a write to one table does. */
 public interface ValidityCondition {
-  /** With {@code isUnqualified}, the session must also resolve the bare name to the table. */
-  String formatSql(boolean isUnqualified);
+  String formatSql();
+
+  /**
+   * Returns a query that fails by {@code assertion} unless the condition holds. It selects the
+   * stamp of its own plan, which changes after any DDL on the table, and skips the catalog if its
+   * parameter is that stamp. With {@code isUnqualified}, the session must also resolve the bare
+   * name to the table.
+   */
+  String formatStampedCheck(Assertion assertion, boolean isUnqualified);
 
   /** Returns a statement that takes the table lock of a write. */
   String getLockSql();

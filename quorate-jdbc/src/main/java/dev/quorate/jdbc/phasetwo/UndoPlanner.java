@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.phasetwo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.catalog.Table;
 import dev.quorate.jdbc.catalog.Tuple;
@@ -193,7 +195,8 @@ final class UndoPlanner {
           binding.selectWritableValues(after).entrySet()) {
         Column column = table.getColumn(value.getKey());
         if (!column.codec().matchesRecordedValue(current.getValue(value.getKey()), value.getValue())
-            && !mayChangeUnrecorded(table, value.getKey(), versionIndex)) {
+            && !mayChangeUnrecorded(table, value.getKey(), versionIndex)
+            && !isUnreadTime(change, column)) {
           columns.add(column.name());
         }
       }
@@ -219,5 +222,14 @@ final class UndoPlanner {
 
   private Map<Tuple, Tuple> getRows(Table table) {
     return rows.computeIfAbsent(table, absent -> new HashMap<>());
+  }
+
+  /** A branch reads a row's {@code ON UPDATE} time only after its last update of that row. */
+  private static boolean isUnreadTime(RowChange change, Column column) {
+    Tuple before = change.before();
+    return column.hasTrait(Column.Trait.AUTO_UPDATED)
+        && before != null
+        && before.hasSameValue(
+            requireNonNull(change.after()), change.layout().columns().indexOf(column.name()));
   }
 }

@@ -11,6 +11,7 @@ import dev.quorate.jdbc.session.PreparedProbes.Probe;
 import dev.quorate.jdbc.session.Session.ResultReader;
 import dev.quorate.jdbc.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -179,15 +180,23 @@ public final class DefinitionLocks {
     Assertion assertion = session.getDialect().getAssertion().assignName("definition_check");
     session.addLeadingStatement(
         new LeadingStatements.Entry(new SqlBuilder(condition.getLockSql()), null));
+    PreparedProbes stamps = session.getPreparedProbes();
+    List<OffsetDateTime> knownAndCurrent = new ArrayList<>(2);
     session.addLeadingStatement(
         new LeadingStatements.Entry(
-            new SqlBuilder(
-                "SELECT "
-                    + assertion
-                        .template()
-                        .formatSql(condition.formatSql(isUnqualified(check.table)))),
+            new SqlBuilder(condition.formatStampedCheck(assertion, isUnqualified(check.table)))
+                .addBinding(
+                    (statement, index) -> {
+                      knownAndCurrent.add(stamps.takePlanStamp(session.getCurrentScript()));
+                      statement.setObject(index, knownAndCurrent.get(0));
+                    }),
             rows -> {
-              if (check.isFinal && check.outsideReader == null) {
+              rows.next();
+              knownAndCurrent.add(rows.getObject(1, OffsetDateTime.class));
+              boolean isPlanUnchanged =
+                  knownAndCurrent.get(0).equals(knownAndCurrent.get(1)) && !rows.getBoolean(2);
+              if (isPlanUnchanged || (check.isFinal && check.outsideReader == null)) {
+                stamps.putPlanStamp(session.getCurrentScript(), knownAndCurrent.get(1));
                 verifiedTables.add(check.table);
               }
             },
@@ -197,8 +206,11 @@ public final class DefinitionLocks {
                     : failure));
     if (check.outsideReader != null) {
       session.executeSql("SELECT 1");
-      session.getWrittenTables().verifyCondition(check.table, check.outsideReader);
-      verifiedTables.add(check.table);
+      if (!isVerified(check.table)) {
+        session.getWrittenTables().verifyCondition(check.table, check.outsideReader);
+        stamps.putPlanStamp(session.getCurrentScript(), knownAndCurrent.get(1));
+        verifiedTables.add(check.table);
+      }
     }
   }
 

@@ -4,8 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.dialect.TableName;
 import java.sql.Connection;
+import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link dev.quorate.jdbc.dialect.DefinitionProbes probes} of one driver connection. */
@@ -28,6 +30,11 @@ final class PreparedProbes {
 
   private static final int FIRST_TABLE_NUMBER = 2;
 
+  /** The size of pgJDBC's statement cache. */
+  private static final int MAX_STAMP_COUNT = 256;
+
+  private static final int MAX_SCRIPT_LENGTH = 16_384;
+
   /**
    * Numbered like probes, so that whatever runs probes can run them. Their signature is their SQL.
    */
@@ -35,6 +42,9 @@ final class PreparedProbes {
 
   private final Probe timeoutSetting = new Probe(1);
   private final Map<TableName, Probe> probes = new HashMap<>();
+
+  /** On PostgreSQL, the stamp of the plan that last passed each script's definition check. */
+  private final Map<String, OffsetDateTime> planStamps = new HashMap<>();
 
   private PreparedProbes() {}
 
@@ -52,5 +62,19 @@ final class PreparedProbes {
 
   Probe getTimeoutReset() {
     return timeoutReset;
+  }
+
+  /** Forgets the stamp, so that it stays known only if the check passes again. */
+  OffsetDateTime takePlanStamp(String script) {
+    return Objects.requireNonNullElse(planStamps.remove(script), OffsetDateTime.MIN);
+  }
+
+  void putPlanStamp(String script, OffsetDateTime stamp) {
+    if (planStamps.size() >= MAX_STAMP_COUNT) {
+      planStamps.clear();
+    }
+    if (script.length() <= MAX_SCRIPT_LENGTH) {
+      planStamps.put(script, stamp);
+    }
   }
 }

@@ -153,6 +153,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
     idleTimeout.setTimeout(timeout);
   }
 
+  String getCurrentScript() {
+    return sender.getCurrentScript();
+  }
+
   IdleTimeout getIdleTimeout() {
     return idleTimeout;
   }

@@ -26,6 +26,7 @@ final class StatementSender {
   private final Diagnostics diagnostics;
   private final List<LeadingStatements.Entry> leadingStatements = new ArrayList<>(0);
   private int queryTimeoutSeconds;
+  private String currentScript = "";
   private volatile @Nullable Statement activeStatement;
 
   StatementSender(
@@ -60,6 +61,11 @@ final class StatementSender {
 
   void addLeadingStatement(LeadingStatements.Entry entry) {
     leadingStatements.add(entry);
+  }
+
+  /** Returns the text that is being sent, with its leading statements. */
+  String getCurrentScript() {
+    return currentScript;
   }
 
   boolean hasLeadingStatements() {
@@ -98,6 +104,7 @@ final class StatementSender {
     LeadingStatements leading = takeLeadingStatements(/* bindsParameters= */ true);
     SqlBuilder script = leading.prependTo(sql);
     String text = script.getText();
+    currentScript = text;
     PreparedStatement statement =
         kind == Kind.UPDATE_WITH_KEYS
             ? connection.prepareStatement(text, Statement.RETURN_GENERATED_KEYS)

@@ -139,7 +139,7 @@ public final class WrittenTables {
 
   void verifyCondition(TableMetadata table, @Nullable CatalogReader outsideReader)
       throws SQLException {
-    String sql = "SELECT " + requireNonNull(table.validityCondition()).formatSql(false);
+    String sql = "SELECT " + requireNonNull(table.validityCondition()).formatSql();
     if (!readCatalog(
         outsideReader,
         connection -> Queries.queryRows(connection, sql, row -> row.getBoolean(1)).get(0))) {

@@ -102,6 +102,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
    */
   public void completeRecord(Session session, Schema schema, Set<TableName> assignedKeyTables)
       throws SQLException {
+    UpdateTimes.readTimes(session, schema, this);
     List<WrittenRow> rows = WrittenRow.listRows(session, schema, this);
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
     additions.addAll(new References(session, schema, rows).findOrphanedValues(assignedKeyTables));

@@ -85,6 +85,27 @@ final class NonTransactionalWriteTest extends EngineTest {
     assertLedgerIsUnchanged();
   }
 
+  /** After five executions, pgJDBC keeps the plan whose stamp lets the check skip the catalog. */
+  @ParameterizedTest
+  @ValueSource(
+      ints = {Connection.TRANSACTION_READ_COMMITTED, Connection.TRANSACTION_REPEATABLE_READ})
+  void newTriggerDoesNotFireForPreparedStatement(int isolationLevel) throws SQLException {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setTransactionIsolation(isolationLevel);
+          for (int index = 0; index < 9; index++) {
+            executeSql(connection, UPDATE);
+          }
+          createTrigger("stock", "UPDATE");
+          assertThatThrownBy(() -> executeSql(connection, UPDATE))
+              .hasMessageContaining("audit_stock");
+        });
+    assertLedgerIsUnchanged(); // The undo of the earlier updates fires it.
+    wrapped.rollBack(transaction);
+  }
+
   /** The probe of an insert takes a round trip of its own, and its lock must outlast that. */
   @Test
   void probeBlocksDdlUntilCommit() throws Exception {

@@ -43,12 +43,23 @@ final class MysqlProbes implements DefinitionProbes {
 
   /** Returns the statements of a procedure that run the probes in {@link #computeMask}. */
   static String formatMaskDispatch(String maskName) {
-    return IntStream.range(0, MASK_PROBE_COUNT)
-        .mapToObj(
-            number ->
-                "IF %s & %d THEN EXECUTE %s%d; END IF;"
-                    .formatted(maskName, 1L << number, NAME_PREFIX, number))
-        .collect(Collectors.joining("\n  "));
+    return formatMaskDispatch(maskName, 0);
+  }
+
+  /** The tests are nested, so that the procedure skips those after the highest probe. */
+  private static String formatMaskDispatch(String maskName, int firstNumber) {
+    int endNumber = Math.max(4, 2 * firstNumber);
+    String tests =
+        IntStream.range(firstNumber, endNumber)
+            .mapToObj(
+                number ->
+                    "IF %s & %d THEN EXECUTE %s%d; END IF;"
+                        .formatted(maskName, 1L << number, NAME_PREFIX, number))
+            .collect(Collectors.joining("\n  "));
+    return endNumber == MASK_PROBE_COUNT
+        ? tests
+        : "%s\n  IF %s >= %d THEN\n  %s\n  END IF;"
+            .formatted(tests, maskName, 1L << endNumber, formatMaskDispatch(maskName, endNumber));
   }
 
   /** Returns a statement of MariaDB that fails as a check if {@code condition} holds. */

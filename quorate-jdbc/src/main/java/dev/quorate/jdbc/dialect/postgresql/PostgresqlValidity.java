@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.dialect.postgresql;
 
+import dev.quorate.jdbc.dialect.Assertion;
 import dev.quorate.jdbc.dialect.ImplicitCall;
 import dev.quorate.jdbc.dialect.ValidityCondition;
 import dev.quorate.jdbc.dialect.support.Queries;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableOids of the table and its partitions
  * @param lockSql takes the table lock of a write
+ * @param dependencySql further conjuncts, on objects whose DDL leaves plans valid
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  */
 record PostgresqlValidity(
@@ -22,6 +24,7 @@ record PostgresqlValidity(
     List<String> tableOids,
     String lockSql,
     String sql,
+    String dependencySql,
     boolean isProtectedByLock,
     List<String> writingDefaultFunctions,
     List<ImplicitCall> implicitCalls)
@@ -124,7 +127,8 @@ record PostgresqlValidity(
         oid,
         tableOids,
         lockSql,
-        condition + dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
+        condition,
+        dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
         partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
         implicitCalls.calls());
@@ -133,11 +137,6 @@ record PostgresqlValidity(
   @Override
   public List<ImplicitCall> getImplicitCalls() {
     return implicitCalls;
-  }
-
-  @Override
-  public String formatSql(boolean isUnqualified) {
-    return isUnqualified ? sql + " AND pg_catalog.pg_table_is_visible('" + oid + "')" : sql;
   }
 
   @Override
@@ -152,5 +151,33 @@ record PostgresqlValidity(
 
   private static String formatList(List<String> oids) {
     return "'" + String.join("', '", oids) + "'";
+  }
+
+  @Override
+  public String formatSql() {
+    return sql + dependencySql;
+  }
+
+  /**
+   * The literal 'now' is converted when the statement is analyzed, which the server repeats after
+   * DDL on a table that a regclass constant names. Within one transaction it would not change. As
+   * dynamic SQL, the catalog query costs nothing while it is skipped.
+   */
+  @Override
+  public String formatStampedCheck(Assertion assertion, boolean isUnqualified) {
+    String condition =
+        """
+        CASE WHEN CAST('now' AS timestamptz) = nullif(?, pg_catalog.now()) THEN true
+          ELSE pg_catalog.query_to_xml($quorate$SELECT %s$quorate$, false, true, '') IS NOT NULL END%s%s\
+        """
+            .formatted(
+                assertion.template().formatSql(sql),
+                dependencySql,
+                isUnqualified ? " AND pg_catalog.pg_table_is_visible('" + oid + "')" : "");
+    return "SELECT CAST('now' AS timestamptz), 'now' = pg_catalog.now(), "
+        + assertion.template().formatSql(condition)
+        + tableOids.stream()
+            .map(id -> "CAST('" + id + "' AS regclass)")
+            .collect(Collectors.joining(", ", ", ARRAY[", "] IS NULL"));
   }
 }
