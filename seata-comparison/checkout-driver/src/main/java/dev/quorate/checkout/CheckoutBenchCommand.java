@@ -75,9 +75,11 @@ public final class CheckoutBenchCommand implements Callable<Integer> {
       boolean hasPassed = false;
       try {
         Deployment deployment = Deployment.start(workspace, mode, scenario, options.serviceOptions);
+        System.err.printf("%tT   started%n", System.currentTimeMillis());
         Load load = workspace.addResource(new Load(deployment.getCheckoutUrl(), scenario, seed));
         Measurement measurement = new Measurement(deployment, load, options);
         Map<Figure, Double> figures = measurement.measureParts(parts);
+        System.err.printf("%tT   measured%n", System.currentTimeMillis());
         List<String> violations = measurement.auditDatabases();
         report.addRun(mode, figures, violations.size());
         if (options.repeatCount > 1) {

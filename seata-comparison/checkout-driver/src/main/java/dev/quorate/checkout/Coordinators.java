@@ -49,7 +49,7 @@ record Coordinators(List<ProcessHandle> processes, List<String> serviceOptions) 
             workspace,
             Path.of(System.getProperty("seata.server.java.home")),
             List.of(
-                "-Dtransport.minServerPoolSize=" + Measurement.MAX_CONCURRENCY,
+                "-Dtransport.minServerPoolSize=256",
                 "-Dtransport.enableTcServerBatchSendResponse=false",
                 "-Xms" + Deployment.HEAP_SIZE_MIB + "m",
                 "-Xmx" + Deployment.HEAP_SIZE_MIB + "m",

@@ -39,7 +39,8 @@ final class Load implements AutoCloseable {
   /**
    * The committed checkouts of a step.
    *
-   * @param committedPerS those that were answered before its end
+   * @param committedPerS the rate of their responses after its first quarter, in which the
+   *     checkouts open
    * @param latenciesUs those of all, from their scheduled arrivals
    */
   record Result(double committedPerS, Histogram latenciesUs) {
@@ -73,10 +74,11 @@ final class Load implements AutoCloseable {
   /** Returns once every checkout of {@code step} has a response. */
   Result runStep(Step step) {
     Histogram latenciesUs = new ConcurrentHistogram(3);
-    AtomicInteger timelyCount = new AtomicInteger();
+    AtomicInteger steadyCount = new AtomicInteger();
     Semaphore permits = new Semaphore(step.maxOpenCount());
     long startNs = System.nanoTime();
     long endNs = startNs + (long) (step.durationS() * 1e9);
+    long steadyNs = startNs + (endNs - startNs) / 4;
     for (long nextNs = startNs;
         nextNs < endNs;
         nextNs += (long) (arrivalRandom.nextExponential() * 1e9 / step.offeredPerS())) {
@@ -93,13 +95,13 @@ final class Load implements AutoCloseable {
             if (sendCheckout(cart)) {
               long nowNs = System.nanoTime();
               latenciesUs.recordValue((nowNs - arrivalNs) / 1_000);
-              timelyCount.addAndGet(nowNs < endNs ? 1 : 0);
+              steadyCount.addAndGet(nowNs >= steadyNs && nowNs < endNs ? 1 : 0);
             }
             permits.release();
           });
     }
     permits.acquireUninterruptibly(step.maxOpenCount());
-    return new Result(timelyCount.get() / step.durationS(), latenciesUs);
+    return new Result(steadyCount.get() * 1e9 / (double) (endNs - steadyNs), latenciesUs);
   }
 
   Set<String> getConfirmedOrderIds() {

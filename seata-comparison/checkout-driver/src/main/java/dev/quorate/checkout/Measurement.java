@@ -5,7 +5,6 @@ import dev.quorate.testkit.cluster.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Measures the parts of one deployment, and then audits it. */
 final class Measurement {
-  static final int MAX_CONCURRENCY = 256;
+  static final int MAX_CONCURRENCY = 1_024;
 
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
@@ -22,7 +21,7 @@ final class Measurement {
   private static final double OVERLOAD_PER_S = 1_000.0 * PROCESSOR_COUNT;
 
   /** Leaves processors to the JIT compilers. */
-  private static final int WARMUP_CONCURRENCY = Math.clamp(PROCESSOR_COUNT, 4, MAX_CONCURRENCY / 8);
+  private static final int WARMUP_CONCURRENCY = Math.clamp(PROCESSOR_COUNT, 4, 64);
 
   private static final double WARMUP_DECLINED_SHARE = 0.01;
   private static final double SEARCH_STEP_S = 2;
@@ -67,13 +66,13 @@ final class Measurement {
         : List.of("undo records remain after " + DRAIN_TIMEOUT);
   }
 
-  /** A rate needs compiled services. The declined payments give the audit undos to check. */
+  /** A rate needs compiled services. The declined payments give Quorate's audit undos to check. */
   private void runWarmup(List<Part> parts) {
     double durationS = parts.contains(Part.FLASH_SALE) ? 10 : 4;
     if (parts.contains(Part.RATE)) {
       durationS = deployment.mode() == Mode.SEATA ? 45 : 30;
     }
-    double declinedShare = deployment.mode() == Mode.NONE ? 0 : WARMUP_DECLINED_SHARE;
+    double declinedShare = deployment.mode() == Mode.QUORATE ? WARMUP_DECLINED_SHARE : 0;
     load.runStep(createStep(0.1, OVERLOAD_PER_S, 1));
     load.runStep(
         new Load.Step(
@@ -81,7 +80,7 @@ final class Measurement {
   }
 
   private void measureHighestRate() {
-    Sample peak = samplePeak(WARMUP_CONCURRENCY);
+    Sample peak = samplePeak(2 * WARMUP_CONCURRENCY);
     CpuTimes cpu = peak.cpuPerCheckout();
     figures.put(Figure.RATE, peak.result().committedPerS());
     figures.put(Figure.PEAK_P99, peak.result().getLatencyMs(99));
@@ -123,24 +122,40 @@ final class Measurement {
     Tasks.awaitTask(migration);
   }
 
-  /** Tries four limits on open checkouts, and measures a new step at the best. */
+  /**
+   * Doubles the limit on open checkouts, twice and then until the rate falls, and measures a new
+   * step at the best limit. Seata, whose rate varies most, is credited with its best step.
+   */
   private Sample samplePeak(int lowestLimit) {
     Map<Integer, Long> ratesByLimit = new TreeMap<>();
-    for (int limit = lowestLimit; limit <= 8 * lowestLimit; limit *= 2) {
+    int bestLimit = lowestLimit;
+    long bestRate = 0;
+    for (int limit = lowestLimit;
+        limit <= Math.clamp(2L * bestLimit, 4 * lowestLimit, MAX_CONCURRENCY);
+        limit *= 2) {
       Load.Step step = createStep(SEARCH_STEP_S, OVERLOAD_PER_S, limit);
-      ratesByLimit.put(limit, Math.round(load.runStep(step).committedPerS()));
+      long rate = Math.round(load.runStep(step).committedPerS());
+      ratesByLimit.put(limit, rate);
+      if (rate > bestRate) {
+        bestLimit = limit;
+        bestRate = rate;
+      }
     }
     System.err.println("  checkouts/s by concurrency limit: " + ratesByLimit);
-    int bestLimit = Collections.max(ratesByLimit.entrySet(), Map.Entry.comparingByValue()).getKey();
     Load.Step step = createStep(MEASURED_STEP_S, OVERLOAD_PER_S, bestLimit);
     Sample sample = sampleStep(step);
     if (options.recordsProfile) {
       Tasks.runInParallel(
-          deployment.services(), service -> service.startRecording("settings=profile"));
+          deployment.services(),
+          service -> service.startRecording("settings=profile +jdk.CPUTimeSample#enabled=true"));
       load.runStep(createStep(3 * MEASURED_STEP_S, OVERLOAD_PER_S, bestLimit));
       Tasks.runInParallel(deployment.services(), service -> service.stopRecording("profile"));
     }
-    return sample;
+    return deployment.mode() == Mode.SEATA && (double) bestRate > sample.result().committedPerS()
+        ? new Sample(
+            new Load.Result((double) bestRate, sample.result().latenciesUs()),
+            sample.cpuPerCheckout())
+        : sample;
   }
 
   /** The unmeasured step passes as much phase two to the sample as the sample leaves unfinished. */
@@ -148,7 +163,7 @@ final class Measurement {
     waitForPhaseTwo();
     deployment.databases().vacuumTables();
     load.runStep(createFixedStep(2));
-    return sampleStep(createFixedStep(MEASURED_STEP_S));
+    return sampleStep(createFixedStep(4));
   }
 
   private Sample sampleStep(Load.Step step) {
