@@ -1,0 +1,49 @@
+# Measuring a real checkout
+
+## Problem
+
+`quorate bench` declares its rows and runs on SQLite, so it measures the coordinator and hides the wrapper. In the
+[new-user trial](new-user-trial.md), three ordinary Spring Boot services ran at 28% of their rate without Quorate. That program
+was not in the repository, so nobody could optimize against it, and it had never run on Seata.
+
+## Decisions
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Which services | The jar of `examples/checkout` in all three modes | A benchmark-only copy would drift from what users read. The example lost SQLite, which has no `FOR UPDATE`, and its confirm-only label, which was a call to Quorate |
+| Seata in that jar | An adapter of 100 lines on the class path | Seata 2.0.0's starter predates Spring Boot 4, and another Boot version would change the baseline |
+| Round trips and waits | The JDK's socket and park events, on request threads only | A TCP proxy cannot tell phase one from phase two in a shared pool. Quorate's own observations do not exist in the other modes or in dbde1d7 |
+| Highest rate | Overload, with a search over the limit on open checkouts | A search over offered rates needs more steps, and neither baseline has admission control; see [Seata's peak](seata-comparison.md) |
+| Database CPU | At one fixed rate for all modes | At each mode's peak, the faster mode would also gain from group commit and fewer wakeups |
+| Undo in the audit | 1% declined payments in Quorate's warm-up | In measured steps they would have no counterpart without a coordinator |
+
+## What the fixes of wrong results cost
+
+15094d2 is the last commit before the speed work; it adds read validation and the other fixes to dbde1d7. The first version of the
+benchmark (c615aa5) ran on both, alternately, on 32 virtual cores over loopback with fsync on. No audit found a violation.
+
+| | dbde1d7, three runs | 15094d2, three runs | No coordinator, one run | Seata, one run |
+|---|---|---|---|---|
+| Highest rate (/s) | 699, 1,070, 1,200 | 1,050, 1,120, 1,090 | 5,000 | 788 |
+| p50 at 320/s (ms) | 78, 55, 53 | 69, 62, 61 | 7.3 | 37 |
+| PostgreSQL CPU (ms) | 8.6, 7.7, 7.7 | 8.9, 8.0, 7.9 | 1.63 | 4.15 |
+| MySQL CPU (ms) | 4.4, 4.7, 4.6 | 5.1, 4.8, 4.7 | 1.81 | 3.81 |
+| Coordinator waits | 12 | 16 | 0 | 9.9 |
+| Database round trips | 35.5 | 35.5 | 21.5 | 45.7 |
+
+The first run of dbde1d7 had 393 s of host steal, and the others under 10 s. Without it, the fixes cost 4% of the rate, which is
+inside the range of the runs, and 14% of the latency. The databases' CPU, 13 of 22 ms per checkout, hid the four additional waits.
+
+## What was wrong at first
+
+- **The search ended too early.** It tried limits of 32 to 256, and Quorate's rate was still rising at 256. It now doubles the limit
+  until the rate falls.
+- **Short steps undercounted.** A step starts with no open checkout, so at a latency of 250 ms a step of 2 s lost an eighth of its
+  responses: the final step was 7 to 13% above the search's step at the same limit. That favored low limits. The first quarter of a
+  step no longer counts.
+- **Seata's final step was 22% below its best search step** (788 and 1,015/s), with 1,482 rollbacks in the run, of which about 300 were
+  declined payments. The cause was not found. So that it cannot inflate the ratio, Seata gets no declined payments and its best step counts.
+- The trial counted 14 waits and 42 round trips for dbde1d7, and this benchmark counts 12 and 35.5. The trial had another schema and driver
+  version; the difference was not traced.
+- A profile of Java frames showed no Quorate method above 1.5% of the services' time in its own code. The cost is in the drivers'
+  round trips, so `--profile` also records CPU-time samples.
