@@ -167,7 +167,10 @@ class RandomTransactionTest {
           connection.setAutoCommit(isAutoCommit);
           for (Step step : steps) {
             List<Integer> counts = new ArrayList<>();
-            assertThat(catchThrowable(() -> counts.addAll(step.write().execute(connection))))
+            // A range predicate would wait for the other partitions, which this thread decides
+            // later.
+            SqlWrite write = step.write().withoutReadValidation();
+            assertThat(catchThrowable(() -> counts.addAll(write.execute(connection))))
                 .as("%s in %s", step, schema)
                 .doesNotThrowAnyException();
             assertThat(counts).as("%s in %s", step, schema).isEqualTo(step.expectedCounts());

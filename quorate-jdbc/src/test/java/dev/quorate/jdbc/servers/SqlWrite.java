@@ -17,6 +17,11 @@ record SqlWrite(String sql, List<List<Integer>> parameterLists, boolean isRolled
     return new SqlWrite(sql, List.of(List.of()), false);
   }
 
+  SqlWrite withoutReadValidation() {
+    return new SqlWrite(
+        "/* quorate:unvalidated */ " + sql, parameterLists, isRolledBackToSavepoint);
+  }
+
   /** Returns the update count of each parameter list. */
   List<Integer> execute(Connection connection) throws SQLException {
     Savepoint savepoint = isRolledBackToSavepoint ? connection.setSavepoint() : null;
