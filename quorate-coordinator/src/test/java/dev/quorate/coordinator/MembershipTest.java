@@ -18,9 +18,10 @@ class MembershipTest {
   private final TestInstance stock = cluster.connectInstance(1);
 
   @Test
-  void grantNeedsBothLogs() {
+  void grantInAnOldTransactionNeedsBothLogs() {
     long first = cluster.begin();
     long second = cluster.begin();
+    cluster.runFor(UnloggedMemberTest.LOGGED_AGE_MS);
 
     for (int groupId : new int[] {0, 1}) {
       cluster.getGroup(groupId).isQuorumLost = true;
@@ -65,6 +66,7 @@ class MembershipTest {
   @Test
   void repeatedSyncIsLoggedOnceAndAnsweredAgain() {
     long transactionId = cluster.begin();
+    cluster.runFor(UnloggedMemberTest.LOGGED_AGE_MS);
     TestGroup home = cluster.getGroup(0);
     long appliedIndex = home.getAppliedIndex();
     home.isQuorumLost = true;

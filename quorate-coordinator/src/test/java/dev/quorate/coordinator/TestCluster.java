@@ -3,9 +3,11 @@ package dev.quorate.coordinator;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Groups on one thread with a manual clock. Transactions begin in a group without resources. */
@@ -39,11 +41,24 @@ final class TestCluster {
     groups =
         IntStream.range(0, GROUP_COUNT)
             .mapToObj(groupId -> new TestGroup(this, groupId, GROUP_COUNT, settings))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
   }
 
   TestGroup getGroup(int groupId) {
     return groups.get(groupId);
+  }
+
+  /** Routes the messages and new connections of {@code groupId} to {@code leader}. */
+  void setLeader(int groupId, TestGroup leader) {
+    groups.set(groupId, leader);
+  }
+
+  /** Elects another replica, which starts from a snapshot. The returned old leader still serves. */
+  TestGroup replaceLeader(int groupId) throws IOException {
+    TestGroup successor = new TestGroup(this, groupId, GROUP_COUNT, CoordinatorSettings.DEFAULTS);
+    successor.copyState(getGroup(groupId));
+    successor.electLeader();
+    return groups.set(groupId, successor);
   }
 
   TestClient connectToHome() {
@@ -70,6 +85,12 @@ final class TestCluster {
 
   void send(int groupId, byte[] content) {
     messages.add(new Message(groupId, content));
+  }
+
+  /** Returns an action that sends a duplicate of each message that is undelivered now. */
+  Runnable copyMessages() {
+    List<Message> duplicates = List.copyOf(messages);
+    return () -> messages.addAll(duplicates);
   }
 
   void dropMessages() {

@@ -1,5 +1,8 @@
 package dev.quorate.coordinator;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +14,9 @@ final class TestGroup implements GroupRuntime {
 
   /** While set, no entry commits and no read barrier passes. */
   boolean isQuorumLost;
+
+  /** While set, no turn ends, so requests accumulate in one batch. */
+  boolean isPaused;
 
   private final TestCluster cluster;
   private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
@@ -38,12 +44,23 @@ final class TestGroup implements GroupRuntime {
     coordinator.startLeading(term);
   }
 
+  void copyState(TestGroup source) throws IOException {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    source.coordinator.captureSnapshot().writeTo(snapshot);
+    coordinator.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray())).run();
+    term = source.term;
+    appliedIndex = source.appliedIndex;
+  }
+
   long getAppliedIndex() {
     return appliedIndex;
   }
 
   /** Runs one turn and returns whether it did anything. */
   boolean runTurn() {
+    if (isPaused) {
+      return false;
+    }
     coordinator.chargeMemoryBudget();
     coordinator.flush();
     if (isQuorumLost || (uncommitted.isEmpty() && barriers.isEmpty())) {

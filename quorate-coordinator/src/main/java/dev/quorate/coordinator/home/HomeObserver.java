@@ -6,6 +6,9 @@ public interface HomeObserver {
 
   default void onDecision(Transaction transaction) {}
 
+  /** The log now has all members. A decision that this allows is reported afterwards. */
+  default void onMembersComplete(Transaction transaction) {}
+
   /** A resource that is owed the outcome reported a branch, and so may lack it (R5). */
   default void onSyncAfterDecision(Transaction transaction, long resourceId) {}
 }

@@ -7,4 +7,8 @@ public record Member(int groupId, long resourceId, long branchId, Vote vote) {
   public boolean hasVoted() {
     return vote != Vote.VOTE_UNSPECIFIED;
   }
+
+  public Member withVote(Vote newVote) {
+    return new Member(groupId, resourceId, branchId, newVote);
+  }
 }

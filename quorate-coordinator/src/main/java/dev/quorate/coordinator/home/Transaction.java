@@ -32,13 +32,14 @@ public final class Transaction {
   private long[] memberWords = new long[INITIAL_MEMBER_CAPACITY * WORDS_PER_MEMBER];
   private int memberCount;
   private int voteCount;
+  private boolean hasAllMembers;
 
   /** The number of snapshots that the table had captured when it stored this object. */
   int snapshotCount;
 
   public enum Phase {
     OPEN,
-    /** Commit was requested. No branch can join, and some vote is still missing. */
+    /** Commit was requested. No branch can join, and a vote or a scan report is still missing. */
     CLOSING,
     COMMITTED,
     ROLLED_BACK
@@ -68,14 +69,11 @@ public final class Transaction {
       long deadlineMs,
       Phase phase,
       RollbackCause rollbackCause,
-      List<Member> members) {
+      List<Member> members,
+      boolean hasAllMembers) {
     this(id, initiatorToken, beginMs, deadlineMs, phase, rollbackCause);
-    for (Member member : members) {
-      addMember(member.groupId(), member.resourceId(), member.branchId());
-      if (member.hasVoted()) {
-        recordVote(memberCount - 1, member.vote());
-      }
-    }
+    members.forEach(this::addMember);
+    this.hasAllMembers = hasAllMembers;
   }
 
   public long getId() {
@@ -107,6 +105,11 @@ public final class Transaction {
     return phase == Phase.COMMITTED || phase == Phase.ROLLED_BACK;
   }
 
+  /** Returns false while a leader may have accepted members that the log lacks (M1). */
+  public boolean hasAllMembers() {
+    return hasAllMembers;
+  }
+
   public int getMemberCount() {
     return memberCount;
   }
@@ -136,7 +139,7 @@ public final class Transaction {
   }
 
   boolean hasAllVotes() {
-    return voteCount == memberCount;
+    return hasAllMembers && voteCount == memberCount;
   }
 
   /** Includes the entries for this transaction in its table and in the leader's deadline queue. */
@@ -150,7 +153,19 @@ public final class Transaction {
     copy.memberWords = memberWords.clone();
     copy.memberCount = memberCount;
     copy.voteCount = voteCount;
+    copy.hasAllMembers = hasAllMembers;
     return copy;
+  }
+
+  void markMembersComplete() {
+    hasAllMembers = true;
+  }
+
+  void addMember(Member member) {
+    addMember(member.groupId(), member.resourceId(), member.branchId());
+    if (member.hasVoted()) {
+      recordVote(memberCount - 1, member.vote());
+    }
   }
 
   void addMember(int groupId, long resourceId, long branchId) {

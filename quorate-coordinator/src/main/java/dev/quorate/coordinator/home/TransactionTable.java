@@ -72,7 +72,7 @@ public final class TransactionTable {
     }
   }
 
-  public Transaction begin(int timeoutMs, long initiatorToken) {
+  public Transaction begin(int timeoutMs, long initiatorToken, boolean allowsUnloggedMembers) {
     long sequence = nextSequence++;
     Transaction transaction =
         new Transaction(
@@ -82,10 +82,38 @@ public final class TransactionTable {
             timeMs + timeoutMs,
             Phase.OPEN,
             RollbackCause.CAUSE_UNKNOWN);
+    if (!allowsUnloggedMembers) {
+      transaction.markMembersComplete();
+    }
     addTransaction(transaction);
     undecidedCount++;
     outcomes.recordBegin(sequence, timeMs, transaction.getDeadlineMs());
     return transaction;
+  }
+
+  /**
+   * Adds members that a leader accepted without the log, or may have. They can have written, so
+   * they join in any phase and past the deadline.
+   */
+  public void addMembers(long transactionId, List<Member> members, boolean isComplete) {
+    Transaction transaction = findForUpdate(transactionId);
+    if (transaction == null || transaction.hasAllMembers()) {
+      return;
+    }
+    transactionBytes -= transaction.estimateSizeBytes();
+    for (Member member : members) {
+      if (transaction.findMember(member.branchId()) < 0) {
+        transaction.addMember(member);
+      }
+    }
+    transactionBytes += transaction.estimateSizeBytes();
+    if (isComplete) {
+      transaction.markMembersComplete();
+      observer.onMembersComplete(transaction);
+      if (transaction.getPhase() == Phase.CLOSING) {
+        decide(transactionId, null);
+      }
+    }
   }
 
   /** Makes a branch of the group {@code resourceGroupId} a member, if it still can be one. */
@@ -127,12 +155,14 @@ public final class TransactionTable {
     }
     int index = transaction.findMember(branchId);
     if (transaction.isDecided()) {
-      return index >= 0 && !transaction.getMember(index).hasVoted();
+      // A later scan can still make the branch a member without a vote.
+      return index < 0 ? !transaction.hasAllMembers() : !transaction.getMember(index).hasVoted();
     }
     if (index < 0) {
       // The branch failed before it became a member (R2).
       if (vote != Vote.READ_ONLY) {
         rollBack(transaction, RollbackCause.BRANCH_FAILED);
+        return !transaction.hasAllMembers();
       }
     } else if (!transaction.getMember(index).hasVoted()) {
       transaction.recordVote(index, vote);

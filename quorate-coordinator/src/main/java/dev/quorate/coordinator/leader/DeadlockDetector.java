@@ -69,7 +69,7 @@ final class DeadlockDetector {
       return;
     }
     LongSet visitedResourceIds = new LongOpenHashSet();
-    for (Member member : target.listMembers()) {
+    for (Member member : context.members.listMembers(target)) {
       if (!member.hasVoted() && visitedResourceIds.add(member.resourceId())) {
         context
             .channels

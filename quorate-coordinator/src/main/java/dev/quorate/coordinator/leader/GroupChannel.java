@@ -11,18 +11,19 @@ import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.protocol.CongestionMeter;
-import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets commands into the log of another group, at least once. Commands are batched into deliveries,
- * a few deliveries are in flight, and each is repeated until that group has applied it. The channel
- * ends with its leader's term; the next leader derives what is owed from the replicated state.
+ * Gets commands to the leader of another group, at least once. Commands are batched into
+ * deliveries, a few deliveries are in flight, and each is repeated until that group has answered
+ * it. The channel ends with its leader's term; the next leader derives what is owed from the
+ * replicated state.
  */
 final class GroupChannel {
   private static final int MAX_IN_FLIGHT_COUNT = 8;
@@ -50,10 +51,18 @@ final class GroupChannel {
   private long targetTerm;
   private boolean isActive;
 
+  enum VoteResult {
+    LOGGED,
+    /** Only the home leader's memory has the vote (M4). */
+    UNLOGGED,
+    /** A rollback may have been decided without the vote (R3). */
+    LATE
+  }
+
   /** The callbacks of one delivery's commands, in their order. */
   private static final class Batch {
     final List<Consumer<SyncResult>> syncCallbacks = new ArrayList<>();
-    final List<BooleanConsumer> voteCallbacks = new ArrayList<>();
+    final List<Consumer<VoteResult>> voteCallbacks = new ArrayList<>();
     final List<Runnable> resolveCallbacks = new ArrayList<>();
     int commandCount;
   }
@@ -79,11 +88,10 @@ final class GroupChannel {
     batch.syncCallbacks.add(onResult);
   }
 
-  /** Sends {@code vote}. {@code onLogged} receives whether it was late. */
-  void sendVote(BranchVote vote, BooleanConsumer onLogged) {
+  void sendVote(BranchVote vote, Consumer<VoteResult> onResult) {
     Batch batch = addCommand();
     vote.writeTo(votes);
-    batch.voteCallbacks.add(onLogged);
+    batch.voteCallbacks.add(onResult);
   }
 
   void sendResolve(Resolve outcome, Runnable onLogged) {
@@ -115,12 +123,11 @@ final class GroupChannel {
     return queued.size() >= MAX_QUEUED_DELIVERY_COUNT;
   }
 
-  /** Notes the term of a message from the target. A new leader has none of our deliveries. */
-  void observeTargetTerm(long observedTerm) {
-    if (observedTerm > targetTerm) {
-      targetTerm = observedTerm;
-      scheduleRetransmission();
-    }
+  /** Notes the term of a message from the target. Returns whether it has a new leader. */
+  boolean raiseTargetTerm(long observedTerm) {
+    boolean isHigher = observedTerm > targetTerm;
+    targetTerm = Math.max(targetTerm, observedTerm);
+    return isHigher;
   }
 
   void scheduleRetransmission() {
@@ -154,6 +161,10 @@ final class GroupChannel {
     }
     for (int index = 0; index < inFlight.size(); index++) {
       if (inFlight.get(index).delivery().getSequence() == acknowledgement.getDeliverySequence()) {
+        if (acknowledgement.getIsPartial()) {
+          acceptSyncs(inFlight.get(index).batch(), acknowledgement);
+          return;
+        }
         // Only the oldest delivery restarts the timeout, so a lost one is not overlooked.
         if (index == 0 && retransmitMs != 0) {
           retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
@@ -222,6 +233,17 @@ final class GroupChannel {
     }
   }
 
+  /** Runs the callbacks of the syncs that {@code partial} accepts, each at most once. */
+  private static void acceptSyncs(Batch batch, Acknowledgement partial) {
+    BitSet pendingIndexes = new BitSet();
+    partial.getPendingSyncIndexesList().forEach(pendingIndexes::set);
+    for (int index = 0; index < batch.syncCallbacks.size(); index++) {
+      if (!pendingIndexes.get(index)) {
+        batch.syncCallbacks.set(index, _ -> {}).accept(SyncResult.ACCEPTED);
+      }
+    }
+  }
+
   private static void runCallbacks(Batch batch, Acknowledgement acknowledgement) {
     SyncResult[] syncResults = new SyncResult[batch.syncCallbacks.size()];
     Arrays.fill(syncResults, SyncResult.ACCEPTED);
@@ -234,15 +256,19 @@ final class GroupChannel {
     for (int index : acknowledgement.getOverLimitSyncIndexesList()) {
       syncResults[index] = SyncResult.OVER_LIMIT;
     }
-    boolean[] isVoteLate = new boolean[batch.voteCallbacks.size()];
+    VoteResult[] voteResults = new VoteResult[batch.voteCallbacks.size()];
+    Arrays.fill(voteResults, VoteResult.LOGGED);
+    for (int index : acknowledgement.getUnloggedVoteIndexesList()) {
+      voteResults[index] = VoteResult.UNLOGGED;
+    }
     for (int index : acknowledgement.getLateVoteIndexesList()) {
-      isVoteLate[index] = true;
+      voteResults[index] = VoteResult.LATE;
     }
     for (int index = 0; index < syncResults.length; index++) {
       batch.syncCallbacks.get(index).accept(syncResults[index]);
     }
-    for (int index = 0; index < isVoteLate.length; index++) {
-      batch.voteCallbacks.get(index).accept(isVoteLate[index]);
+    for (int index = 0; index < voteResults.length; index++) {
+      batch.voteCallbacks.get(index).accept(voteResults[index]);
     }
     batch.resolveCallbacks.forEach(Runnable::run);
   }

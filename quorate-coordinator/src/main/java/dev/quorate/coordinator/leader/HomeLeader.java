@@ -22,14 +22,12 @@ import java.util.List;
 
 /** The leader in its home role: it serves initiators and enforces deadlines. */
 final class HomeLeader implements HomeObserver {
-  /** Most transactions end before their first check, so long timeouts cost no memory for them. */
-  private static final long FIRST_CHECK_DELAY_MS = 500;
-
   private static final long RETENTION_CHECK_INTERVAL_MS = 5_000;
 
   private final LeaderContext context;
   private final TransactionTable table;
   private final OutcomeSender outcomeSender;
+  private final MemberScan scan;
   private final BeginAdmission admission;
   private final Long2ObjectMap<List<Request>> commitsAwaitingVotes =
       new Long2ObjectOpenHashMap<>(256);
@@ -42,11 +40,15 @@ final class HomeLeader implements HomeObserver {
     this.context = context;
     this.table = context.state.getTransactions();
     this.outcomeSender = new OutcomeSender(context);
+    this.scan = new MemberScan(context, outcomeSender);
     this.admission = new BeginAdmission(context, this::proposeBegin);
     for (Transaction transaction : table.streamTransactions().toList()) {
-      if (transaction.isDecided()) {
+      if (!transaction.hasAllMembers()) {
+        scan.addTransaction(transaction.getId());
+      } else if (transaction.isDecided()) {
         outcomeSender.sendToAllMembers(transaction);
-      } else {
+      }
+      if (!transaction.isDecided()) {
         deadlines.add(transaction.getId(), transaction.getDeadlineMs());
         admission.recordInheritedTransaction(transaction);
       }
@@ -83,6 +85,10 @@ final class HomeLeader implements HomeObserver {
 
   BeginAdmission getAdmission() {
     return admission;
+  }
+
+  MemberScan getScan() {
+    return scan;
   }
 
   void handleDecide(ClientSession session, DecideRequest decide) {
@@ -126,6 +132,7 @@ final class HomeLeader implements HomeObserver {
       }
     }
     admission.flush();
+    scan.flush();
     outcomeSender.flush();
   }
 
@@ -136,7 +143,21 @@ final class HomeLeader implements HomeObserver {
     if (commitsAwaitingVotes.remove(transaction.getId()) instanceof List<Request> requests) {
       requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
     }
-    outcomeSender.sendToAllMembers(transaction);
+    if (transaction.hasAllMembers()) {
+      outcomeSender.sendToAllMembers(transaction);
+    } else {
+      // A rollback that was appended before its begin was applied did not append the members.
+      context.members.appendMembers(transaction.getId());
+      scan.sendToScannedGroups(transaction);
+    }
+  }
+
+  @Override
+  public void onMembersComplete(Transaction transaction) {
+    context.members.removeTransaction(transaction.getId());
+    if (transaction.isDecided()) {
+      outcomeSender.sendToAllMembers(transaction);
+    }
   }
 
   @Override
@@ -157,12 +178,16 @@ final class HomeLeader implements HomeObserver {
     unappliedBeginCount--;
     context.counters.increment(Counter.TRANSACTIONS_BEGUN);
     request.reply(Reply.newBuilder().setTransactionId(transaction.getId()));
+    context.members.addTransaction(transaction);
+    // Most transactions end before this first check, so long timeouts cost no memory for them.
     deadlines.add(
         transaction.getId(),
-        Math.min(transaction.getDeadlineMs(), transaction.getBeginMs() + FIRST_CHECK_DELAY_MS));
+        Math.min(
+            transaction.getDeadlineMs(), transaction.getBeginMs() + UnloggedMembers.MAX_AGE_MS));
   }
 
   private void proposeDecide(Request request, Decide command) {
+    context.members.appendMembers(command.getTransactionId());
     context.proposals.addDecide(
         command, outcome -> finishDecide(request, command.getTransactionId(), outcome));
   }
@@ -197,6 +222,7 @@ final class HomeLeader implements HomeObserver {
     while (deadlines.hasDue(context.nowMs)) {
       long transactionId = deadlines.removeNext();
       if (table.find(transactionId) instanceof Transaction open && !open.isDecided()) {
+        context.members.appendMembers(transactionId);
         if (open.getDeadlineMs() > context.nowMs) {
           deadlines.add(transactionId, open.getDeadlineMs());
         } else {

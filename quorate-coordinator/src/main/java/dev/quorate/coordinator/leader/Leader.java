@@ -6,7 +6,6 @@ import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Acknowledgement;
-import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.resource.Resource;
@@ -20,13 +19,14 @@ import java.util.random.RandomGenerator;
 
 /**
  * One term of one group's leader. It changes the state only through the log, and holds nothing that
- * the next leader cannot derive from the state or get from a client's retry.
+ * the next leader cannot derive from the state, or get from a scan or a client's retry.
  */
 public final class Leader {
   private final LeaderContext context;
   private final ClientSessions sessions;
   private final HomeLeader home;
   private final ResourceLeader resource;
+  private final DeliveryReceiver deliveries;
 
   /** What every leader of one replica is created with. */
   public record Environment(
@@ -43,7 +43,8 @@ public final class Leader {
     sessions = new ClientSessions(context, appliedIndex);
     home = new HomeLeader(context);
     resource = new ResourceLeader(context);
-    state.setObservers(home, resource, new DeliveryAcknowledger(context.channels));
+    deliveries = new DeliveryReceiver(context);
+    state.setObservers(home, resource, deliveries);
     context.channels.announceLeadership();
   }
 
@@ -96,29 +97,36 @@ public final class Leader {
       context.memory.handleReport(message.getMemory());
       return;
     }
-    GroupChannel channel = context.channels.get(message.getSourceGroupId());
+    int sourceGroupId = message.getSourceGroupId();
+    if (message.getSourceTerm() < context.state.getHomeTerm(sourceGroupId)) {
+      return; // A replaced leader still accepts syncs and votes from its memory (M3).
+    }
+    GroupChannel channel = context.channels.get(sourceGroupId);
     for (Acknowledgement acknowledgement : message.getAcknowledgementsList()) {
       channel.handleAcknowledgement(acknowledgement, context.nowMs);
     }
-    channel.observeTargetTerm(message.getSourceTerm());
     if (message.getHasContendedLock()) {
       context.contention.handleBroadcast();
     }
+    if (message.hasScanReport()) {
+      home.getScan().handleReport(sourceGroupId, message.getScanReport());
+    }
+    if (channel.raiseTargetTerm(message.getSourceTerm())) {
+      handleLeaderChange(sourceGroupId);
+    }
     channel.setTargetDelayMs(message.getTargetDelayMs());
     home.getAdmission().recordBranchCongestion(message.getCongestion());
-    // The sender repeats what is dropped here.
-    if (!context.proposals.isFull()) {
-      for (Delivery delivery : message.getDeliveriesList()) {
-        if (channel.receiveDelivery(delivery)) {
-          context.proposals.addDelivery(delivery);
-        }
-      }
+    // The sender repeats what is dropped here. Before its report, the log could mistake a member's
+    // sync or vote for that of a non-member (M2).
+    if (!context.proposals.isFull() && !home.getScan().isAwaitingReport(sourceGroupId)) {
+      message.getDeliveriesList().forEach(deliveries::handleDelivery);
     }
     resource.handleLockMessages(message);
   }
 
   public void handleLeaderChange(int groupId) {
     context.channels.get(groupId).scheduleRetransmission();
+    home.getScan().requestReport(groupId);
   }
 
   /** Ends the turn. The entry is appended before the syncs of its branches are sent (R1). */

@@ -17,6 +17,7 @@ final class LeaderContext {
   final Counters counters;
   final GroupState state;
   final Proposals proposals;
+  final UnloggedMembers members;
   final GroupChannels channels;
   final MemoryAdmission memory;
   final ContentionSignal contention = new ContentionSignal(this);
@@ -35,6 +36,7 @@ final class LeaderContext {
     this.counters = environment.counters();
     this.state = state;
     this.proposals = new Proposals(runtime);
+    this.members = new UnloggedMembers(proposals);
     this.channels = new GroupChannels(groupId, groupCount, term, runtime);
     this.memory = new MemoryAdmission(this, runtime.getMemoryBudget());
     this.nowMs = runtime.getTimeMs();

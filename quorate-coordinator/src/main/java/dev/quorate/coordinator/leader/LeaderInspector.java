@@ -66,7 +66,7 @@ final class LeaderInspector implements GroupInspector {
         transaction.getRollbackCause(),
         context.nowMs - transaction.getBeginMs(),
         transaction.getDeadlineMs() - transaction.getBeginMs(),
-        transaction.listMembers().stream()
+        context.members.listMembers(transaction).stream()
             .map(
                 each ->
                     new BranchView(each.branchId(), each.groupId(), each.resourceId(), each.vote()))

@@ -14,6 +14,7 @@ import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -89,6 +90,8 @@ final class LockService {
 
   private void submitAcquire(PendingAcquire pending, long[] writeKeys) {
     AcquireRequest acquire = pending.message;
+    int homeGroupId = TransactionIds.getGroupId(acquire.getTransactionId());
+    long homeTerm = context.state.getHomeTerm(homeGroupId);
     context.proposals.addAcquire(
         new Acquire(
             acquire.getResourceId(),
@@ -101,7 +104,14 @@ final class LockService {
                 : Acquire.UNDECLARED_MARKS,
             acquire.getWaitMs() != 0,
             pending.priority),
-        outcome -> handleOutcome(pending, outcome));
+        outcome -> {
+          if (context.state.getHomeTerm(homeGroupId) != homeTerm) {
+            // A scan missed the branch, and a replaced leader may have accepted it (M3).
+            pending.clearAcceptance();
+            sendSync(pending);
+          }
+          handleOutcome(pending, outcome);
+        });
     // The sync leaves after the append and does not wait for the commit. Any outcome that follows
     // its acceptance therefore comes later in this log than the branch does (R1).
     sendSync(pending);

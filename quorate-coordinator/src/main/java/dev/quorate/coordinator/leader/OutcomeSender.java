@@ -6,6 +6,7 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.protocol.wire.Vote;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntPredicate;
 
 /** Gets each decision logged by every member's resource group, then forgets the transaction. */
 final class OutcomeSender {
@@ -40,12 +41,22 @@ final class OutcomeSender {
   void sendToAllMembers(Transaction decided) {
     Countdown countdown = new Countdown(decided.getId());
     for (int index = 0; index < decided.getMemberCount(); index++) {
-      if (decided.findFirstMemberIn(decided.getMember(index).resourceId()) == index) {
+      if (isFirstInResource(decided, index)) {
         countdown.remainingCount++;
         send(decided, index, countdown);
       }
     }
     countdown.run();
+  }
+
+  /** Sends the outcome to the members in some groups, and does not forget the transaction. */
+  void sendToGroups(Transaction decided, IntPredicate groupFilter) {
+    for (int index = 0; index < decided.getMemberCount(); index++) {
+      if (groupFilter.test(decided.getMember(index).groupId())
+          && isFirstInResource(decided, index)) {
+        send(decided, index, () -> {});
+      }
+    }
   }
 
   /** Repeats the outcome for a resource that registered a branch after it had logged it. */
@@ -65,6 +76,11 @@ final class OutcomeSender {
       }
       forgettableIds.clear();
     }
+  }
+
+  private static boolean isFirstInResource(Transaction transaction, int memberIndex) {
+    return transaction.findFirstMemberIn(transaction.getMember(memberIndex).resourceId())
+        == memberIndex;
   }
 
   private void send(Transaction decided, int firstMemberIndex, Runnable onLogged) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An acquire request between its arrival and its reply. Any result but a failure waits for three
- * events, in any order: this group has granted or declined the keys, the home group's log has
- * accepted the branch, and the awaited dependencies have ended. A declined request needs the
- * acceptance too, or the branch's vote could overtake its sync and be dropped.
+ * events, in any order: this group has granted or declined the keys, the home group has accepted
+ * the branch, and the awaited dependencies have ended. A declined request needs the acceptance too,
+ * or the branch's vote could overtake its sync and be dropped.
  */
 final class PendingAcquire {
   /** Unique within the leader's term. */
@@ -126,6 +126,10 @@ final class PendingAcquire {
   void markAccepted() {
     isAccepted = true;
     answerIfComplete();
+  }
+
+  void clearAcceptance() {
+    isAccepted = false;
   }
 
   void answerIfComplete() {

@@ -52,7 +52,8 @@ final class PriorityQueries {
           .addProgressReports(
               ProgressReport.newBuilder()
                   .setQueryId(query.getQueryId())
-                  .setBranchCount(transaction == null ? 0 : transaction.getMemberCount()));
+                  .setBranchCount(
+                      transaction == null ? 0 : context.members.listMembers(transaction).size()));
     }
     for (ProgressReport report : message.getProgressReportsList()) {
       if (queries.remove(report.getQueryId()) instanceof Query query) {

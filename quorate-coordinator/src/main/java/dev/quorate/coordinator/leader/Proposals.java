@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.MemberList;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CommandBatch;
@@ -34,6 +35,7 @@ final class Proposals {
   private final GroupRuntime runtime;
   private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
   private final WordWriter acquires = new WordWriter();
+  private final WordWriter memberLists = new WordWriter();
   private CommandBatch.Builder commands = CommandBatch.newBuilder();
   private CommandCallbacks callbacks = new CommandCallbacks();
   private int estimatedBytes;
@@ -86,8 +88,22 @@ final class Proposals {
   }
 
   void addBegin(int timeoutMs, long initiatorToken, Consumer<Transaction> onResult) {
-    add().addBeginTimeoutsMs(timeoutMs).addBeginInitiatorTokens(initiatorToken);
+    add()
+        .addBeginTimeoutsMs(timeoutMs)
+        .addBeginInitiatorTokens(initiatorToken)
+        .setAllowsUnloggedMembers(true);
     callbacks.begins().add(onResult);
+  }
+
+  void addMemberList(MemberList list) {
+    reserveBytes(list.computeSizeBytes());
+    list.writeTo(memberLists);
+  }
+
+  /** Runs {@code action} once every command that was added so far is applied. */
+  void runAfterApply(Runnable action) {
+    reserveBytes(1);
+    callbacks.completions().add(action);
   }
 
   void addDecide(Decide decide, Consumer<Status> onResult) {
@@ -126,6 +142,7 @@ final class Proposals {
     CommandBatch batch =
         commands
             .setFormatVersion(GroupState.FORMAT_VERSION)
+            .setMemberLists(memberLists.takeWords())
             .setAcquires(acquires.takeWords())
             .build();
     byte[] payload = batch.toByteArray();

@@ -24,6 +24,7 @@ final class ResourceLeader implements ResourceObserver {
   private final WaitMonitor waitMonitor;
   private final PriorityQueries priorityQueries;
   private final OrphanSweep orphanSweep;
+  private final ScanResponder scanResponder;
 
   ResourceLeader(LeaderContext context) {
     this.context = context;
@@ -35,6 +36,7 @@ final class ResourceLeader implements ResourceObserver {
     this.checks = new CheckService(context);
     this.votes = new VoteRelay(context);
     this.orphanSweep = new OrphanSweep(context);
+    this.scanResponder = new ScanResponder(context, votes);
   }
 
   void handlePoll(ClientSession session, PollRequest poll) {
@@ -52,6 +54,9 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   void handleLockMessages(GroupMessage message) {
+    if (message.getScanTransactionIdsCount() > 0) {
+      scanResponder.handleScan(message);
+    }
     priorityQueries.handleMessage(message);
     message.getProbesList().forEach(deadlockDetector::handleProbe);
     message.getDeadlockVictimsList().forEach(waitMonitor::handleVictim);
@@ -74,6 +79,7 @@ final class ResourceLeader implements ResourceObserver {
     priorityQueries.flush();
     waitMonitor.flush();
     checks.flush();
+    votes.flush();
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {
       resource.dispatcher.flush();
@@ -89,6 +95,7 @@ final class ResourceLeader implements ResourceObserver {
 
   @Override
   public void onParticipationClosed(Resource state, long transactionId) {
+    votes.confirmUnloggedVotes(transactionId);
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.listWaits(transactionId).forEach(each -> each.refuse(Status.TRANSACTION_CLOSED));
     }

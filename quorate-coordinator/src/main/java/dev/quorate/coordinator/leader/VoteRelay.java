@@ -2,17 +2,32 @@ package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.command.BranchVote;
 import dev.quorate.coordinator.format.Branch;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Passes votes on to their home groups. Only the home group logs a vote; the outcome tells this
- * group which branches voted. The client repeats a vote until it is answered, so nothing is lost
- * with this leader.
+ * group which branches voted. The client repeats a vote until it is answered, and it is answered
+ * only once it is logged (M4), so nothing is lost with either leader.
  */
 final class VoteRelay {
+  /** By then the home leader has appended the vote, so a repetition is answered from its log. */
+  private static final long REPEAT_DELAY_MS = UnloggedMembers.MAX_AGE_MS + 100;
+
   private final LeaderContext context;
+
+  /** By transaction id, in the order of {@link UnloggedVotes#repeatMs}. */
+  private final Long2ObjectLinkedOpenHashMap<UnloggedVotes> unloggedVotes =
+      new Long2ObjectLinkedOpenHashMap<>(256);
+
+  private record PendingVote(Request request, VoteRequest message) {}
+
+  private record UnloggedVotes(long repeatMs, List<PendingVote> votes) {}
 
   VoteRelay(LeaderContext context) {
     this.context = context;
@@ -29,6 +44,51 @@ final class VoteRelay {
       request.refuse(Status.INVALID_REQUEST, "The vote or its transaction id is not valid");
       return;
     }
+    relayVote(request, vote);
+  }
+
+  /**
+   * Answers the votes of a transaction whose outcome has arrived. Their home leader logged them
+   * before it: the scan of a later leader would have had them repeated.
+   */
+  void confirmUnloggedVotes(long transactionId) {
+    if (unloggedVotes.remove(transactionId) instanceof UnloggedVotes confirmed) {
+      for (PendingVote vote : confirmed.votes()) {
+        vote.request().session().addDeferredSuccess(vote.request().id());
+      }
+    }
+  }
+
+  /** Repeats the votes that a replaced leader of {@code homeGroupId} may have lost. */
+  void repeatUnloggedVotes(int homeGroupId) {
+    for (long transactionId : unloggedVotes.keySet().toLongArray()) {
+      if (TransactionIds.getGroupId(transactionId) == homeGroupId) {
+        repeatVotes(unloggedVotes.remove(transactionId));
+      }
+    }
+  }
+
+  void flush() {
+    while (!unloggedVotes.isEmpty()
+        && unloggedVotes.get(unloggedVotes.firstLongKey()).repeatMs() <= context.nowMs) {
+      repeatVotes(unloggedVotes.removeFirst());
+    }
+  }
+
+  private void repeatVotes(UnloggedVotes unlogged) {
+    unlogged.votes().forEach(vote -> relayVote(vote.request(), vote.message()));
+  }
+
+  private void retainVote(Request request, VoteRequest vote) {
+    unloggedVotes
+        .computeIfAbsent(
+            vote.getTransactionId(),
+            _ -> new UnloggedVotes(context.nowMs + REPEAT_DELAY_MS, new ArrayList<>(1)))
+        .votes()
+        .add(new PendingVote(request, vote));
+  }
+
+  private void relayVote(Request request, VoteRequest vote) {
     GroupChannel home = context.getHomeChannel(vote.getTransactionId());
     if (home.isFull()) {
       request.reply(Status.OVERLOADED);
@@ -36,11 +96,11 @@ final class VoteRelay {
     }
     home.sendVote(
         new BranchVote(vote.getTransactionId(), vote.getBranchId(), vote.getVote()),
-        isLate -> {
-          if (isLate) {
-            endBranch(request, vote);
-          } else {
-            session.addDeferredSuccess(request.id());
+        result -> {
+          switch (result) {
+            case LOGGED -> request.session().addDeferredSuccess(request.id());
+            case UNLOGGED -> retainVote(request, vote);
+            case LATE -> endBranch(request, vote);
           }
         });
   }

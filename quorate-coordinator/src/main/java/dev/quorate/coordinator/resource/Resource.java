@@ -251,6 +251,16 @@ public final class Resource {
     return open.keySet().toLongArray();
   }
 
+  /** Returns the first, the granted and the queued branches of an open participation. */
+  public long[] listOpenBranchIds(long transactionId) {
+    Open holder = requireNonNull(open.get(transactionId));
+    long[] branchIds = LongArraySets.add(holder.grantedBranchIds(), holder.firstBranchId());
+    for (Waiter waiter : queues.copyWaitersOf(transactionId)) {
+      branchIds = LongArraySets.add(branchIds, waiter.request().branchId());
+    }
+    return branchIds;
+  }
+
   public long[] copyPendingIds() {
     return pending.keySet().toLongArray();
   }

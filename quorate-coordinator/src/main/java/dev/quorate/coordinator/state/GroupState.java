@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.MemberList;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.command.WordReader;
@@ -16,6 +17,7 @@ import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.DatabaseBinding;
 import dev.quorate.coordinator.format.Decide;
 import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.HomeTerm;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.home.SyncResult;
@@ -29,6 +31,8 @@ import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -57,6 +61,7 @@ public final class GroupState {
   private final Long2ObjectMap<Resource> resources = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Resource> preparedResources = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<ConflictResolution> conflictResolutions = new ArrayDeque<>();
+  private final Int2ObjectMap<HomeTerm> homeTerms = new Int2ObjectLinkedOpenHashMap<>();
   private final EntryClock clock = new EntryClock();
   private ResourceObserver resourceObserver = ResourceObserver.NONE;
   private DeliveryObserver deliveryObserver = DeliveryObserver.NONE;
@@ -96,6 +101,10 @@ public final class GroupState {
       Resource resource = prepareResource(new ResourceName(name));
       preparedResources.remove(resource.getId());
       addResource(resource);
+    }
+    for (WordReader lists = new WordReader(commands.getMemberLists()); lists.hasNext(); ) {
+      MemberList list = MemberList.readFrom(lists);
+      transactions.addMembers(list.transactionId(), list.members(), list.isComplete());
     }
     for (Delivery delivery : commands.getDeliveriesList()) {
       applyDelivery(delivery);
@@ -156,6 +165,21 @@ public final class GroupState {
   /** Returns the operators' most recent choices, oldest first. */
   public List<ConflictResolution> copyConflictResolutions() {
     return List.copyOf(conflictResolutions);
+  }
+
+  /** Returns the highest term in which the group {@code groupId} has scanned this one, or 0. */
+  public long getHomeTerm(int groupId) {
+    return homeTerms.getOrDefault(groupId, HomeTerm.getDefaultInstance()).getTerm();
+  }
+
+  List<HomeTerm> copyHomeTerms() {
+    return List.copyOf(homeTerms.values());
+  }
+
+  void raiseHomeTerm(HomeTerm homeTerm) {
+    if (homeTerm.getTerm() > getHomeTerm(homeTerm.getGroupId())) {
+      homeTerms.put(homeTerm.getGroupId(), homeTerm);
+    }
   }
 
   static void checkFormatVersion(String subject, int version) {
@@ -220,7 +244,8 @@ public final class GroupState {
       Transaction transaction =
           transactions.begin(
               commands.getBeginTimeoutsMs(index),
-              hasToken ? commands.getBeginInitiatorTokens(index) : 0);
+              hasToken ? commands.getBeginInitiatorTokens(index) : 0,
+              commands.getAllowsUnloggedMembers());
       reportResult(callbacks.begins(), index, transaction);
     }
     for (int index = 0; index < commands.getDecidesCount(); index++) {
@@ -245,6 +270,7 @@ public final class GroupState {
   }
 
   private void applyResourceCommands(CommandBatch commands, CommandCallbacks callbacks) {
+    commands.getHomeTermsList().forEach(this::raiseHomeTerm);
     for (DatabaseBinding binding : commands.getDatabaseBindingsList()) {
       getResource(binding.getResourceId()).setBinding(binding);
     }

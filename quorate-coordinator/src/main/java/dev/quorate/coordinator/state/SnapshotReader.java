@@ -46,6 +46,7 @@ public final class SnapshotReader {
             groupId, header.getTerm(), header.getTimeMs(), header.getNextSequence());
     GroupState state = new GroupState(table);
     header.getConflictResolutionsList().forEach(state::addConflictResolution);
+    header.getHomeTermsList().forEach(state::raiseHomeTerm);
 
     List<Transaction> transactions = new ArrayList<>();
     Map<Resource, List<Participation>> participationsByResource = new LinkedHashMap<>();

@@ -51,6 +51,7 @@ final class SnapshotRecords {
         StoredTransaction.newBuilder()
             .setTransactionId(transaction.getId())
             .setInitiatorToken(transaction.getInitiatorToken())
+            .setAllowsUnloggedMembers(!transaction.hasAllMembers())
             .setBeginMs(transaction.getBeginMs())
             .setDeadlineMs(transaction.getDeadlineMs())
             .setPhase(StoredTransaction.Phase.valueOf(transaction.getPhase().name()))
@@ -123,7 +124,8 @@ final class SnapshotRecords {
         stored.getDeadlineMs(),
         Transaction.Phase.valueOf(stored.getPhase().name()),
         requireNonNull(RollbackCause.forNumber(stored.getRollbackCause())),
-        stored.getMembersList().stream().map(SnapshotRecords::decode).toList());
+        stored.getMembersList().stream().map(SnapshotRecords::decode).toList(),
+        !stored.getAllowsUnloggedMembers());
   }
 
   static Participation decode(StoredParticipation stored, long snapshotTimeMs) {

@@ -46,6 +46,7 @@ public final class SnapshotWriter {
             .setTimeMs(table.getTimeMs())
             .setNextSequence(table.getNextSequence())
             .addAllConflictResolutions(state.copyConflictResolutions())
+            .addAllHomeTerms(state.copyHomeTerms())
             .build();
     outcomeSegments = table.getOutcomes().copySegments();
     transactions = table.captureTransactions();

@@ -3,6 +3,7 @@ package dev.quorate.coordinator.state;
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.MemberList;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.command.WordWriter;
@@ -13,8 +14,10 @@ import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.Decide;
 import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.HomeTerm;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.format.QueueProgress;
+import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
@@ -67,8 +70,11 @@ final class RandomLog {
     long branchId = random.nextInt(2);
     Branch.Builder branch = Branch.newBuilder().setResourceId(RESOURCE_ID).setBranchId(branchId);
     Delivery.Builder delivery = Delivery.newBuilder().setSourceGroupId(1);
-    return switch (random.nextInt(18)) {
-      case 0 -> entry.addBeginTimeoutsMs(1 + random.nextInt(10_000));
+    return switch (random.nextInt(20)) {
+      case 0 ->
+          entry
+              .addBeginTimeoutsMs(1 + random.nextInt(10_000))
+              .setAllowsUnloggedMembers(random.nextBoolean());
       case 1 ->
           entry.addDeliveries(
               delivery.setSyncs(encode(new Sync(RESOURCE_ID, homeId, branchId)::writeTo)));
@@ -102,6 +108,14 @@ final class RandomLog {
                   .setResourceId(RESOURCE_ID)
                   .setWaiterId(
                       state.findResource(RESOURCE_ID).getNextWaiterId() - random.nextInt(4)));
+      case 13 -> {
+        Member member = new Member(1, RESOURCE_ID, branchId, Vote.forNumber(random.nextInt(3)));
+        yield entry.setMemberLists(
+            encode(new MemberList(homeId, random.nextBoolean(), List.of(member))::writeTo));
+      }
+      case 14 ->
+          entry.addHomeTerms(
+              HomeTerm.newBuilder().setGroupId(random.nextInt(3)).setTerm(random.nextInt(100)));
       default -> entry.setAcquires(encode(createAcquire(holderId, branchId)::writeTo));
     };
   }

@@ -41,7 +41,7 @@ class StoredConstantsTest {
 
   @Test
   void transactionAccepts1000Branches() {
-    table.begin(60_000, 0);
+    table.begin(60_000, 0, /* allowsUnloggedMembers= */ false);
     LongStream.range(0, 1_010).forEach(branchId -> table.sync(FIRST_ID, 0, 0, branchId));
 
     assertThat(table.find(FIRST_ID).getMemberCount()).isEqualTo(1_000);
@@ -49,7 +49,7 @@ class StoredConstantsTest {
 
   @Test
   void commitRequestWaits3000MsForVotes() {
-    table.begin(60_000, 0);
+    table.begin(60_000, 0, /* allowsUnloggedMembers= */ false);
     table.sync(FIRST_ID, 0, 0, 0);
     table.decide(FIRST_ID, null);
 
@@ -67,7 +67,7 @@ class StoredConstantsTest {
   void outcomeSegmentSpans10000Ms() {
     for (long timeMs : new long[] {0, 9_999, 10_000}) {
       table.advance(0, timeMs);
-      table.begin(1, 0);
+      table.begin(1, 0, /* allowsUnloggedMembers= */ false);
     }
 
     assertThat(table.getOutcomes().copySegments())
@@ -77,7 +77,7 @@ class StoredConstantsTest {
 
   @Test
   void timeStepOf2147483648MsExtendsTheRetention() {
-    table.begin(1, 0);
+    table.begin(1, 0, /* allowsUnloggedMembers= */ false);
     table.advance(0, 2_147_483_647L);
     table.advance(0, 2_147_483_647L + 2_147_483_648L);
 
