@@ -98,6 +98,12 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     return branch.check(keys, reads);
   }
 
+  /** Returns whether this branch, or an earlier one of its context, holds each write lock. */
+  boolean areHeldByTransaction(Collection<LockKey> keys) {
+    return keys.stream()
+        .allMatch(key -> holdsWriteLock(key) || contextReads.getHeldKeys().contains(key));
+  }
+
   /** Returns the vote for after the commit. */
   BranchVote getCommitVote() {
     if (undoRecord.statements().isEmpty()) {
@@ -147,6 +153,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public void reportEnd(BranchVote vote) {
     if (vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED) {
+      contextReads.getHeldKeys().addAll(held.getWriteKeys());
       Stream.concat(held.getWriteKeys().stream(), held.getReservationKeys().stream())
           .findFirst()
           .ifPresent(contextReads::recordWrittenKey);

@@ -129,9 +129,15 @@ final class StepRunner {
     boolean isSingleWriter = dialect.getSingleWriter().isPresent();
     isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
     if (isOptimistic) {
+      // A row that the parameters name is never written before its lock is held.
+      step.predictLocks(capture, false);
+      isOptimistic = branchLocks.areHeldByTransaction(capture.getLocks().getWriteKeys());
+    } else {
+      predictLocks(session);
+    }
+    if (isOptimistic) {
       return;
     }
-    predictLocks(session);
     LockSet predicted = capture.getLocks();
     // Likewise, other transactions wait for the database lock of a row that is only reserved.
     boolean includesMarks = precedesCommit || isSingleWriter || predicted.getWriteKeys().isEmpty();

@@ -16,14 +16,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A branch asks for the locks of its writes once, before its local commit. */
+/** A branch asks for the locks that its parameters do not name once, before its local commit. */
 @MethodSource("dev.quorate.jdbc.servers.LockingReadTest#listEngines")
 final class DeferredLockTest extends UndecidedWriteTest {
-  private static final String CREDIT = "UPDATE stock SET quantity = quantity + 5 WHERE id = 1";
+  private static final String CREDIT = "UPDATE stock SET quantity = quantity + 5 WHERE sku = 1";
 
   @BeforeEach
   void createTables() throws SQLException {
-    createStock();
+    database.execute(
+        "CREATE TABLE stock (" + getGeneratedKeyDefinition() + ", quantity INT, sku INT UNIQUE)",
+        "INSERT INTO stock (quantity, sku) VALUES (10, 1), (20, 2), (30, 3)");
   }
 
   @Test
@@ -33,15 +35,24 @@ final class DeferredLockTest extends UndecidedWriteTest {
         transaction,
         inTransaction(
             connection -> {
-              executeSql(connection, "INSERT INTO stock VALUES (4, 40, 1)");
+              executeSql(connection, "INSERT INTO stock (quantity) VALUES (40)");
               queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
               executeSql(connection, CREDIT);
-              executeSql(connection, "DELETE FROM stock WHERE id = 2");
+              executeSql(connection, "DELETE FROM stock WHERE sku = 2");
               assertThat(wrapped.readStatus().lockCount()).isZero();
             }));
     assertThat(wrapped.readStatus().lockCount()).isGreaterThanOrEqualTo(3);
     wrapped.rollBack(transaction);
     assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void writeByPrimaryKeyWaitsBeforeItRuns() throws Exception {
+    String debit = "UPDATE stock SET quantity = quantity - 11 WHERE id = 1 AND quantity >= 11";
+    runAfterUndo(
+        CREDIT,
+        Scope.GLOBAL,
+        inTransaction(connection -> assertThat(executeUpdate(connection, debit)).isZero()));
   }
 
   @Test
@@ -86,7 +97,7 @@ final class DeferredLockTest extends UndecidedWriteTest {
 
   @Test
   void countThatUndoChangesFailsCommitUntilRowIsKnownAsContended() throws Exception {
-    String debit = "UPDATE stock SET quantity = quantity - 11 WHERE id = 1 AND quantity >= 11";
+    String debit = "UPDATE stock SET quantity = quantity - 11 WHERE sku = 1 AND quantity >= 11";
     ConnectionAction action = inTransaction(connection -> executeSql(connection, debit));
     assertSerializationFailure(() -> runAfterUndo(CREDIT, Scope.GLOBAL, action));
     // The entry expires, so a slow machine may need another conflict.

@@ -152,11 +152,18 @@ final class ReadValidationRun implements AutoCloseable {
     List<List<String>> results = new ArrayList<>();
     boolean isCommitted = runTransaction(mode, calls, results);
     List<List<String>> expected = runOnOracle(calls.subList(0, results.size()), isCommitted);
-    for (int index = 0; index < results.size(); index++) {
+    // The application may act on the result of a locking statement, even if it then fails. Only a
+    // branch's last writes that found rows may be unconfirmed, and so be why it has failed.
+    boolean mayBeUnconfirmed =
+        !isCommitted && mode == Mode.ONE_BRANCH && oracle.getEngine() != Engine.SQLITE;
+    for (int index = results.size() - 1; index >= 0; index--) {
       SqlCall call = calls.get(index);
-      // The application may act on the result of a locking statement, even if it then fails.
       if (isCommitted || takesLocks(call)) {
-        assertEqualsOracle("the result of " + call, results.get(index), expected.get(index));
+        List<String> result = results.get(index);
+        mayBeUnconfirmed &= result.size() == 1 && result.get(0).matches("update count [1-9]\\d*");
+        if (!mayBeUnconfirmed) {
+          assertEqualsOracle("the result of " + call, result, expected.get(index));
+        }
       }
     }
     commitAfterRollbackCount += isCommitted && hasRollback ? 1 : 0;
