@@ -46,6 +46,7 @@ public final class DefinitionLocks {
   }
 
   private final Session session;
+  private final StatementSender sender;
   private final @Nullable DefinitionProbes probes;
   private final List<TableMetadata> verifiedTables = new ArrayList<>(0);
   private final List<Spelling> readTables = new ArrayList<>(0);
@@ -53,8 +54,9 @@ public final class DefinitionLocks {
   private @Nullable ScheduledCheck scheduledCheck;
   private @Nullable Target unqualifiedTarget;
 
-  DefinitionLocks(Session session, @Nullable DefinitionProbes probes) {
+  DefinitionLocks(Session session, StatementSender sender, @Nullable DefinitionProbes probes) {
     this.session = session;
+    this.sender = sender;
     this.probes = probes;
   }
 
@@ -187,7 +189,7 @@ public final class DefinitionLocks {
             new SqlBuilder(condition.formatStampedCheck(assertion, isUnqualified(check.table)))
                 .addBinding(
                     (statement, index) -> {
-                      knownAndCurrent.add(stamps.takePlanStamp(session.getCurrentScript()));
+                      knownAndCurrent.add(stamps.takePlanStamp(sender.getCurrentScript()));
                       statement.setObject(index, knownAndCurrent.get(0));
                     }),
             rows -> {
@@ -196,7 +198,7 @@ public final class DefinitionLocks {
               boolean isPlanUnchanged =
                   knownAndCurrent.get(0).equals(knownAndCurrent.get(1)) && !rows.getBoolean(2);
               if (isPlanUnchanged || (check.isFinal && check.outsideReader == null)) {
-                stamps.putPlanStamp(session.getCurrentScript(), knownAndCurrent.get(1));
+                stamps.putPlanStamp(sender.getCurrentScript(), knownAndCurrent.get(1));
                 verifiedTables.add(check.table);
               }
             },
@@ -208,7 +210,7 @@ public final class DefinitionLocks {
       session.executeSql("SELECT 1");
       if (!isVerified(check.table)) {
         session.getWrittenTables().verifyCondition(check.table, check.outsideReader);
-        stamps.putPlanStamp(session.getCurrentScript(), knownAndCurrent.get(1));
+        stamps.putPlanStamp(sender.getCurrentScript(), knownAndCurrent.get(1));
         verifiedTables.add(check.table);
       }
     }

@@ -78,7 +78,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     diagnostics = new Diagnostics(dialect);
     sender = new StatementSender(connection, statementCache, idleTimeout, diagnostics);
     writtenTables = new WrittenTables(this, dialect);
-    definitionLocks = new DefinitionLocks(this, dialect.getDefinitionProbes());
+    definitionLocks = new DefinitionLocks(this, sender, dialect.getDefinitionProbes());
     isPoolAutoCommit = connection.getAutoCommit();
     isAutoCommit = isPoolAutoCommit;
     commitsByAutoCommit = isPoolAutoCommit;
@@ -151,10 +151,6 @@ public final class Session implements SqlExecutor, AutoCloseable {
   /** Lets the server end write transactions that are idle for {@code timeout}; null for never. */
   public void setIdleTimeout(@Nullable Duration timeout) {
     idleTimeout.setTimeout(timeout);
-  }
-
-  String getCurrentScript() {
-    return sender.getCurrentScript();
   }
 
   IdleTimeout getIdleTimeout() {

@@ -55,10 +55,6 @@ public final class WrittenTables {
     }
   }
 
-  public void recordUpsert() {
-    session.getWriteCounter().recordUpsert();
-  }
-
   /** Notes a change that would fire the action of a foreign key to {@code table}. */
   public void recordReferencedChange(TableMetadata table) {
     if (table.version() != null) {

@@ -70,11 +70,6 @@ public interface Step {
     return false;
   }
 
-  /** Returns whether an error of the server reverts everything that the step has evaluated. */
-  default boolean isAtomic() {
-    return getAccess() == Access.READ;
-  }
-
   /** Runs the step in a new database transaction; false if the application would see a change. */
   boolean replay(Capture capture) throws SQLException;
 }

@@ -58,7 +58,6 @@ public final class WriteStep implements Step {
   private List<WriteResult> results = List.of();
   private @Nullable Effect effect;
   private boolean mayDeferWrite;
-  private boolean isAtomic;
   private boolean isRefused;
   private boolean hasRepeatableResult;
 
@@ -199,11 +198,6 @@ public final class WriteStep implements Step {
                     .hasSameValues(receivedKeys.selectColumns(replayed.get(index))));
   }
 
-  @Override
-  public boolean isAtomic() {
-    return isAtomic;
-  }
-
   private List<WriteResult> runCommands(Capture capture, boolean isReplay) throws SQLException {
     read.beginRun(holder);
     Effect previousEffect = effect;
@@ -229,9 +223,8 @@ public final class WriteStep implements Step {
           if (capture.getBranch() instanceof BranchLocks branch) {
             branch.recordInsert(insert, plan.getTable());
           }
-          isAtomic = commands.size() == 1 && insert.conflictAction() != ConflictAction.UPDATE;
           if (insert.conflictAction() != ConflictAction.FAIL) {
-            session.getWrittenTables().recordUpsert();
+            session.getWriteCounter().recordUpsert();
           }
         }
         if (isReplay) {
