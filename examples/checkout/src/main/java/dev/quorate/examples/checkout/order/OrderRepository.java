@@ -10,7 +10,7 @@ import org.springframework.transaction.annotation.Transactional;
 @Repository
 @Transactional
 class OrderRepository {
-  record Summary(long id, PurchaseOrder.Status status) {}
+  public record Summary(long id, PurchaseOrder.Status status) {}
 
   @PersistenceContext private EntityManager entityManager;
 
