@@ -1,5 +1,7 @@
 # Noticing DDL and hidden effects
 
+The checks that PostgreSQL ran with every statement have since been replaced; see [database-cost.md](database-cost.md).
+
 ## Problem
 
 A write must be undone exactly or refused. With cached definitions, MariaDB and MySQL missed a new trigger, unique index or

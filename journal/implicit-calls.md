@@ -1,5 +1,7 @@
 # Functions that PostgreSQL calls implicitly
 
+The checks that PostgreSQL ran with every statement have since been replaced; see [database-cost.md](database-cost.md).
+
 ## Problem
 
 The wrapper inspected the names before a parenthesis in a statement or a view, and column defaults. PostgreSQL also calls
