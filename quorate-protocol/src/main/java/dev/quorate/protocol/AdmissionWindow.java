@@ -15,13 +15,13 @@ import java.util.List;
  * @param <T> a request to start work
  */
 public final class AdmissionWindow<T> {
-  private static final long INTERVAL_MS = 100;
+  public static final long INTERVAL_MS = 100;
 
   /** Older work leaves the window, or a few slow transactions would keep out all the fast ones. */
   private static final int TRACKED_INTERVAL_COUNT = 10;
 
   /** An overload has ended once nothing was refused for this long. */
-  private static final long HISTORY_MS = TRACKED_INTERVAL_COUNT * INTERVAL_MS;
+  public static final long HISTORY_MS = TRACKED_INTERVAL_COUNT * INTERVAL_MS;
 
   public static final int MIN_LIMIT = 64;
 

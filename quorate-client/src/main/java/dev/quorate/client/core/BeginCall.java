@@ -1,12 +1,14 @@
 package dev.quorate.client.core;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A begin. Any group can serve it; a repetition may leave an empty transaction that times out. */
@@ -25,6 +27,21 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
             dispatcher.getRequestTimeoutNanos(), dispatcher.getConfig().beginTimeout().toNanos()));
     this.dispatcher = dispatcher;
     this.timeoutMs = timeoutMs;
+  }
+
+  /** Hands the call to the event loop, or refuses it in the calling thread. */
+  CompletableFuture<GlobalTransaction> submitUnlessThrottled() {
+    QuorateException refusal =
+        dispatcher.getBeginThrottle().tryStartBegin(dispatcher.getEnvironment().getTimeNanos());
+    return refusal == null ? submitTo(dispatcher) : CompletableFuture.failedFuture(refusal);
+  }
+
+  @Override
+  public void handleFailure(QuorateException failure) {
+    dispatcher
+        .getBeginThrottle()
+        .recordFailure(failure, dispatcher.getEnvironment().getTimeNanos());
+    super.handleFailure(failure);
   }
 
   @Override
@@ -55,6 +72,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
       throw WireConversions.convertRefusal("Begin in group " + currentGroupId, reply);
     }
 
+    dispatcher.getBeginThrottle().recordSuccess();
     long id = reply.getTransactionId();
     int remainingMs = computeRemainingMs(dispatcher.getEnvironment().getTimeNanos());
     return new TransactionHandle(

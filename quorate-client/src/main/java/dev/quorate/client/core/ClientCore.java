@@ -61,14 +61,14 @@ public final class ClientCore implements QuorateClient {
   public GlobalTransaction begin(Duration timeout) {
     BeginCall call = createBeginCall(timeout);
     TransactionHandle transaction =
-        (TransactionHandle) dispatcher.awaitResult(() -> call.submitTo(dispatcher));
+        (TransactionHandle) dispatcher.awaitResult(call::submitUnlessThrottled);
     transaction.bindToThread();
     return transaction;
   }
 
   @Override
   public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
-    return createBeginCall(timeout).submitTo(dispatcher);
+    return createBeginCall(timeout).submitUnlessThrottled();
   }
 
   @Override

@@ -32,6 +32,7 @@ final class Dispatcher {
   private static final int MAX_TASKS_PER_TURN = 4_096;
 
   private final QueueDelayGauge queueDelay = new QueueDelayGauge();
+  private final BeginThrottle beginThrottle = new BeginThrottle();
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
@@ -158,6 +159,10 @@ final class Dispatcher {
   void startAbort() {
     isClosed = true;
     environment.execute(this::finishClosing);
+  }
+
+  BeginThrottle getBeginThrottle() {
+    return beginThrottle;
   }
 
   HomeGroupSelector getHomeGroupSelector() {

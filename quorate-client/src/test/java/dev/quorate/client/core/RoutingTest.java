@@ -43,6 +43,19 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
+  void retriesOfRefusedBeginsDoNotReachTheEventLoopUntilTheOverloadEnds() {
+    cluster.scripts[0].beginStatus = Status.OVERLOADED;
+    assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    cluster.scripts[0].beginStatus = Status.OK;
+
+    assertThat(startBegins(1_000)).filteredOn(begin -> !begin.isDone()).hasSize(64);
+    cluster.runFor(100);
+    assertThat(startBegins(1_000)).filteredOn(begin -> !begin.isDone()).hasSize(3 * 64);
+    cluster.runFor(900);
+    assertThat(startBegins(1_000)).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
   void repliesOfABusyMachineAreNotShed() {
     beginTransaction();
     cluster.oneWayDelayNanos = TimeUnit.MILLISECONDS.toNanos(100);
