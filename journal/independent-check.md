@@ -153,7 +153,7 @@ the plain restart took 1.0 s, so the amount of replayed log may matter. The one 
 
 The 400 clients' slow refusals occurred during splits too, and took up to 2.0 s in run 5. In the one split examined, their machines were 2 to 9% idle.
 
-**5. A client's shedder can hold retrying callers for 4 s.** `overload.md` has the fix. In run 3 one recorder had 1,944 late begins, nearly all in two episodes
+**5. A client's shedder can hold retrying callers for 4 s.** `load-shedding.md` has the fix. In run 3 one recorder had 1,944 late begins, nearly all in two episodes
 of a few seconds, and at least 193 gave up after 2.5 s. The first had no fault on its links. Its begins slowed to 100 to 200 ms, it shed them, and the
 retries grew to 15,000/s. Each refusal is a task on the event loop that is already behind, so a refusal took 26 to 56 ms and an admitted begin up to 1.8 s. Probes
 from the same process, which bypass the library, took 10 ms, and 52 ms at most. In the second episode the recorder's own arrivals were also up to 2.3 s late.

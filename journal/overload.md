@@ -20,7 +20,7 @@ The controller has to tell three things apart that all look like "many open tran
 | A window on begins in flight per connection | Not built | Blind to the services' queues |
 | Only a window on branches | Not built. If four stages each pass a share of 0.46, 4,500 of 100,000/s commit | Needs a limit at the begin |
 | **A window on undecided transactions per home leader, and one on branches per client** | Below | Chosen |
-| The same, and a client that refuses begins itself after a refusal | 8 cores, three machines each: 39,700, 57,500, 41,900 commits/s against 29,400, 56,600, 45,800 without. A trace showed it starving the window (6 begins per 100 ms), then flooding it | Dropped before it was committed |
+| The same, and a client that refuses begins itself after a refusal | 8 cores, three machines each: 39,700, 57,500, 41,900 commits/s against 29,400, 56,600, 45,800 without. A trace showed it starving the window (6 begins per 100 ms), then flooding it | Dropped, wrongly: see "Retries" |
 
 ## Design
 
@@ -77,18 +77,26 @@ reacted only when initiators were late, and by then the queue held several timeo
 
 I first blamed the window for failures of unrelated transactions in the last case. The trial had inherited the simulator's 2 KiB Raft limits.
 
+## Retries
+
+The benchmark never retries, so the client's own refusals looked useless. Then a service at 1,500/s with a thread per request, which retried every 50 ms for 2.5 s, was cut off for 6 s.
+It got only 100 to 250 begins/s for the next 65 s, to the end of the run, while other clients were served. The inferred loop: 3,000 threads retry, the client's event loop wakes one for every refusal
+(up to half of that machine's time was in the kernel), its delay keeps the window minimal, and so the refusals continue. For 1 s after a refusal a client now allows 64 unanswered begins,
+plus twice its recent successes. Unlike the first attempt, that limit does not fall with each refusal, so it cannot starve the window. The measurements above predate it.
+
 ## Known limits
 
 - A queue outside Quorate is detected only if all transactions of a home group meet it. A few fast ones that avoid it keep the window open, because refusing
   begins would refuse those too. The JDBC wrapper protects its own pool; a web server needs a bounded queue.
+- The step's goodput with SQLite fell from 31,600/s in the first design to 21,900 to 25,600/s. The JDBC wrapper, the batching and the target all changed in between; I did not separate them.
 - A service with over half of all branches counts as everybody's bottleneck if its client's event loop is overloaded.
 
 ## Constants
 
 | | 0.1.0 | Now |
 |---|---|---|
-| Shedding or admission, and the length of a turn | 26 | 17 |
-| Batching waits | 22 | 6 |
-| Sum | 48 | 23 |
+| Shedding or admission, and the length of a turn | 26 | 18 |
+| Batching waits | 22 | 10 |
+| Sum | 48 | 28 |
 
 The [memory budget](memory-budget.md) adds 11 shares and 13 object sizes. The constants of locks, phase two and failover are not in this table.

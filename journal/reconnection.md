@@ -18,7 +18,7 @@ reported, after a split heals. Each cell is the worst of one run, in seconds. Th
 |---|---|---|---|---|---|---|---|
 | 28c1a6b | 3, 2 | 1.32 | 1.97 | **2.16** | 6.0 | **1.10** | **4.09** |
 | 8c12abf: all changes below, refusal after 750 ms | 3, 2 | 0.44 | 1.51 | 1.41 | 4.9 | 0.90 | 0.78 |
-| With the shedding of `overload.md` | 5, 3 | 0.74 | 1.07 | 0.98 | 3.6 to 4.1; 5.7 with a wiped disk | 0.82 | 0.76 |
+| With the shedding of `load-shedding.md` | 5, 3 | 0.74 | 1.07 | 0.98 | 3.6 to 4.1; 5.7 with a wiped disk | 0.82 | 0.76 |
 | The same, with 4 cores for each node and each 200 clients | 2, 2 | 0.95 | 1.52 | 1.36 | 4.9 | 0.89 | 0.95 |
 | Those clients, and nodes of 8 cores without BoringSSL | 1, 0 | 0.71 | 1.41 | 1.26 | 5.0 | 0.79 | |
 | 3a945a5: refusal after 700 ms | 6, 3 | 0.84 | 1.22 | 1.11 | 4.0 to 5.2 | 0.83 | 0.77 |
