@@ -160,7 +160,10 @@ final class DatabaseBinder {
                   objection,
                   resource.getName(),
                   message.getServerId());
-      context.alerts.raise(context.nowMs, refusal);
+      // A checkpoint can overtake a claim of the bound server, which its instance then repeats.
+      if (message.getServerId() != getServerId()) {
+        context.alerts.raise(context.nowMs, refusal);
+      }
       claim.request.refuse(Status.WRONG_DATABASE, refusal);
       return true;
     }
