@@ -24,6 +24,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 
@@ -106,6 +107,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               new ReadAnalyzer(dialect, catalog),
               undoTable,
               setup.poolDefaults(),
+              new AtomicBoolean(),
               new Semaphore(options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),
               options.lockWaitTimeout(),
               options.isStrict()),

@@ -11,11 +11,13 @@ import dev.quorate.jdbc.session.SessionSource;
 import dev.quorate.jdbc.undo.UndoTable;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * What all connections of one data source share.
  *
  * @param outsideReader reads the catalog outside the caller's transaction
+ * @param hasSqlSetIsolation whether a pooled connection may have kept another isolation level
  * @param waiterPermits limits the connections that stay borrowed while they wait for a global lock
  */
 public record Participant(
@@ -31,6 +33,7 @@ public record Participant(
     ReadAnalyzer readAnalyzer,
     UndoTable undoTable,
     PoolDefaults poolDefaults,
+    AtomicBoolean hasSqlSetIsolation,
     Semaphore waiterPermits,
     Duration lockWaitTimeout,
     boolean isStrict) {

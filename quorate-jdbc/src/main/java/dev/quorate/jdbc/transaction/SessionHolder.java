@@ -38,6 +38,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   }
 
   private static final Pattern READ_UNCOMMITTED = Pattern.compile("(?i)READ[\\s-]+UNCOMMITTED");
+  private static final Pattern ISOLATION = Pattern.compile("(?i)ISOLATION");
 
   private final Participant participant;
   private final Map<String, Setting> settings = new LinkedHashMap<>();
@@ -103,6 +104,9 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   /** Follows a statement that changes the session. */
   public void recordSessionStatement(String sql) throws SQLException {
     hasSetReadUncommitted |= READ_UNCOMMITTED.matcher(sql).find();
+    if (ISOLATION.matcher(sql).find()) {
+      participant.hasSqlSetIsolation().set(true);
+    }
     markSessionModified();
   }
 
@@ -136,6 +140,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     boolean hasStatementSnapshots =
         isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
             && !isSessionModified
+            && !participant.hasSqlSetIsolation().get()
             && participant.sessions().getDialect().getSingleWriter().isEmpty();
     return hasStatementSnapshots ? createSnapshot() : snapshot;
   }
