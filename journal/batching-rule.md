@@ -72,7 +72,7 @@ So below saturation a fast network has a higher p50 than with polling, for a ten
 On a 1 ms link at 1,000/s it was 63, 99 and 132 ms against 57, 47 and 63; I did not find whether that is the hosts or the rule.
 
 A hot row cannot afford the waits. Means of six machines, in sales/s: 137 for 0.1.0, 105 with the rule, 125 without waits, and 170 without waits and with 0.1 ms of polling. So a leader that passes a lock along
-a queue now tells all leaders, which on a fast network then poll and wait for nothing. That gave 149 against 143 for 0.1.0, alternating on six machines.
+a queue now tells all leaders, which on a fast network then poll and wait for nothing. That gave 149 against 136 for 0.1.0, alternating on six machines.
 
 ## Separate machines
 
