@@ -1,0 +1,43 @@
+# Review of the changed tests
+
+A test that changes with the code can hide a regression. A model that wrote none of the changes read every removed or replaced
+line of the tests between dbde1d7 and e6ddb54, and the change of `ReadValidationRun` in 69274c4. It ran none of them, and knows most
+new test classes by their method names only. No existing workload, file of `black-box-check` or seed of a remaining test has changed.
+
+## Less strict, or without a full replacement
+
+| Test | Change | Judgement |
+|---|---|---|
+| `RandomTransactionTest`, committed transactions | Every write has `quorate:unvalidated` | Needed for ranges, which would wait for the test's own thread. The assertions are the same, but no write of this property takes the default path. The comment could be limited to ranges |
+| `ReadValidationRun.runReader` | The trailing positive counts of a branch that fails are not compared | Follows from deferred locks, and committed readers are compared in full. It also exempts writes by primary key, which are not deferred. The oracle has no savepoints, so it misses finding 15 of [the trial](orm-trial.md) |
+| `ProposalsTest` | Deleted with its shedder | No test shows that a disk with 200 ms of latency causes no refusal. The new signal excludes the disk by design |
+| `FlushQueueTest` | Deleted with its intervals | `BatchingTest` has the new rule. The queue's remaining rule, peers before clients, has no direct test |
+| `ConcurrentCallChangeTest` | One pause point on PostgreSQL instead of four | The separate lookups are gone. The ledger must still be empty |
+| `CheckoutTest` | No check that a label is printed once | The example was rewritten. The starter's tests have after-commit listeners |
+| `IndirectCallTest` | PostgreSQL's function updates one row instead of all | The assertions are the same; the commit gives no reason |
+| `WireFuzzTest` | Fields named `term` and `index` are always 0 | A position above the leader's halts a group by design. Lower ones other than 0 are not fuzzed |
+
+## Changed with a required behaviour
+
+| Test | Change | Judgement |
+|---|---|---|
+| `PostgresqlImplicitCallTest`, `PostgresqlDefinitionTest` | With a stale catalog, a function may run before it is refused, as late as at the commit | The narrowed defence. No row may commit, and in the cases that repeat the attempt, the function must not run again. A sequence may advance once |
+| `LoadShedderTest`, `BeginAdmissionTest`, `BranchAdmissionTest`, three cases of `RoutingTest` | Deleted with the shedders | `AdmissionWindowTest` requires the whole capacity instead of 90%, but from twice the capacity instead of 1.1 times |
+| `FrameIntervalTest`, batching in `RoutingTest` | The new batching rule | Exact frame counts again |
+| The coordinator's `MembershipTest` | Two cases age their transaction | Only old transactions log their members. `UnloggedMemberTest` has 15 cases for the others |
+| `blockedOrdersAreRepeatedApartFromOthers` | Three tests replace it | They bound retries, the drain and the delay of other orders, which is stricter |
+| Refusals of `CALL`, `MERGE`, key updates, keyless tables, multi-table writes, several statements and JSON dates | Accepted | Most now assert an exact undo. `RoutineBodyTest` refuses writing procedures in both syntaxes, though not through `prepareCall` |
+| `limitLocksOnlyModifiedRow` | `IN (1, 2)` instead of `< 3` | A range now waits. The same rows are shown to be unlocked |
+| `JpaTest`, `ConfigurationTest`, `ConflictTest`, `ConsoleBrowserCheck`, `DecisionTest`, `TransactionTest`, `GroupStateTest` | Other versions, messages and codes | As exact |
+
+## As strict
+
+| Test | Change |
+|---|---|
+| JDBC `PhaseTwoTest`, `TccParticipantTest` | Barriers replace applied records; their count is asserted. A missing record now prevents the undo |
+| Slow start in the coordinator's `PhaseTwoTest` | Exact sizes, which grow by a quarter instead of doubling: nine batches instead of five, the first empty |
+| `FailoverPropertiesTest`, `RoutingTest` | Standby connections stay open, so the counts are per node or for the live nodes. A new property forbids a handshake at a failover |
+| `creditCannotBeSpentBeforeCommit` | The debit waits, with the balance unchanged, and then fails by one cent of the undone credit |
+| `LargeBranchTest` | A warm-up of 999 rows, so that neither compared run has a cached statement. The limit is the same, though its baseline is now higher |
+| `ConnectionContractTest` | The check of an unset parameter comes last |
+| Server and command-line tests | `isFullyReplicated` has the former body of `isHealthy` |
