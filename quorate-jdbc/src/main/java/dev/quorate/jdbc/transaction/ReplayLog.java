@@ -17,6 +17,11 @@ public final class ReplayLog {
 
   private final List<Step> steps = new ArrayList<>();
   private final Set<String> assignedVariables = new HashSet<>();
+  private boolean hasSavepoint;
+
+  boolean hasSavepoint() {
+    return hasSavepoint;
+  }
 
   /** The user variables whose values from before the transaction a step has used. */
   private final Set<String> inputVariables = new HashSet<>();
@@ -61,6 +66,7 @@ public final class ReplayLog {
   }
 
   void addStep(Step step) {
+    hasSavepoint |= step instanceof SavepointStep;
     if (isRecording()) {
       steps.add(step);
       countEntries(1);

@@ -218,7 +218,9 @@ final class StepRunner {
 
   /** Returns whether {@code missing} may wait for the request before the commit. */
   private boolean mayDeferLocks(LockSet missing) {
+    // A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed.
     return isOptimistic
+        && !log.hasSavepoint()
         && step.hasRepeatableResult()
         && step.getWaitLimit().equals(WaitLimit.NONE)
         && missing.getWriteKeys().size() <= MAX_DEFERRED_LOCK_COUNT;

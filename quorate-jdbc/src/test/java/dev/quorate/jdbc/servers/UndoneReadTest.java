@@ -13,6 +13,7 @@ import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,26 @@ final class UndoneReadTest extends UndecidedWriteTest {
       assertSerializationFailure(startReader(scope, inTransaction(debit))::join);
       assertUnchanged();
     }
+  }
+
+  @Test
+  void writeThatIsRolledBackToASavepointCountsNoUndoneRow() throws Exception {
+    database.execute(
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, code INT UNIQUE, quantity INT)",
+        "INSERT INTO item VALUES (1, 11, 100)");
+    ConnectionAction probe =
+        connection -> {
+          Savepoint savepoint = connection.setSavepoint();
+          try (Statement statement = connection.createStatement()) {
+            int rowCount =
+                statement.executeUpdate(
+                    "UPDATE item SET quantity = 0 WHERE code = 11 AND quantity >= 400");
+            connection.rollback(savepoint);
+            assertThat(rowCount).isZero();
+          }
+        };
+
+    runAfterUndo("UPDATE item SET quantity = 500 WHERE id = 1", Scope.GLOBAL, inTransaction(probe));
   }
 
   @Test
