@@ -94,3 +94,6 @@ PostgreSQL's capture is rewritten. It used the same three databases, on shared c
 
 The first guess was that a later query or subquery would expose an unconfirmed row. None did. Finding 15 came from asking what
 else releases a database lock before the commit. Faults, upgrades and PgBouncer were not tried again.
+
+Finding 15 is fixed in 9e69ca6: on all three databases the update now waits and matches no row. `SAVEPOINT` as SQL text is refused
+in a branch. Findings 12 and 16 are open.
