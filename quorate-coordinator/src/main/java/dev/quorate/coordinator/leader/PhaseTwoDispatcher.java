@@ -10,7 +10,9 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Reply;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -279,7 +281,13 @@ final class PhaseTwoDispatcher {
     for (Conflict conflict : result.getConflictsList()) {
       raiseAlert(Counter.UNDO_CONFLICTS, conflict.getTransactionId(), "is parked on a conflict");
     }
-    for (long transactionId : report.getMissingRecordTransactionIdsList()) {
+    List<Long> missingIds = new ArrayList<>(report.getMissingRecordTransactionIdsList());
+    if (claimDeliveryCount > 1) {
+      // A later delivery may have deleted the records of commits before this one looked for them.
+      missingIds.retainAll(
+          result.getConflictsList().stream().map(Conflict::getTransactionId).toList());
+    }
+    for (long transactionId : missingIds) {
       raiseAlert(
           Counter.MISSING_UNDO_RECORDS,
           transactionId,
