@@ -221,6 +221,7 @@ final class StepRunner {
     // A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed.
     return isOptimistic
         && !log.hasSavepoint()
+        && !holder.isSessionModified() // As by SAVEPOINT in SQL.
         && step.hasRepeatableResult()
         && step.getWaitLimit().equals(WaitLimit.NONE)
         && missing.getWriteKeys().size() <= MAX_DEFERRED_LOCK_COUNT;
