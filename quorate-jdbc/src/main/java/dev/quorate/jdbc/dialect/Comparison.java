@@ -3,6 +3,7 @@ package dev.quorate.jdbc.dialect;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param domain two columns of one domain are equal only if their key values give equal keys
  * @param keyQuery selects the key value of the text in its one parameter, if the server can
+ * @param truncationTest whether an assignment may store only a prefix of a value
  */
-public record Comparison(String domain, Converter converter, @Nullable String keyQuery) {
+public record Comparison(
+    String domain,
+    Converter converter,
+    @Nullable String keyQuery,
+    Predicate<Object> truncationTest) {
   /** Longer numbers would be inexact where MySQL compares text with a number as doubles. */
   private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,15}");
 
@@ -31,6 +37,10 @@ public record Comparison(String domain, Converter converter, @Nullable String ke
 
   public Comparison(String domain, Converter converter) {
     this(domain, converter, null);
+  }
+
+  public Comparison(String domain, Converter converter, @Nullable String keyQuery) {
+    this(domain, converter, keyQuery, value -> false);
   }
 
   public static boolean haveSameDomain(@Nullable Comparison first, @Nullable Comparison second) {

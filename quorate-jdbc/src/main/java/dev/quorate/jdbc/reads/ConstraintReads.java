@@ -201,6 +201,6 @@ final class ConstraintReads {
           ? new ValueSource.Operands(List.of())
           : null;
     }
-    return new ValueSource.Operands(List.of(operand));
+    return new ValueSource.Operands(List.of(operand), table.findComparison(columnIndex));
   }
 }

@@ -165,6 +165,9 @@ final class KeyComputation {
       for (Operand operand : list.operands()) {
         Object value = parameters.evaluateOperand(operand);
         if (value != null) {
+          if (list.mayTruncateValue(value)) {
+            return null;
+          }
           values.add(value);
         }
       }

@@ -1,13 +1,26 @@
 package dev.quorate.jdbc.reads;
 
+import dev.quorate.jdbc.dialect.Comparison;
 import dev.quorate.jdbc.sql.Operand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where an execution finds the values that a column can have in the rows that it reads. */
 sealed interface ValueSource {
-  /** Parameters and literals. */
-  record Operands(List<Operand> operands) implements ValueSource {}
+  /**
+   * Parameters and literals.
+   *
+   * @param target the comparison of the column to which they are assigned, if any
+   */
+  record Operands(List<Operand> operands, @Nullable Comparison target) implements ValueSource {
+    Operands(List<Operand> operands) {
+      this(operands, null);
+    }
+
+    boolean mayTruncateValue(Object value) {
+      return target != null && target.truncationTest().test(value);
+    }
+  }
 
   /** The elements of an array parameter. */
   record ArrayElements(int parameterIndex) implements ValueSource {}

@@ -28,7 +28,9 @@ final class MysqlComparisons {
       return Comparison.compareIntegers(codec);
     }
     return switch (type.name()) {
-      case "binary", "varbinary" -> new Comparison("bytes", codec::convertParameter);
+      case "binary", "varbinary" ->
+          new Comparison(
+              "bytes", codec::convertParameter, null, value -> mayTruncateValue(type, value));
       case "uuid" -> new Comparison("uuid", ParameterConverter.acceptUuids()::convertParameter);
       case "date" -> Comparison.compareDates();
       case "char", "varchar", "tinytext", "text", "mediumtext", "longtext", "enum" ->
@@ -44,7 +46,8 @@ final class MysqlComparisons {
     ParameterConverter storedText =
         ParameterConverter.acceptStrings(text -> !isEnum || !NUMBER.matcher(text).lookingAt());
     if (lockCodec == null) {
-      return new Comparison(collation, storedText::convertParameter);
+      return new Comparison(
+          collation, storedText::convertParameter, null, value -> mayTruncateValue(type, value));
     }
     String keyQuery =
         "SELECT %s FROM (SELECT %s AS content) AS sought"
@@ -61,6 +64,18 @@ final class MysqlComparisons {
           String text = storedText.convertParameter(value);
           return text == null ? null : weights.computeKey(text);
         },
-        isEnum ? null : keyQuery);
+        isEnum ? null : keyQuery,
+        value -> mayTruncateValue(type, value));
+  }
+
+  /** IGNORE and a non-strict sql_mode truncate a value that exceeds the length of its column. */
+  private static boolean mayTruncateValue(MysqlType type, Object value) {
+    if (value instanceof String text) {
+      // The length of a TEXT or binary type is in bytes, and a character takes at most four.
+      long unitsPerCharacter =
+          type.name().endsWith("text") || type.name().endsWith("binary") ? 4 : 1;
+      return unitsPerCharacter * text.codePointCount(0, text.length()) > type.maxLength();
+    }
+    return value instanceof byte[] bytes && bytes.length > type.maxLength();
   }
 }
