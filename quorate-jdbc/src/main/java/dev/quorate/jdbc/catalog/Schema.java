@@ -91,6 +91,11 @@ public final class Schema {
     return found;
   }
 
+  /** Makes the next {@link #findRoutines} of the folded {@code name} query the database. */
+  public void invalidateRoutines(String name) {
+    routines.remove(name);
+  }
+
   public boolean isSafeFunction(String name) {
     return declarations.isSafeFunction(name);
   }

@@ -162,6 +162,11 @@ public interface Dialect {
     return false;
   }
 
+  /** Returns whether a procedure can commit a transaction that its caller has begun. */
+  default boolean canProcedureCommitCaller() {
+    return false;
+  }
+
   /** Returns whether the driver, as configured, runs several statements in one call. */
   default boolean acceptsScripts(Connection connection) throws SQLException {
     return false;

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.dialect.Dialect;
 import dev.quorate.jdbc.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.proxy.ValidatedStep.Comparison;
 import dev.quorate.jdbc.reads.ReadPlan;
+import dev.quorate.jdbc.sql.CommitScanner;
 import dev.quorate.jdbc.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.sql.SessionUse;
@@ -18,16 +19,20 @@ import dev.quorate.jdbc.transaction.Step.Access;
 import dev.quorate.jdbc.transaction.WriteStep.Command;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one call that reach the database as written. */
 record DirectRunner(
     StatementRouter router, List<Command> commands, List<UsedNames> usedNames, boolean isBatch) {
-  /** PostgreSQL's errors for a statement that cannot run in, or that ends, a transaction block. */
-  private static final Set<String> NEEDS_AUTOCOMMIT_STATES = Set.of("25001", "2D000");
+  /** PostgreSQL's error for a statement that cannot run in a transaction block. */
+  private static final String ACTIVE_TRANSACTION_STATE = "25001";
+
+  /** PostgreSQL's error for a CALL or a DO that tries to end a transaction block. */
+  private static final String INVALID_TERMINATION_STATE = "2D000";
 
   /** No isolation level makes the time, a random value or a sequence's next value repeatable. */
   private static final Pattern UNREPEATABLE_VALUE =
@@ -48,6 +53,9 @@ record DirectRunner(
         return runWrite(router.planReads(commands.get(0)));
       } else if (!TransactionControl.mayCommit(commands.get(0).sql(), getDialect().getSyntax())) {
         return runUncapturedWrite();
+      }
+      if (CommitScanner.isAnonymousBlock(commands.get(0).sql(), getDialect().getSyntax())) {
+        checkCannotCommit();
       }
       Execution execution = runOpaqueWrite(planUncapturedWrite(), /* changesSchema= */ false);
       getHolder().markSessionModified();
@@ -101,10 +109,12 @@ record DirectRunner(
     LogicalConnection connection = getConnection();
     ReadPlan plan = router.planReads(commands.get(0));
     boolean isCall = query.construct().equals("CALL");
+    boolean isLocalCall = isCall && TransactionContext.getCurrent() == null;
+    if (isLocalCall) {
+      checkCannotCommit();
+    }
     if (plan.hasUncapturedWrites()) {
-      return isCall && TransactionContext.getCurrent() == null
-          ? runOpaqueWrite(plan, /* changesSchema= */ false)
-          : runWrite(plan);
+      return isLocalCall ? runOpaqueWrite(plan, /* changesSchema= */ false) : runWrite(plan);
     }
     boolean needsTransaction =
         isInTransaction() || (!plan.isEmpty() && TransactionContext.getCurrent() != null);
@@ -204,8 +214,10 @@ record DirectRunner(
     try {
       connection.runStep(write);
     } catch (SQLException failure) {
-      if (!connection.isAutoCommit()
-          || !NEEDS_AUTOCOMMIT_STATES.contains(String.valueOf(failure.getSQLState()))) {
+      if (INVALID_TERMINATION_STATE.equals(failure.getSQLState())) {
+        throw createCommitRefusal("it has reached a COMMIT or a ROLLBACK", failure);
+      }
+      if (!connection.isAutoCommit() || !ACTIVE_TRANSACTION_STATE.equals(failure.getSQLState())) {
         throw failure;
       }
       step = createStep(Access.WRITE, false);
@@ -213,6 +225,28 @@ record DirectRunner(
     }
     step.expectFurtherResults();
     return createExecution(step);
+  }
+
+  /** A commit inside the statement would precede the validation of its reads and writes. */
+  private void checkCannotCommit() throws SQLException {
+    String cause =
+        getConnection()
+            .getParticipant()
+            .readAnalyzer()
+            .findCommitCause(getHolder(), getHolder().getNamespace(), commands.get(0).sql());
+    if (cause != null) {
+      throw createCommitRefusal(cause, null);
+    }
+  }
+
+  private static SQLException createCommitRefusal(String cause, @Nullable SQLException failure) {
+    return new SQLFeatureNotSupportedException(
+        "Quorate refuses a procedure or an anonymous block that may commit by itself: "
+            + cause
+            + ". Let the caller commit, or name the procedure in declareFunctionSafe if it uses no"
+            + " table that global transactions write.",
+        "0A000",
+        failure);
   }
 
   private ReadPlan planUncapturedWrite() throws SQLException {

@@ -10,9 +10,9 @@ import dev.quorate.jdbc.transaction.WaitLimit;
 import java.sql.SQLException;
 
 /**
- * A write outside a global transaction that may commit by itself, such as a procedure or MySQL's
- * TRUNCATE. No rollback reverts that, so it first waits for the writers that it may meet. If it has
- * not ended the transaction, it is then validated like any other write.
+ * A write outside a global transaction that may commit by itself, such as DDL or MySQL's TRUNCATE.
+ * No rollback reverts that, so it first waits for the writers that it may meet. If it has not ended
+ * the transaction, it is then validated like any other write.
  */
 record OpaqueStep(ValidatedStep write, ReplayLog log) implements Step {
   private static final String SAVEPOINT_SQL = "SAVEPOINT quorate_opaque";

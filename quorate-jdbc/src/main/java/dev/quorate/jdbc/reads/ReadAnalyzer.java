@@ -4,10 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import dev.quorate.jdbc.catalog.Catalog;
 import dev.quorate.jdbc.catalog.Schema;
 import dev.quorate.jdbc.dialect.Dialect;
+import dev.quorate.jdbc.dialect.SqlBody;
 import dev.quorate.jdbc.session.SessionSupplier;
 import dev.quorate.jdbc.sql.StatementCaches;
 import dev.quorate.jdbc.sql.StatementParser;
 import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +58,18 @@ public final class ReadAnalyzer {
     NameResolver resolver = new NameResolver(dialect, catalog.getSchema(), sessions, namespace);
     return new ReadPlan(
         new StatementAnalysis(resolver, sql, true).findReads(), remedy -> logRemedy(sql, remedy));
+  }
+
+  /**
+   * Returns why the CALL or anonymous block {@code sql} may commit the open transaction, or null.
+   */
+  public @Nullable String findCommitCause(SessionSupplier sessions, String namespace, String sql)
+      throws SQLException {
+    if (!dialect.canProcedureCommitCaller()) {
+      return null;
+    }
+    return new CommitAnalysis(new NameResolver(dialect, catalog.getSchema(), sessions, namespace))
+        .findCause(new SqlBody(sql, List.of()), "the statement");
   }
 
   private void logRemedy(String sql, String remedy) {

@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.CallableStatement;
 import java.sql.ResultSet;
@@ -20,6 +21,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class LocalStatementTest extends UndecidedWriteTest {
   private static final String WRITE = "UPDATE stock SET quantity = 7 WHERE id = 1";
   private static final String CREDIT = "UPDATE stock SET quantity = quantity + 5 WHERE id = 1";
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return DataSourceOptions.builder().declareFunctionSafe("write_audit");
+  }
 
   @BeforeEach
   void createTables() throws SQLException {
@@ -39,13 +45,53 @@ final class LocalStatementTest extends UndecidedWriteTest {
   }
 
   @Test
-  void procedureThatCommitsWaitsFirstAndRunsOnce() throws Exception {
-    createProcedure("credit()", CREDIT + "; COMMIT");
-    ConnectionAction call = connection -> connection.prepareCall("CALL credit()").execute();
+  void procedureThatCommitsIsRefusedWithoutEffect() throws Exception {
+    createProcedure("commit_credit()", CREDIT + "; COMMIT");
+    createProcedure("call_credit()", CREDIT + "; CALL commit_credit" + chooseSql("()", ""));
+    ConnectionAction call = connection -> connection.prepareCall("CALL commit_credit()").execute();
     assertThat(catchSqlFailure(startReader(Scope.GLOBAL, call)::join).getSQLState())
         .isEqualTo("0A000");
-    runLocallyAfterUndo("CALL credit()");
+    assertCommitRefused("CALL commit_credit()");
+    assertCommitRefused("CALL call_credit()");
+    if (engine == Engine.POSTGRESQL) {
+      assertCommitRefused("DO $$ BEGIN " + CREDIT + "; COMMIT; END $$");
+      return;
+    }
+    if (engine == Engine.MARIADB) {
+      assertCommitRefused("BEGIN NOT ATOMIC " + CREDIT + "; COMMIT; END");
+    }
+    List<String> statements =
+        List.of(
+            "START TRANSACTION",
+            "CREATE TABLE audit (id INT)",
+            "TRUNCATE stock",
+            "PREPARE dynamic_commit FROM 'COMMIT'; EXECUTE dynamic_commit");
+    createProcedure("replace_body()", "DO 1");
+    startReader(Scope.LOCAL, connection -> executeSql(connection, "CALL replace_body()")).join();
+    for (String statement : statements) {
+      database.execute("DROP PROCEDURE replace_body");
+      createProcedure("replace_body()", CREDIT + "; " + statement);
+      assertCommitRefused("{call replace_body()}");
+    }
+  }
+
+  @Test
+  void procedureWithTemporaryTableWaitsForUndo() throws Exception {
+    createProcedure(
+        "stage_credit()",
+        "CREATE TEMPORARY TABLE staging (id INT); "
+            + CREDIT
+            + chooseSql("; DROP TABLE staging", "; DROP TEMPORARY TABLE staging"));
+    runLocallyAfterUndo("CALL stage_credit()");
     assertThat(readQuantities()).containsExactly("15", "20", "30");
+  }
+
+  @Test
+  void procedureThatIsDeclaredSafeMayCommit() throws Exception {
+    database.execute("CREATE TABLE audit (id INT PRIMARY KEY)");
+    createProcedure("write_audit()", "INSERT INTO audit VALUES (1); COMMIT");
+    startReader(Scope.LOCAL, connection -> executeSql(connection, "CALL write_audit()")).join();
+    assertThat(database.queryRows("SELECT id FROM audit")).containsExactly("1");
   }
 
   @Test
@@ -116,6 +162,18 @@ final class LocalStatementTest extends UndecidedWriteTest {
       runAfterUndo(WRITE, Scope.LOCAL, action);
     }
     assertThat(database.queryRows("SELECT id FROM audit")).containsExactly("1");
+  }
+
+  private void assertCommitRefused(String sql) throws SQLException {
+    ConnectionAction call = connection -> executeSql(connection, sql);
+    for (ConnectionAction action : List.of(call, inTransaction(call))) {
+      SQLException refusal = catchSqlFailure(startReader(Scope.LOCAL, action)::join);
+      assertThat(refusal.getMessage())
+          .contains("may commit by itself", "Let the caller commit")
+          .doesNotContain("not visible");
+      assertThat(refusal.getSQLState()).isEqualTo("0A000");
+      assertThat(readQuantities()).containsExactly("10", "20", "30");
+    }
   }
 
   private void createProcedure(String signature, String statements) throws SQLException {

@@ -205,6 +205,11 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean canProcedureCommitCaller() {
+    return true;
+  }
+
+  @Override
   public boolean acceptsScripts(Connection connection) throws SQLException {
     if (!acceptsScripts && findError(connection, "DO 0; DO 0") == null) {
       acceptsScripts = true;
