@@ -94,3 +94,8 @@ MySQL test with an autocommit pool and a write by key failed. `quorate_begin_bra
 
 MySQL with Connector/J and a pool without autocommit went from 4 to 5, which misses the target. It has no begin to merge the
 probe with, and after a merged commit HikariCP would send a rollback unless the driver's `commit` is called, which Connector/J sends by default.
+
+## Batched undo
+
+With a round trip per row, a 20,000-row undo on PostgreSQL took 37.6 s at 1 ms of added latency, and the undo of a 40,000-row update exceeded a 10 s timeout on all three servers on loopback.
+Consecutive writes with the same SQL are now JDBC batches of up to 1,000, repeated row by row from a savepoint unless every update count is 1; the 40,000-row undo met its timeout on all three (one run, shared CPUs).

@@ -46,9 +46,7 @@ final class OrderApplier {
     if (reordersRows || references.hasOrphanedValues() || references.hasChildBeforeParent()) {
       new UndoWriter(session, references).applyPlan(plan.statements());
     } else {
-      for (List<RowOperation> operations : plan.statements()) {
-        applyOperations(operations);
-      }
+      applyOperations(plan.statements().stream().flatMap(List::stream).toList());
     }
     LargeObjects.deleteCreatedObjects(session, record);
   }
@@ -101,8 +99,6 @@ final class OrderApplier {
   }
 
   private void applyOperations(List<RowOperation> operations) throws SQLException {
-    for (RowOperation operation : operations) {
-      operation.applyOperation(session);
-    }
+    new BatchWriter(session).applyOperations(operations);
   }
 }

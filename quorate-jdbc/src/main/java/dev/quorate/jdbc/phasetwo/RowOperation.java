@@ -56,9 +56,13 @@ sealed interface RowOperation {
   }
 
   record Update(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
+    boolean hasAssignments() {
+      return values.keySet().stream().anyMatch(index -> !table.getKey().contains(index));
+    }
+
     @Override
     public void applyOperation(Session session) throws SQLException {
-      if (values.keySet().stream().anyMatch(index -> !table.getKey().contains(index))
+      if (hasAssignments()
           && session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect())) == 0
           && table.lockRows(session, List.of(key)).isEmpty()) {
         throw new UndoConflictException(

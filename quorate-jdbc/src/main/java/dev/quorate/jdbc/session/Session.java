@@ -324,6 +324,13 @@ public final class Session implements SqlExecutor, AutoCloseable {
         sql, StatementSender.Kind.UPDATE, (statement, updateCount) -> updateCount);
   }
 
+  /** Runs {@code writes}, which have the same text, and returns their update counts. */
+  public int[] executeBatch(List<SqlBuilder> writes) throws SQLException {
+    definitionLocks.runScheduledCheck();
+    restoreIdleMode();
+    return sender.executeBatch(writes);
+  }
+
   /**
    * Runs a write, and passes its statement to {@code reader} for the count and the generated keys.
    */

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.session;
 
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -139,6 +140,28 @@ final class StatementSender {
       } else {
         statement.close();
       }
+    }
+  }
+
+  int[] executeBatch(List<SqlBuilder> writes) throws SQLException {
+    sendLeadingStatements();
+    try (PreparedStatement statement = connection.prepareStatement(writes.get(0).getText())) {
+      statement.setQueryTimeout(queryTimeoutSeconds);
+      for (SqlBuilder write : writes) {
+        write.bindAll(statement);
+        statement.addBatch();
+      }
+      activeStatement = statement;
+      return statement.executeBatch();
+    } catch (SQLException failure) {
+      idleTimeout.recordPartialRollback();
+      // Callers classify a failure by its type, and a batch's message may contain bound values.
+      throw failure instanceof BatchUpdateException
+              && failure.getCause() instanceof SQLException cause
+          ? cause
+          : failure;
+    } finally {
+      activeStatement = null;
     }
   }
 
