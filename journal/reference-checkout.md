@@ -45,5 +45,23 @@ inside the range of the runs, and 14% of the latency. The databases' CPU, 13 of 
   declined payments. The cause was not found. So that it cannot inflate the ratio, Seata gets no declined payments and its best step counts.
 - The trial counted 14 waits and 42 round trips for dbde1d7, and this benchmark counts 12 and 35.5. The trial had another schema and driver
   version; the difference was not traced.
-- A profile of Java frames showed no Quorate method above 1.5% of the services' time in its own code. The cost is in the drivers'
+- A profile of Java frames showed no Quorate method above 1.5% of the services' time in its own code. The guess was that the cost is in the drivers'
   round trips, so `--profile` also records CPU-time samples.
+
+## After the speed work
+
+These are the three runs at 64f5973 behind [the table](../docs/performance.md#a-real-checkout). The rates are not exactly comparable
+with those above, because the corrected method counts about 4% more at a latency of 250 ms.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Host steal (s) | 53 | 120 | 183 |
+| Highest rate: none, Quorate, Seata | 4,750, 1,900, 926 | 4,660, 1,850, 876 | 4,350, 1,700, 953 |
+| Quorate's best search step | 1,799 | 1,403 | 1,407 |
+| CPU at Quorate's peak: services, databases, coordinators (ms) | 5.8, 6.1, 1.1 | 5.8, 6.3, 1.3 | 6.1, 6.4, 1.7 |
+| The same without a coordinator | 2.1, 3.0 | 2.3, 3.1 | 2.4, 3.1 |
+| Flash sale: none, Quorate | 1,740, 650 | 1,360, 440 | 1,600, 530 |
+
+The databases' CPU halved, and the services' fell by only a fifth although the round trips now equal the baseline's. So the guess
+that round trips explain the services' cost was at best partly right, and the services are now the largest excess. Seata still rolled back 2 to 3% of its
+checkouts without any declined payment.
