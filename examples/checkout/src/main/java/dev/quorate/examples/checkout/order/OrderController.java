@@ -39,7 +39,7 @@ class OrderController {
   }
 
   @GetMapping("/orders")
-  List<OrderRepository.Summary> listOrders() {
+  List<PurchaseOrder.Summary> listOrders() {
     return orders.listOrders();
   }
 

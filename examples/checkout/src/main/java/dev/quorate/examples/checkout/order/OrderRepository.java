@@ -10,8 +10,6 @@ import org.springframework.transaction.annotation.Transactional;
 @Repository
 @Transactional
 class OrderRepository {
-  public record Summary(long id, PurchaseOrder.Status status) {}
-
   @PersistenceContext private EntityManager entityManager;
 
   long createOrder(Cart cart) {
@@ -25,9 +23,12 @@ class OrderRepository {
   }
 
   @Transactional(readOnly = true)
-  List<Summary> listOrders() {
+  List<PurchaseOrder.Summary> listOrders() {
     return entityManager
-        .createQuery("SELECT o.id, o.status FROM PurchaseOrder o", Summary.class)
-        .getResultList();
+        .createQuery("FROM PurchaseOrder", PurchaseOrder.class)
+        .getResultList()
+        .stream()
+        .map(PurchaseOrder::createSummary)
+        .toList();
   }
 }

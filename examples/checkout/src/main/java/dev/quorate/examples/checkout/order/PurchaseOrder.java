@@ -19,6 +19,8 @@ class PurchaseOrder {
     PAID
   }
 
+  record Summary(long id, Status status) {}
+
   @Id
   @GeneratedValue(strategy = GenerationType.IDENTITY)
   private Long id;
@@ -44,6 +46,10 @@ class PurchaseOrder {
 
   long getId() {
     return id;
+  }
+
+  Summary createSummary() {
+    return new Summary(id, status);
   }
 
   void markPaid() {
