@@ -22,6 +22,10 @@ final class Instance {
   /** A batch of phase-two orders, from its delivery to the database until the report. */
   record Batch(String database, long term, long startUs, long endUs, String result) {}
 
+  /** A conflict in the report of the batch that started at {@code startUs}. */
+  record Conflict(
+      String database, long transactionId, long startUs, long delayMs, String description) {}
+
   private static final DataSourceOptions OPTIONS =
       DataSourceOptions.builder()
           .addReservableColumn("item", "quantity", 0)
@@ -106,7 +110,20 @@ final class Instance {
               String result = report == null ? "Failed" : describeReport(report);
               history.appendEvent(
                   new Batch(databaseName, batch.term(), startUs, History.getTimeUs(), result));
+              if (report instanceof PhaseTwoReport.Applied applied) {
+                applied.conflicts().forEach(entry -> recordConflict(databaseName, startUs, entry));
+              }
             });
+  }
+
+  private void recordConflict(String databaseName, long startUs, PhaseTwoReport.Conflict conflict) {
+    history.appendEvent(
+        new Conflict(
+            databaseName,
+            conflict.transactionId(),
+            startUs,
+            batchDelay.toMillis(),
+            conflict.description()));
   }
 
   private static String describeReport(PhaseTwoReport report) {
