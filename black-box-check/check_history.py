@@ -304,6 +304,37 @@ def check_begin_time(record, evidence):
                 yield f"no {kind} begin succeeded within {MAX_BEGIN_US} us after {start_us}"
 
 
+def is_settled_before(record, transaction, database_name, time_us):
+    """Returns whether each undo and credit of the transaction in the database preceded time_us."""
+    is_committed = record.is_committed(transaction)
+    for write in transaction["writes"]:
+        changes = record.get_changes(write)
+        if write["database"] == database_name and (changes or write["result"] == "OK"):
+            expected_count = 1 if is_committed else 0 if write["kind"] == "CREDIT" else 2
+            if sum(change_us < time_us for change_us, _ in changes) != expected_count:
+                return False
+    return True
+
+
+def check_conflicts(record, evidence):
+    """No order has a conflict, except that a late duplicate can find its barrier deleted."""
+    transactions = {t["id"]: t for t in record.transactions}
+    for conflict in record.events["Conflict"]:
+        transaction = transactions[conflict["transactionId"]]
+        if conflict["description"].endswith("so it has lost data") and is_settled_before(
+            record, transaction, conflict["database"], conflict["startUs"]
+        ):
+            evidence["duplicates of settled orders"] += 1
+        else:
+            yield f"an order had a conflict: {conflict}"
+    described_batches = {(c["database"], c["startUs"]) for c in record.events["Conflict"]}
+    yield from (
+        f"a batch had a conflict whose cause is not recorded: {b}"
+        for b in record.events["Batch"]
+        if b["result"] == "Conflict" and (b["database"], b["startUs"]) not in described_batches
+    )
+
+
 def check_phase_two(record, evidence):
     """No undo record, conflict or lock remains."""
     for name, database in record.databases.items():
@@ -321,11 +352,7 @@ def check_phase_two(record, evidence):
         if results != ["OK"]:
             yield f"locking every row of {name} returned {results}"
     evidence["batches"] = len(record.events["Batch"])
-    yield from (
-        f"an undo found a changed row: {b}"
-        for b in record.events["Batch"]
-        if b["result"] == "Conflict"
-    )
+    yield from check_conflicts(record, evidence)
 
 
 def check_phase_two_progress(record, evidence):
