@@ -350,3 +350,85 @@ by then, so every client changed its leader at each move, and the machine's idle
 **13. Finding 11 recurs without stolen CPU.** One recorder had 662 late begins in one episode, 6 s after a pause had ended and with no fault in force. It started
 them up to 2.38 s after their arrival. The calls took 0.68 s at most and none was refused. Its machine was about 20% idle, with at most 1% stolen, and no GC pause exceeded 28 ms.
 The other two recorders' begins took 52 ms at most. So the hypervisor does not explain this delay. Whether the recorder or the client library blocked the dispatch is not established.
+
+## After the rewrite of admission, batching and phase two
+
+A checker who wrote none of the code repeated the check. **No wrong answer was found, and finding 12 did not recur. The new admission control misses
+the two-second bound after an outage** (finding 14).
+
+### Method
+
+The machines, clients and rates are those of run 14, with a round trip of at least 2 ms. Minority intervals come from datagrams sent every 5 ms, narrowed by 30 ms at each end.
+
+- **Run 15**, 428159c, 110 s, a rehearsal: one series of moving splits, a minority with clients, a pause, and a power loss of all nodes.
+- **Run 16**, e6ddb54, and **run 17**, 092e709, 330 s each: three series of six splits that move every 1.2 to 1.6 s, two minorities of 6 s with a recorder and 200 clients,
+  a leader paused for 5 s, a power loss of one node, a destroyed and replaced machine, and two power losses of all nodes.
+
+In run 16, one move came 0.4 s late, and the last power loss came as the load ended, so it tested only durability. The run's first start is void: one coordinator never received the build.
+
+| Promise | Run 16 | Run 17 |
+|---|---|---|
+| One outcome | Holds: 1,419,806 transactions, 1,202 replies unknown | Holds: 1,410,001 and 801 |
+| Confirm or cancel | Holds: 111,109 actions | Holds: 109,653 |
+| Majority before the reply | Holds: a minority confirmed none of 116,501 begins | Holds: 116,083 |
+| Timeouts | Holds: 28,192 abandoned, 16,311 late commit requests | Holds: 27,735 and 15,913 |
+| Lock exclusion | Holds: 934,588 write locks, 2,512,777 reservations | Holds: 926,329 and 2,493,578 |
+| Lower bound | Holds: 137,966 debits refused | Holds: 134,990 |
+| Replaced leader | Holds: 56 of 56 late batches refused | Holds: 55 of 55 |
+| Phase two | Holds: at least 37 batches per database in 10 s | Holds: 15 |
+| Begin within 2 s, in each probed group | Holds: 1.55 s | Holds: 1.39 s |
+| The same for the 400 clients | Holds: 1.55 s | Holds: 1.67 s |
+| The same for the recorders | **2,183 late: finding 14** | **13,390 late: finding 14** |
+| Refusal in a minority within 1 s | Holds: 863 ms | **1.21 s: finding 18** |
+
+The workloads ran unchanged, with SQLite and TLS, on other 8-core machines. None had a safety violation. Times are in ms.
+
+| Workload, scale, machines | Commit | Exit code | `max_begin_ms` | `failover_commit_share` | Other figures |
+|---|---|---|---|---|---|
+| `repeated_failover.toml`, 0.1, 6 | 428159c | 0 | 1,245 | 1.0 | 89 of 100 trials judged |
+| The same | e6ddb54 | 0 | 957 | 1.0 | 98 judged; `failover_p99_ms` 826 |
+| The same, with class data sharing | e6ddb54 | 0 | 948 | 1.0 | All 100 judged; `failover_p99_ms` 797; refusals within 629 |
+| `mixed_faults.toml`, 1, 21 | 428159c | 0 | 1,403 | 0.997 | Commit share 0.981, against a bound of 0.98 |
+| The same | e6ddb54 | 0 | 1,372 | 0.998 | Commit share 0.987; `failover_p99_ms` 2,263; p50 276 |
+| `checkout_faults.toml`, 0.1, 6 | e6ddb54 | 0 | 130 | 1.0 | Commit share 1.0 |
+| `failover_backlog.toml`, 1, 21 | 092e709 | **1** | 969 | 0.9996 | 301,063 branches drain in 4.5 s without a repeat, at a p99 of **1,091**; unrelated p99 **1,144** |
+| `flash_sale.toml`, 1, 21 | 092e709 | **1** | 629 | | **5.3** sales/s with exclusive locks, and a reply p99 of **699**; unrelated p99 **857** before the sale and **816** in it |
+
+A trial is judged only if the node that was killed before it has restarted within 3.5 s. That is why one copy's coordinators had a class data sharing archive
+(`-XX:SharedArchiveFile`). Its median and worst times to a begin were 102 and 183 ms for a crash, 394 and 543 for a pause, and 713 and 948 for an isolation.
+
+Simulator seeds 8,000,001 to 8,100,100 had one failure on e6ddb54 (finding 17), and all passed on 092e709.
+
+Not covered: promise 8, since the recorder issues no reads; PostgreSQL and MariaDB; the mutations of `simulator.md`; elections in ten minutes at peak; and later commits, such as
+the batched undo of 9a7df2d.
+
+### Findings
+
+**14. After an outage, a client whose callers retry is refused with `OVERLOADED` for seconds.** This is open. A recorder offers 1,500 transactions/s through one client, with a thread per
+caller, and each caller retries every 50 ms for 2.5 s. So about 3,750 callers are waiting when an outage ends.
+
+| Run | Event | Late begins |
+|---|---|---|
+| 15 | A minority healed | 72,293 in one recorder, for the remaining 65 s. Mostly 100 to 250 begins/s were admitted, while its machine was 22 to 34% idle |
+| 16 | All nodes restarted | 2,132 in three recorders, which arrived in the first 1.7 s; 151 callers gave up |
+| 16 | Moving splits | 51, the worst after 2.08 s |
+| 17 | All nodes restarted, twice | About 13,300, which arrived for about 10 s in the worst case; about 9,900 callers gave up |
+| 17 | A minority healed | 87; none gave up |
+
+After run 15, 5a33def made the client refuse surplus begins in the calling thread. The minute-long episode did not recur. Run 16 suggested that only a short transient remained,
+which was wrong: run 17 has the same admission code. During its episodes the recorders' machines were 4 to 37% idle and spent up to 69% of their time in the kernel, and the restarted
+coordinators were 8 to 63% idle. Probably the retrying threads delay the branches of their own process, the leader takes that for congestion, and its window stays small. That
+loop is inferred; the window was not recorded. In run 14, no begin waited over 1.20 s after such a restart, so this is a regression.
+
+**15. A late duplicate of a batch reports a conflict.** Once another instance has applied the order and its barrier is deleted, the duplicate finds no row and reports lost data. All 142 such
+reports of run 16 came from the instance that delays its batches. The leader ignores a report for a completed batch, and logged no conflict. So `check_phase_two`, which failed on this in run 15,
+was wrong. It now accepts that one cause, and only if the audit table shows that the order was applied before the batch started. Someone other than its author reviewed the change.
+
+**16. A starting instance caused a false alert that asked for `quorate resources rebind`**, 8 times in run 15 and 12 times in run 16. Other instances had advanced the checkpoint that it claimed. 42c5fb1
+fixed it, and run 17 had none.
+
+**17. Seed 8,097,296 violated `NoFalseMissingRecordAlert`.** The first delivery of a cleanup stalled, its repetition deleted the record, and the first delivery's report of a missing record then
+reached the leader first. No data was wrong. 5b1b307 fixed it.
+
+**18. Fourteen begins were refused after up to 1.21 s.** They started in the last 0.1 s of a minority, and got `OVERLOADED` 1.1 s after it had healed. So the refusal came from admission
+control and not from the minority, but `check_minority` counts it, and is unchanged. This is open.
