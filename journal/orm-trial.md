@@ -97,3 +97,6 @@ else releases a database lock before the commit. Faults, upgrades and PgBouncer 
 
 Finding 15 is fixed in 9e69ca6: on all three databases the update now waits and matches no row. `SAVEPOINT` as SQL text is refused
 in a branch. Findings 12 and 16 are open.
+
+After the trial, 9a7df2d batched an undo's consecutive writes. The 40,000-row undo then finished within 10 s on PostgreSQL and MariaDB in two of two
+runs, and on MySQL in one of two. It was not measured again with added latency.

@@ -75,3 +75,16 @@ Two runs of 10,000 simulator seeds passed, from 5,000,001 and 6,000,001. Of 20 m
 | M4 | Answer an unlogged vote; no repetition at a scan; none by timer; no age limit |
 
 The survivor sends a rollback to logged members before their group's report. It appears equivalent: members enter an incomplete list only with or after some term's report, which fenced that group.
+
+## At 150,000 per second
+
+`checkout.toml --participants memory --rate 150000 --duration 20` ran three times each on dbde1d7 and 9a7df2d, alternately, on 32 cores over loopback with
+fsync. The comparison includes the new admission and batching, so it does not give this change's own gain.
+
+| Commit | Settled/s | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| dbde1d7 | 49,797; 145,612; 145,614 | 3,363; 41; 34 | 5,415; 71; 123 |
+| 9a7df2d | 145,565; 145,555; 145,610 | 74; 72; 39 | 130; 181; 72 |
+
+The new code never collapsed, and its median p50 is higher. Runs at 10,000/s with TLS on loopback and on a 1 ms link gave no comparison, because
+a 42 s limit on each command ended ten of the twelve before their report.
