@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.QuorateSchema.UndoEntry;
-import dev.quorate.jdbc.phasetwo.RecordRepair;
-import dev.quorate.jdbc.phasetwo.RecordRepair.Resolution;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Status;

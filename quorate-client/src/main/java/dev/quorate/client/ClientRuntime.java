@@ -1,6 +1,6 @@
 package dev.quorate.client;
 
-import dev.quorate.client.netty.NettyRuntime;
+import dev.quorate.client.internal.netty.NettyRuntime;
 
 /** Event loop threads that several clients of one process share. Each client lives on one loop. */
 public interface ClientRuntime extends AutoCloseable {

@@ -1,6 +1,6 @@
 package dev.quorate.client;
 
-import dev.quorate.client.netty.NettyRuntime;
+import dev.quorate.client.internal.netty.NettyRuntime;
 import dev.quorate.protocol.ResourceName;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -10,7 +10,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;

@@ -2,9 +2,9 @@ package dev.quorate.spring;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.tcc.TccOptions;
-import dev.quorate.spring.jdbc.DataSourceProperties;
-import dev.quorate.spring.local.RequiresNew;
-import dev.quorate.spring.remote.ParticipantHosts;
+import dev.quorate.spring.internal.jdbc.DataSourceProperties;
+import dev.quorate.spring.internal.local.RequiresNew;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;

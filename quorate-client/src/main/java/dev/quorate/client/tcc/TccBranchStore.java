@@ -2,8 +2,8 @@ package dev.quorate.client.tcc;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
-import dev.quorate.client.participant.BranchStore;
-import dev.quorate.client.participant.BranchStoreException;
+import dev.quorate.client.internal.participant.BranchStore;
+import dev.quorate.client.internal.participant.BranchStoreException;
 import dev.quorate.client.tcc.BranchRecord.Progress;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
-import dev.quorate.jdbc.session.CheckpointTable;
+import dev.quorate.jdbc.internal.session.CheckpointTable;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;

@@ -12,7 +12,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.wire.UndoOrder;
 import java.sql.SQLException;

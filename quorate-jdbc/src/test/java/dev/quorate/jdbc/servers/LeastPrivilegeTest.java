@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
-import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;

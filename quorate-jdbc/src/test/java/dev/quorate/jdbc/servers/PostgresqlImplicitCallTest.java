@@ -1,14 +1,14 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.dialect.Dialects;
-import dev.quorate.jdbc.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.DriverManager;

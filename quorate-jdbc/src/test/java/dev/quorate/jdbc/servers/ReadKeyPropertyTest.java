@@ -2,7 +2,7 @@ package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.jdbc.catalog.LockSet;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.servers.KeyMatcher.Observation;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.jdbc.catalog.Declarations;
-import dev.quorate.jdbc.catalog.LockSet;
-import dev.quorate.jdbc.catalog.Table;
-import dev.quorate.jdbc.catalog.Tuple;
-import dev.quorate.jdbc.reads.ReadKeys;
+import dev.quorate.jdbc.internal.catalog.Declarations;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;

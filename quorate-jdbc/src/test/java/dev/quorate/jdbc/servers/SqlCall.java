@@ -1,6 +1,6 @@
 package dev.quorate.jdbc.servers;
 
-import dev.quorate.jdbc.session.Parameters;
+import dev.quorate.jdbc.internal.session.Parameters;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -1,12 +1,12 @@
 package dev.quorate.jdbc.servers;
 
-import static dev.quorate.jdbc.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.jdbc.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.quorate.spring.executor;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.context.PendingWork;
-import dev.quorate.spring.context.TransactionScope;
+import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 

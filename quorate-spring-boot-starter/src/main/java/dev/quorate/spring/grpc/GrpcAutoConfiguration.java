@@ -1,8 +1,8 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.QuorateClient;
-import dev.quorate.spring.remote.ClientPostProcessor;
-import dev.quorate.spring.remote.ParticipantHosts;
+import dev.quorate.spring.internal.remote.ClientPostProcessor;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;

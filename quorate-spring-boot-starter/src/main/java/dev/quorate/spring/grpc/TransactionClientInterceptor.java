@@ -1,9 +1,9 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.context.TransactionScope;
-import dev.quorate.spring.remote.ParticipantHosts;
-import dev.quorate.spring.remote.RemoteCall;
+import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
+import dev.quorate.spring.internal.remote.RemoteCall;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;

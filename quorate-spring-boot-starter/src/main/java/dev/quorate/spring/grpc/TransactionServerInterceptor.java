@@ -2,8 +2,8 @@ package dev.quorate.spring.grpc;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
-import dev.quorate.spring.context.TransactionScope;
-import dev.quorate.spring.remote.IncomingCall;
+import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.remote.IncomingCall;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;

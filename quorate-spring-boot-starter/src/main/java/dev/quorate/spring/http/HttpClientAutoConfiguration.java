@@ -1,7 +1,7 @@
 package dev.quorate.spring.http;
 
-import dev.quorate.spring.remote.ClientPostProcessor;
-import dev.quorate.spring.remote.ParticipantHosts;
+import dev.quorate.spring.internal.remote.ClientPostProcessor;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
 import feign.Capability;
 import java.net.http.HttpClient;
 import org.springframework.beans.factory.ObjectProvider;

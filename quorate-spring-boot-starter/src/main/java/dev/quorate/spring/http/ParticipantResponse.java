@@ -1,7 +1,7 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.remote.IncomingCall;
+import dev.quorate.spring.internal.remote.IncomingCall;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.http.HttpServletResponse;

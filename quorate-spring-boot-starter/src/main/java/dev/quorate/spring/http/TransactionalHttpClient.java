@@ -1,8 +1,8 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.TransactionContext;
-import dev.quorate.spring.remote.ParticipantHosts;
-import dev.quorate.spring.remote.RemoteCall;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
+import dev.quorate.spring.internal.remote.RemoteCall;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.Authenticator;

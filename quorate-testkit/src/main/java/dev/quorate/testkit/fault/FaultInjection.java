@@ -1,6 +1,6 @@
 package dev.quorate.testkit.fault;
 
-import dev.quorate.client.toml.TomlTable;
+import dev.quorate.client.internal.toml.TomlTable;
 import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.testkit.cluster.Tasks;
 import dev.quorate.testkit.history.Catalog;

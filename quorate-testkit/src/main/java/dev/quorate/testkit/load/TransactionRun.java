@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
-import dev.quorate.client.core.ClientEnvironment;
+import dev.quorate.client.internal.core.ClientEnvironment;
 import dev.quorate.testkit.history.BranchRecord;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.Ending;

@@ -2,7 +2,7 @@ package dev.quorate.testkit.participant;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
-import dev.quorate.client.participant.BranchStore;
+import dev.quorate.client.internal.participant.BranchStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;

@@ -1,6 +1,6 @@
 package dev.quorate.testkit.workload;
 
-import dev.quorate.client.toml.TomlTable;
+import dev.quorate.client.internal.toml.TomlTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;

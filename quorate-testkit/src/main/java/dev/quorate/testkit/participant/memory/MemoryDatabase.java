@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
-import dev.quorate.client.participant.BatchExecution;
-import dev.quorate.client.participant.BranchStoreException;
+import dev.quorate.client.internal.participant.BatchExecution;
+import dev.quorate.client.internal.participant.BranchStoreException;
 import dev.quorate.testkit.history.BranchResult;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.Catalog;

@@ -1,7 +1,7 @@
 package dev.quorate.testkit.simulation.cluster;
 
 import dev.quorate.client.ServerAddress;
-import dev.quorate.client.core.Connection;
+import dev.quorate.client.internal.core.Connection;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;

@@ -1,7 +1,7 @@
 package dev.quorate.testkit.simulation.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.quorate.client.core.Connection;
+import dev.quorate.client.internal.core.Connection;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;

@@ -1,7 +1,7 @@
 package dev.quorate.testkit.simulation.service;
 
 import dev.quorate.client.ServerAddress;
-import dev.quorate.client.core.Connection;
+import dev.quorate.client.internal.core.Connection;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 

@@ -2,8 +2,8 @@ package dev.quorate.testkit.simulation.service;
 
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
-import dev.quorate.client.participant.BatchExecution;
-import dev.quorate.client.participant.BranchStoreException;
+import dev.quorate.client.internal.participant.BatchExecution;
+import dev.quorate.client.internal.participant.BranchStoreException;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.testkit.participant.InMemoryBranchStore;
 import dev.quorate.testkit.simulation.invariant.Change;

@@ -1,9 +1,0 @@
-/**
- * The client's logic, without sockets, threads or a clock: {@link
- * dev.quorate.client.core.ClientEnvironment} injects them, so the simulator runs this code too. It
- * is not public API.
- */
-@NullMarked
-package dev.quorate.client.core;
-
-import org.jspecify.annotations.NullMarked;

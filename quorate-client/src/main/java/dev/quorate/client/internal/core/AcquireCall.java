@@ -1,0 +1,102 @@
+package dev.quorate.client.internal.core;
+
+import static dev.quorate.client.internal.core.LockConversions.NO_WAIT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.quorate.client.AcquireResult;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A branch's request for keys. */
+final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
+  private final BranchHandle branch;
+  private final AcquireRequest.Builder request;
+  private final int waitMs;
+  private final Function<AcquireResult, T> resultConverter;
+
+  /** {@code request} has the keys, marks and reads; the call sets the other fields. */
+  AcquireCall(
+      BranchHandle branch,
+      AcquireRequest.Builder request,
+      int waitMs,
+      long requestTimeoutNanos,
+      Function<AcquireResult, T> resultConverter) {
+    super(branch.getResource().groupId(), MILLISECONDS.toNanos(waitMs) + requestTimeoutNanos);
+    this.branch = branch;
+    this.request = request;
+    this.waitMs = waitMs;
+    this.resultConverter = resultConverter;
+  }
+
+  @Nullable QuorateException findLimitViolation() {
+    String violation =
+        Limits.findSizeViolation(
+            request.getWriteKeysList(),
+            request.getReservationKeysList(),
+            request.getMarksCount(),
+            request.getReadsList());
+    return violation == null ? null : new QuorateException(ErrorCode.LIMIT_EXCEEDED, violation);
+  }
+
+  BranchHandle getBranch() {
+    return branch;
+  }
+
+  @Override
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    if (branch.isAdmitted()) {
+      super.routeToGroup(dispatcher, nowNanos);
+    } else {
+      dispatcher
+          .getSession(getResource().groupId())
+          .getBranchWindow()
+          .addFirstAcquire(this, nowNanos);
+    }
+  }
+
+  @Override
+  ResourceRoute getResource() {
+    return branch.getResource();
+  }
+
+  @Override
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    branch.handleAcquireSent();
+    request
+        .setRequestId(requestId)
+        .setResourceId(getResource().id())
+        .setTransactionId(branch.getTransactionId())
+        .setBranchId(branch.getBranchId())
+        .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()));
+    frame.addRequest(RequestBatch.ACQUIRES_FIELD_NUMBER, request.build());
+  }
+
+  @Override
+  T convertReply(Reply reply) {
+    if (reply.getStatus() == Status.BACKLOG_FULL) {
+      branch.handleBacklogRefusal();
+    }
+    boolean isGranted = reply.getStatus() == Status.OK;
+    // A request with a stale read is declined without a wait.
+    boolean mayBeDeclined = waitMs == NO_WAIT || request.getReadsCount() > 0;
+    if (!isGranted && (!mayBeDeclined || reply.getStatus() != Status.LOCK_CONFLICT)) {
+      throw WireConversions.convertRefusal("An acquire of " + branch, reply);
+    }
+    branch.handleAcquireAnswered(isGranted);
+    return resultConverter.apply(
+        new AcquireResult(
+            isGranted, LockConversions.convertReadResults(reply, request.getReadsCount())));
+  }
+
+  @Override
+  public void handleFailure(QuorateException failure) {
+    branch.handleAcquireFailed(() -> super.handleFailure(failure));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.TransactionHeader;
+import dev.quorate.protocol.wire.BeginRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A begin. Any group can serve it; a repetition may leave an empty transaction that times out. */
+final class BeginCall extends FutureCall<GlobalTransaction> {
+  private static final int ANY_GROUP = -1;
+
+  private final Dispatcher dispatcher;
+
+  private final int timeoutMs;
+  private int currentGroupId = ANY_GROUP;
+
+  BeginCall(Dispatcher dispatcher, int timeoutMs) {
+    super(
+        ANY_GROUP,
+        Math.max(
+            dispatcher.getRequestTimeoutNanos(), dispatcher.getConfig().beginTimeout().toNanos()));
+    this.dispatcher = dispatcher;
+    this.timeoutMs = timeoutMs;
+  }
+
+  /** Hands the call to the event loop, or refuses it in the calling thread. */
+  CompletableFuture<GlobalTransaction> submitUnlessThrottled() {
+    QuorateException refusal =
+        dispatcher.getBeginThrottle().tryStartBegin(dispatcher.getEnvironment().getTimeNanos());
+    return refusal == null ? submitTo(dispatcher) : CompletableFuture.failedFuture(refusal);
+  }
+
+  @Override
+  public void handleFailure(QuorateException failure) {
+    dispatcher
+        .getBeginThrottle()
+        .recordFailure(failure, dispatcher.getEnvironment().getTimeNanos());
+    super.handleFailure(failure);
+  }
+
+  @Override
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
+  }
+
+  void moveTo(GroupSession session, long nowNanos) {
+    currentGroupId = session.getGroupId();
+    session.submit(this, nowNanos);
+  }
+
+  /** The timeout counts from the caller's begin, so a delayed request does not extend it. */
+  @Override
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    frame.addRequest(
+        RequestBatch.BEGINS_FIELD_NUMBER,
+        BeginRequest.newBuilder()
+            .setRequestId(requestId)
+            .setInitiatorToken(dispatcher.getInitiatorToken())
+            .setTimeoutMs(computeRemainingMs(nowNanos))
+            .build());
+  }
+
+  @Override
+  GlobalTransaction convertReply(Reply reply) {
+    if (reply.getStatus() != Status.OK) {
+      throw WireConversions.convertRefusal("Begin in group " + currentGroupId, reply);
+    }
+
+    dispatcher.getBeginThrottle().recordSuccess();
+    long id = reply.getTransactionId();
+    int remainingMs = computeRemainingMs(dispatcher.getEnvironment().getTimeNanos());
+    return new TransactionHandle(
+        dispatcher,
+        new TransactionHeader(
+            id, dispatcher.getHeaderSigner().computeSignature(id), Duration.ofMillis(remainingMs)));
+  }
+
+  private int computeRemainingMs(long nowNanos) {
+    return (int) Math.max(1, timeoutMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos()));
+  }
+}

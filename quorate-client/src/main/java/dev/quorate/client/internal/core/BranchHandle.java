@@ -1,0 +1,292 @@
+package dev.quorate.client.internal.core;
+
+import static dev.quorate.client.internal.core.LockConversions.NO_WAIT;
+import static dev.quorate.client.internal.core.LockConversions.convertWaitToMs;
+
+import dev.quorate.client.AcquireResult;
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.LockRequest;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.ReadSet;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.RollbackCause;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link Branch}. Its caller and the event loop share the flags. */
+final class BranchHandle implements Branch {
+  /** How long a failed acquire waits for the home group to log the rollback. */
+  private static final long ROLLBACK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Dispatcher dispatcher;
+  private final ResourceHandle resource;
+  private final TransactionContext context;
+  private final long branchId;
+
+  private volatile boolean isAcquireOutstanding;
+  private volatile boolean isAcquireSent;
+  private volatile boolean isMember;
+  private volatile boolean isRollbackRequested;
+  private volatile boolean isEnded;
+
+  /** Includes repetitions. Only the event loop uses it. */
+  private int acquireSendCount;
+
+  /** When the {@link BranchWindow} admitted the branch, or -1. Only the event loop uses it. */
+  private long admissionNanos = -1;
+
+  BranchHandle(Dispatcher dispatcher, ResourceHandle resource, TransactionContext context) {
+    this.dispatcher = dispatcher;
+    this.resource = resource;
+    this.context = context;
+    branchId = dispatcher.getEnvironment().nextRandomLong();
+  }
+
+  ResourceRoute getResource() {
+    return resource.getRoute();
+  }
+
+  @Override
+  public long getTransactionId() {
+    return context.getTransactionId();
+  }
+
+  @Override
+  public long getBranchId() {
+    return branchId;
+  }
+
+  @Override
+  public void acquire(Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
+    acquire(writeKeys, reservationKeys, dispatcher.getConfig().lockWait());
+  }
+
+  @Override
+  public void acquire(
+      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys, Duration lockWait) {
+    int waitMs = ClientConfig.convertTimeoutToMs("lockWait", lockWait);
+    awaitAcquire(createRequest(writeKeys, reservationKeys), waitMs);
+  }
+
+  @Override
+  public CompletableFuture<Void> acquireAsync(
+      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
+    return acquireAsync(writeKeys, reservationKeys, dispatcher.getConfig().lockWait());
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
+  public CompletableFuture<Void> acquireAsync(
+      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys, Duration lockWait) {
+    int waitMs = ClientConfig.convertTimeoutToMs("lockWait", lockWait);
+    return startAcquire(createRequest(writeKeys, reservationKeys), waitMs, result -> null);
+  }
+
+  @Override
+  public boolean tryAcquire(Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
+    return awaitAcquire(createRequest(writeKeys, reservationKeys), NO_WAIT).isGranted();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> tryAcquireAsync(
+      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
+    return startAcquire(
+        createRequest(writeKeys, reservationKeys), NO_WAIT, AcquireResult::isGranted);
+  }
+
+  @Override
+  public AcquireResult acquire(LockRequest request, Duration lockWait) {
+    return awaitAcquire(createRequest(request), convertWaitToMs("lockWait", lockWait));
+  }
+
+  @Override
+  public CompletableFuture<AcquireResult> acquireAsync(LockRequest request, Duration lockWait) {
+    int waitMs = convertWaitToMs("lockWait", lockWait);
+    return startAcquire(createRequest(request), waitMs, Function.identity());
+  }
+
+  @Override
+  public CheckResult check(Collection<LockKey> keys, List<ReadSet> reads) {
+    return dispatcher.awaitResult(() -> checkAsync(keys, reads));
+  }
+
+  @Override
+  public CompletableFuture<CheckResult> checkAsync(Collection<LockKey> keys, List<ReadSet> reads) {
+    return new CheckLocksCall<>(
+            dispatcher, getResource(), keys, reads, NO_WAIT, Function.identity())
+        .submit(this);
+  }
+
+  @Override
+  public void vote(BranchVote vote) {
+    if (!isMember && (vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED)) {
+      throw new IllegalStateException("Vote " + vote + " of " + this + " follows no grant");
+    }
+    markEnded();
+    if (vote == BranchVote.FAILED) {
+      context.markRollbackOnly();
+      if (!isMember) {
+        requestRollbackOnce();
+      }
+    }
+    // Read in this order: an acquire is sent before it stops being outstanding.
+    if (isAcquireOutstanding || isAcquireSent) {
+      dispatcher.submit(new VoteCall(dispatcher, this, WireConversions.convertVote(vote)));
+    }
+  }
+
+  @Override
+  public void reportUnknownCommit() {
+    markEnded();
+    requestRollbackOnce();
+  }
+
+  boolean isAdmitted() {
+    return admissionNanos >= 0;
+  }
+
+  /**
+   * Returns false if the branch ended while it waited, so that no vote would follow its acquire.
+   */
+  boolean tryAdmit(long nowNanos) {
+    admissionNanos = nowNanos;
+    return !isEnded;
+  }
+
+  void releaseAdmission(long nowNanos) {
+    if (isAdmitted()) {
+      dispatcher
+          .getSession(getResource().groupId())
+          .getBranchWindow()
+          .recordBranchEnd(admissionNanos, nowNanos);
+      admissionNanos = -1;
+    }
+  }
+
+  void handleAcquireSent() {
+    isAcquireSent = true;
+    acquireSendCount++;
+  }
+
+  /**
+   * If the refused request was the only one sent, the branch never registered and has no barrier.
+   * It must not vote: a late vote queues a barrier deletion, which would grow the full backlog
+   * further.
+   */
+  void handleBacklogRefusal() {
+    isAcquireSent = acquireSendCount > 1;
+  }
+
+  void handleAcquireAnswered(boolean isGranted) {
+    if (isEnded) {
+      throw new QuorateException(ErrorCode.CLOSED, "The acquire outlived " + this);
+    }
+    if (isGranted) {
+      isMember = true;
+    }
+    isAcquireOutstanding = false;
+  }
+
+  /**
+   * Rolls the transaction back, then runs {@code reportFailure} (R2). The order keeps a service
+   * that swallows the failure and drops the rollback-only flag from racing a commit past it.
+   */
+  void handleAcquireFailed(Runnable reportFailure) {
+    isAcquireOutstanding = false;
+    CompletableFuture<Void> rollback = requestRollback();
+    var unused = rollback.whenComplete((ignored, failure) -> reportFailure.run());
+    if (!rollback.isDone()) {
+      dispatcher.getEnvironment().schedule(ROLLBACK_WAIT_NANOS, reportFailure);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "a branch of transaction " + context + " in " + getResource().name();
+  }
+
+  private static AcquireRequest.Builder createRequest(
+      Collection<LockKey> writeKeys, Collection<LockKey> reservationKeys) {
+    AcquireRequest.Builder message = AcquireRequest.newBuilder();
+    writeKeys.forEach(key -> message.addWriteKeys(key.encoded()));
+    reservationKeys.forEach(key -> message.addReservationKeys(key.encoded()));
+    return message;
+  }
+
+  private static AcquireRequest.Builder createRequest(LockRequest request) {
+    AcquireRequest.Builder message = createRequest(request.writeKeys(), request.reservationKeys());
+    request.marks().forEach(mark -> message.addMarks(mark.hash()));
+    request.reads().forEach(read -> message.addReads(LockConversions.convertRead(read)));
+    return message.setDeclaresMarks(true);
+  }
+
+  private AcquireResult awaitAcquire(AcquireRequest.Builder request, int waitMs) {
+    try {
+      return dispatcher.awaitResult(() -> startAcquire(request, waitMs, Function.identity()));
+    } catch (QuorateException e) {
+      requestRollbackOnce(); // An interrupt ends the wait, but not the call.
+      throw e;
+    }
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> startAcquire(
+      AcquireRequest.Builder request, int waitMs, Function<AcquireResult, T> resultConverter) {
+    if (isEnded || isAcquireOutstanding) {
+      throw new IllegalStateException(
+          "Acquire for " + this + (isEnded ? " that has ended" : " with an outstanding acquire"));
+    }
+    AcquireCall<T> call =
+        new AcquireCall<>(
+            this, request, waitMs, dispatcher.getRequestTimeoutNanos(), resultConverter);
+    QuorateException refusal = findLocalRefusal(call);
+    if (refusal != null) {
+      call.handleFailure(refusal);
+      return call.getResult();
+    }
+    isAcquireOutstanding = true;
+    return call.submitTo(dispatcher);
+  }
+
+  private @Nullable QuorateException findLocalRefusal(AcquireCall<?> call) {
+    if (resource.isClosed()) {
+      return new QuorateException(ErrorCode.CLOSED, getResource().name() + " is closed");
+    }
+    if (TransactionIds.getGroupId(getTransactionId()) >= dispatcher.getGroupCount()) {
+      return new QuorateException(
+          ErrorCode.INVALID_REQUEST, "This cluster did not issue the transaction id " + context);
+    }
+    return call.findLimitViolation();
+  }
+
+  private void markEnded() {
+    if (isEnded) {
+      throw new IllegalStateException("Second end of " + this);
+    }
+    isEnded = true;
+  }
+
+  private void requestRollbackOnce() {
+    if (!isRollbackRequested) {
+      var unused = requestRollback();
+    }
+  }
+
+  private CompletableFuture<Void> requestRollback() {
+    isRollbackRequested = true;
+    context.markRollbackOnly();
+    return DecideCall.rollBackInBackground(
+        dispatcher, getTransactionId(), RollbackCause.BRANCH_FAILED);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.quorate.client.internal.core;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.AdmissionWindow;
+import dev.quorate.protocol.CongestionMeter;
+import java.util.List;
+
+/**
+ * Limits the branches that a client runs in one group, from the first acquire to the vote, while
+ * that client or that leader is overloaded. Refusing begins instead would also refuse the
+ * transactions that use neither. See journal/overload.md.
+ */
+final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
+  /** Above the home leaders' target, because a refused branch wastes the branches before it. */
+  private static final int TARGET_QUEUE_DELAY_MS = 80;
+
+  private final GroupSession session;
+  private final CongestionMeter meter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
+  private final AdmissionWindow<AcquireCall<?>> window;
+  private long nowNanos;
+
+  BranchWindow(GroupSession session, long nowNanos) {
+    this.session = session;
+    window = new AdmissionWindow<>(this, NANOSECONDS.toMillis(nowNanos));
+  }
+
+  void addFirstAcquire(AcquireCall<?> call, long timeNanos) {
+    window.addRequest(call, NANOSECONDS.toMillis(timeNanos));
+    serveCalls(timeNanos);
+  }
+
+  void recordBranchEnd(long admissionNanos, long timeNanos) {
+    window.recordEnd(NANOSECONDS.toMillis(admissionNanos));
+    serveCalls(timeNanos);
+  }
+
+  void recordQueueDelay(long delayMs, int requestCount) {
+    meter.recordDelay(delayMs, requestCount);
+  }
+
+  void serveCalls(long timeNanos) {
+    nowNanos = timeNanos;
+    window.serveRequests(NANOSECONDS.toMillis(timeNanos));
+  }
+
+  List<AcquireCall<?>> removeCalls() {
+    return window.removeRequests();
+  }
+
+  @Override
+  public double takeCongestionLevel() {
+    return meter.takeLevel();
+  }
+
+  @Override
+  public void startRequest(AcquireCall<?> call, long waitMs) {
+    if (call.getBranch().tryAdmit(nowNanos)) {
+      session.submit(call, nowNanos);
+    } else {
+      call.handleFailure(
+          new QuorateException(ErrorCode.CLOSED, "The acquire outlived " + call.getBranch()));
+    }
+  }
+
+  @Override
+  public void refuseRequest(AcquireCall<?> call) {
+    call.handleFailure(
+        new RefusalException(
+            ErrorCode.OVERLOADED,
+            "The admission window of "
+                + window.getLimit()
+                + " branches is full for "
+                + call.getResource().name()));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.protocol.wire.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request and the handling of its reply. A {@link GroupSession} sends it on every new leader
+ * connection until it is answered or its deadline passes.
+ */
+abstract class Call implements Task {
+  static final long NO_TIMEOUT = Long.MAX_VALUE;
+
+  private final int groupId;
+  private final long timeoutNanos;
+  private long startNanos;
+  private long requestId;
+
+  Call(int groupId, long timeoutNanos) {
+    this.groupId = groupId;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  @Override
+  public final void start(Dispatcher dispatcher, long nowNanos) {
+    startNanos = nowNanos;
+    routeToGroup(dispatcher, nowNanos);
+  }
+
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    dispatcher.getSession(groupId).submit(this, nowNanos);
+  }
+
+  abstract void addTo(RequestFrame frame, long requestId, long nowNanos);
+
+  abstract void handleReply(Reply reply);
+
+  /** Returns the resource that the connection must attach before it sends this call. */
+  @Nullable ResourceRoute getResource() {
+    return null;
+  }
+
+  /** Returns whether the leader may leave the call unanswered indefinitely. */
+  boolean isLongPoll() {
+    return false;
+  }
+
+  /** Returns whether a closing client waits for the reply. */
+  boolean isAwaitedOnClose() {
+    return false;
+  }
+
+  /** Returns the id under which the call was last sent. */
+  final long getRequestId() {
+    return requestId;
+  }
+
+  final void setRequestId(long requestId) {
+    this.requestId = requestId;
+  }
+
+  final long getStartNanos() {
+    return startNanos;
+  }
+
+  final long getDeadlineNanos() {
+    return timeoutNanos == NO_TIMEOUT ? NO_TIMEOUT : startNanos + timeoutNanos;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.quorate.client.internal.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import dev.quorate.client.Branch;
+import dev.quorate.client.CheckResult;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.ReadSet;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.wire.CheckLocksRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An unlogged, linearizable check of keys and reads. */
+final class CheckLocksCall<T> extends FutureCall<T> {
+  private final Dispatcher dispatcher;
+  private final ResourceRoute resource;
+  private final CheckLocksRequest.Builder request = CheckLocksRequest.newBuilder();
+  private final int waitMs;
+  private final Function<CheckResult, T> resultConverter;
+
+  CheckLocksCall(
+      Dispatcher dispatcher,
+      ResourceRoute resource,
+      Collection<LockKey> keys,
+      List<ReadSet> reads,
+      int waitMs,
+      Function<CheckResult, T> resultConverter) {
+    super(resource.groupId(), MILLISECONDS.toNanos(waitMs) + dispatcher.getRequestTimeoutNanos());
+    this.dispatcher = dispatcher;
+    this.resource = resource;
+    this.waitMs = waitMs;
+    this.resultConverter = resultConverter;
+    keys.forEach(key -> request.addKeys(key.encoded()));
+    reads.forEach(read -> request.addReads(LockConversions.convertRead(read)));
+  }
+
+  /** Starts the check for {@code branch}, which is null outside a global transaction. */
+  CompletableFuture<T> submit(@Nullable Branch branch) {
+    if (branch != null) {
+      request.setTransactionId(branch.getTransactionId()).setBranchId(branch.getBranchId());
+    }
+    String violation =
+        Limits.findSizeViolation(request.getKeysList(), List.of(), 0, request.getReadsList());
+    return violation == null
+        ? submitTo(dispatcher)
+        : CompletableFuture.failedFuture(new QuorateException(ErrorCode.LIMIT_EXCEEDED, violation));
+  }
+
+  @Override
+  ResourceRoute getResource() {
+    return resource;
+  }
+
+  @Override
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    frame.addRequest(
+        RequestBatch.LOCK_CHECKS_FIELD_NUMBER,
+        request
+            .setRequestId(requestId)
+            .setResourceId(resource.id())
+            .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()))
+            .build());
+  }
+
+  @Override
+  T convertReply(Reply reply) {
+    if (reply.getStatus() != Status.OK && reply.getStatus() != Status.LOCK_CONFLICT) {
+      throw WireConversions.convertRefusal("A lock check in " + resource.name(), reply);
+    }
+    return resultConverter.apply(
+        new CheckResult(
+            reply.getLockedKeyIndexesList().stream()
+                .map(index -> new LockKey(request.getKeys(index)))
+                .collect(toUnmodifiableSet()),
+            LockConversions.convertReadResults(reply, request.getReadsCount())));
+  }
+}

@@ -1,0 +1,180 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.DatabaseIdentity;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.Outcome;
+import dev.quorate.client.PhaseTwoHandler;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The implementation of {@link QuorateClient} on a {@link ClientEnvironment}. */
+public final class ClientCore implements QuorateClient {
+  private final String clusterId;
+  private final Dispatcher dispatcher;
+
+  /** The resources with an open handle. Used only on the event loop. */
+  private final Map<ResourceName, PhaseTwoPoller> pollers = new HashMap<>();
+
+  private ClientCore(
+      ClientConfig config, ClientEnvironment environment, ClusterView view, int clientIndex) {
+    clusterId = view.getClusterId();
+    dispatcher = new Dispatcher(config, environment, view, clientIndex);
+  }
+
+  /**
+   * Discovers the cluster and creates a client. Clients with consecutive values of {@code
+   * clientIndex} and no resource begin their transactions in consecutive groups.
+   */
+  public static CompletableFuture<ClientCore> connectAsync(
+      ClientConfig config, ClientEnvironment environment, int clientIndex) {
+    return Discovery.start(config, environment)
+        .thenApply(view -> new ClientCore(config, environment, view, clientIndex));
+  }
+
+  /** The blocking form of {@link #connectAsync}. */
+  public static ClientCore connect(
+      ClientConfig config, ClientEnvironment environment, int clientIndex) {
+    return Dispatcher.awaitResult(
+        environment, () -> connectAsync(config, environment, clientIndex));
+  }
+
+  @Override
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  @Override
+  public GlobalTransaction begin(Duration timeout) {
+    BeginCall call = createBeginCall(timeout);
+    TransactionHandle transaction =
+        (TransactionHandle) dispatcher.awaitResult(call::submitUnlessThrottled);
+    transaction.bindToThread();
+    return transaction;
+  }
+
+  @Override
+  public CompletableFuture<GlobalTransaction> beginAsync(Duration timeout) {
+    return createBeginCall(timeout).submitUnlessThrottled();
+  }
+
+  @Override
+  public Outcome queryOutcome(long transactionId) {
+    return dispatcher.awaitResult(() -> queryOutcomeAsync(transactionId));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> queryOutcomeAsync(long transactionId) {
+    return TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()
+        ? new OutcomeCall(transactionId, dispatcher.getRequestTimeoutNanos()).submitTo(dispatcher)
+        : CompletableFuture.completedFuture(Outcome.EXPIRED);
+  }
+
+  @Override
+  public void verifyContext(TransactionContext context) {
+    dispatcher.getHeaderSigner().verifyContext(context);
+  }
+
+  @Override
+  public void abortTransaction(TransactionContext context) {
+    DecideCall.awaitDecision(
+        dispatcher, context.getTransactionId(), () -> abortTransactionAsync(context));
+  }
+
+  @Override
+  public CompletableFuture<Void> abortTransactionAsync(TransactionContext context) {
+    context.markRollbackOnly();
+    try {
+      verifyContext(context);
+    } catch (QuorateException forgedHeader) {
+      return CompletableFuture.failedFuture(forgedHeader);
+    }
+    return new DecideCall(
+            dispatcher,
+            context.getTransactionId(),
+            RollbackCause.BRANCH_FAILED,
+            Status.ROLLED_BACK,
+            dispatcher.getRequestTimeoutNanos())
+        .submitTo(dispatcher);
+  }
+
+  @Override
+  public Resource openResource(ResourceName name, PhaseTwoHandler handler) {
+    ResourceRoute route = ResourceRoute.computeRoute(name, dispatcher.getGroupCount());
+    dispatcher.submit(
+        (ignored, nowNanos) -> {
+          dispatcher.getHomeGroupSelector().preferResourceGroup(route.groupId());
+          pollers
+              .computeIfAbsent(name, absent -> new PhaseTwoPoller(dispatcher, route))
+              .addHandler(handler);
+        });
+    return new ResourceHandle(
+        dispatcher,
+        route,
+        (ignored, nowNanos) ->
+            pollers.computeIfPresent(
+                name, (present, poller) -> poller.removeHandler(handler) ? poller : null));
+  }
+
+  @Override
+  public void claimDatabase(ResourceName name, DatabaseIdentity identity) {
+    ResourceRoute route = ResourceRoute.computeRoute(name, dispatcher.getGroupCount());
+    dispatcher.awaitResult(
+        () -> new ClaimDatabaseCall(dispatcher, route, identity).submitTo(dispatcher));
+  }
+
+  @Override
+  public Executor getEventLoop() {
+    return dispatcher.getEnvironment();
+  }
+
+  /** Returns a future that completes once the client has closed its connections. */
+  public CompletableFuture<Void> getTermination() {
+    return dispatcher.getTermination();
+  }
+
+  /** Starts {@link #close} without waiting for it. */
+  public void startClose() {
+    dispatcher.startClose();
+  }
+
+  @Override
+  public void close() {
+    startClose();
+    awaitTermination();
+  }
+
+  @Override
+  public void abort() {
+    dispatcher.startAbort();
+    awaitTermination();
+  }
+
+  private BeginCall createBeginCall(Duration timeout) {
+    if (timeout.compareTo(Duration.ofMillis(Limits.MAX_TIMEOUT_MS)) > 0) {
+      throw new QuorateException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "timeout must be 1 to " + Limits.MAX_TIMEOUT_MS + " ms, but is " + timeout);
+    }
+    return new BeginCall(dispatcher, ClientConfig.convertTimeoutToMs("timeout", timeout));
+  }
+
+  private void awaitTermination() {
+    if (!dispatcher.getEnvironment().isEventLoopThread()) {
+      getTermination().join();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.quorate.client.internal.core;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.wire.GroupRoute;
+import dev.quorate.protocol.wire.NodeAddress;
+import dev.quorate.protocol.wire.Topology;
+import dev.quorate.protocol.wire.Welcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client has heard about its cluster. All of it but the id, key and group count is a hint.
+ */
+final class ClusterView {
+  static final int NO_NODE = 0;
+
+  private static final long SUSPICION_NANOS = SECONDS.toNanos(1);
+
+  private final String clusterId;
+  private final String headerKey;
+  private final int groupCount;
+  private final List<ServerAddress> seeds;
+
+  /** Entries are never removed, because a stale topology may lack the only reachable node. */
+  private final Map<Integer, ServerAddress> nodeAddresses = new TreeMap<>();
+
+  private final Map<ServerAddress, Long> suspicionEndsNanos = new HashMap<>();
+  private final GroupRoute[] routes;
+  private final AtomicLongArray appliedIndexes;
+  private boolean isAnyLeaderKnown;
+
+  ClusterView(ClientConfig config, Welcome welcome) {
+    clusterId = welcome.getClusterId();
+    headerKey = welcome.getHeaderKey();
+    groupCount = welcome.getTopology().getGroupsCount();
+    seeds = config.seeds();
+    routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
+    appliedIndexes = new AtomicLongArray(groupCount);
+    updateTopology(welcome.getTopology());
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  String getHeaderKey() {
+    return headerKey;
+  }
+
+  int getGroupCount() {
+    return groupCount;
+  }
+
+  /** Returns the log index in the group's last frame, or 0. Any thread may call this. */
+  long getAppliedIndex(int groupId) {
+    return appliedIndexes.get(groupId);
+  }
+
+  void setAppliedIndex(int groupId, long index) {
+    appliedIndexes.set(groupId, index);
+  }
+
+  void updateTopology(Topology topology) {
+    for (NodeAddress node : topology.getNodesList()) {
+      nodeAddresses.put(node.getNodeId(), new ServerAddress(node.getHost(), node.getPort()));
+    }
+    if (topology.getGroupsCount() == groupCount) {
+      isAnyLeaderKnown = false;
+      for (int groupId = 0; groupId < groupCount; groupId++) {
+        GroupRoute route = topology.getGroups(groupId);
+        isAnyLeaderKnown |= route.getLeaderNodeId() != NO_NODE;
+        // A restarted node knows no route until a leader announces it.
+        if (route.getReplicaNodeIdsCount() > 0) {
+          routes[groupId] = route;
+        }
+      }
+    }
+  }
+
+  /** Returns false if the last node that answered has heard of no leader since it started. */
+  boolean isAnyLeaderKnown() {
+    return isAnyLeaderKnown;
+  }
+
+  /** Records that {@code address} refused a connection or is silent. The suspicion expires. */
+  void suspectAddress(ServerAddress address, long nowNanos) {
+    suspicionEndsNanos.put(address, nowNanos + SUSPICION_NANOS);
+  }
+
+  void clearSuspicion(ServerAddress address) {
+    suspicionEndsNanos.remove(address);
+  }
+
+  /** Returns whether {@code nodeId} is known and not suspected. */
+  boolean isReachable(int nodeId, long nowNanos) {
+    ServerAddress address = nodeAddresses.get(nodeId);
+    return address != null && nowNanos >= suspicionEndsNanos.getOrDefault(address, nowNanos);
+  }
+
+  /** Returns whether the group's announced leader or a majority of its replicas is reachable. */
+  boolean isGroupReachable(int groupId, long nowNanos) {
+    List<Integer> nodeIds = routes[groupId].getReplicaNodeIdsList();
+    long reachableCount = nodeIds.stream().filter(nodeId -> isReachable(nodeId, nowNanos)).count();
+    return nodeIds.isEmpty()
+        || 2 * reachableCount > nodeIds.size()
+        || isReachable(getLeaderNodeId(groupId), nowNanos);
+  }
+
+  int getLeaderNodeId(int groupId) {
+    return routes[groupId].getLeaderNodeId();
+  }
+
+  @Nullable ServerAddress findAddress(int nodeId) {
+    return nodeAddresses.get(nodeId);
+  }
+
+  List<ServerAddress> listReplicaAddresses(int groupId) {
+    return routes[groupId].getReplicaNodeIdsList().stream()
+        .map(nodeAddresses::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns the {@code index}-th, modulo their count, of all known nodes and the seeds. */
+  ServerAddress getAnyAddress(long index) {
+    List<ServerAddress> addresses = new ArrayList<>(nodeAddresses.values());
+    seeds.stream().filter(seed -> !nodeAddresses.containsValue(seed)).forEach(addresses::add);
+    return addresses.get(Math.floorMod(index, addresses.size()));
+  }
+}

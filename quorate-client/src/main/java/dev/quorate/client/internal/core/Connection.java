@@ -1,0 +1,28 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Welcome;
+import java.nio.ByteBuffer;
+
+/** An ordered stream of frames to one node. All calls, in both directions, are on the loop. */
+public interface Connection {
+  /**
+   * Sends an encoded {@link RequestBatch} as one frame. The buffer is valid only during the call.
+   * Allowed only after the {@link Welcome}.
+   */
+  void send(ByteBuffer requests);
+
+  /** Closes the connection. Its listener is not called again. */
+  void close();
+
+  /** Receives the events of one connection. */
+  interface Listener {
+    void handleWelcome(Welcome welcome);
+
+    void handleReplies(ReplyBatch replies);
+
+    /** Reports that the connection failed, could not be made or was closed by the node. */
+    void handleClosed(String reason);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.OutcomeUnknownException;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.DecideRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request for commit or rollback. Only a logged outcome completes it with a definite result, and
+ * anything else is an {@link OutcomeUnknownException} (R9).
+ */
+final class DecideCall extends FutureCall<Void> {
+  /** Outlasts any failover, because nobody is there to repeat a background rollback. */
+  private static final long BACKGROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final long transactionId;
+  private final long initiatorToken;
+  private final @Nullable RollbackCause rollbackCause;
+  private final Status expectedOutcome;
+  private boolean isLate;
+
+  /** A null {@code rollbackCause} asks for commit. */
+  DecideCall(
+      Dispatcher dispatcher,
+      long transactionId,
+      @Nullable RollbackCause rollbackCause,
+      Status expectedOutcome,
+      long timeoutNanos) {
+    super(TransactionIds.getGroupId(transactionId), timeoutNanos);
+    this.transactionId = transactionId;
+    this.initiatorToken = dispatcher.getInitiatorToken();
+    this.rollbackCause = rollbackCause;
+    this.expectedOutcome = expectedOutcome;
+  }
+
+  static CompletableFuture<Void> rollBackInBackground(
+      Dispatcher dispatcher, long transactionId, RollbackCause cause) {
+    return createBackgroundRollback(dispatcher, transactionId, cause).submitTo(dispatcher);
+  }
+
+  static DecideCall createBackgroundRollback(
+      Dispatcher dispatcher, long transactionId, RollbackCause cause) {
+    return new DecideCall(
+        dispatcher, transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS);
+  }
+
+  /** Tells the home group that the transaction expired before its initiator had finished. */
+  void markLate() {
+    isLate = true;
+  }
+
+  /** Blocks for {@code decision}. An interrupt leaves the outcome unknown. */
+  static void awaitDecision(
+      Dispatcher dispatcher, long transactionId, Supplier<CompletableFuture<Void>> decision) {
+    try {
+      dispatcher.awaitResult(decision);
+    } catch (QuorateException e) {
+      throw e.getCode() == ErrorCode.INTERRUPTED
+          ? new OutcomeUnknownException(transactionId, e)
+          : e;
+    }
+  }
+
+  @Override
+  void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+    if (TransactionIds.getGroupId(transactionId) < dispatcher.getGroupCount()) {
+      super.routeToGroup(dispatcher, nowNanos);
+    } else {
+      handleFailure(
+          new QuorateException(ErrorCode.INVALID_REQUEST, "This cluster did not issue the id"));
+    }
+  }
+
+  @Override
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    DecideRequest.Builder request =
+        DecideRequest.newBuilder()
+            .setRequestId(requestId)
+            .setTransactionId(transactionId)
+            .setIsLate(isLate);
+    if (rollbackCause != null) {
+      request.setRollbackCause(rollbackCause);
+    } else {
+      request.setInitiatorToken(initiatorToken);
+    }
+    frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());
+  }
+
+  @Override
+  boolean isAwaitedOnClose() {
+    return true;
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
+  Void convertReply(Reply reply) {
+    if (reply.getStatus() == expectedOutcome) {
+      return null;
+    }
+    throw switch (reply.getStatus()) {
+      case ROLLED_BACK ->
+          new TransactionRolledBackException(
+              transactionId, WireConversions.convertRollbackCause(reply.getRollbackCause()));
+      case COMMITTED ->
+          new QuorateException(
+              ErrorCode.ALREADY_COMMITTED,
+              "Transaction " + TransactionIds.format(transactionId) + " has committed");
+      default ->
+          new OutcomeUnknownException(
+              transactionId, WireConversions.convertRefusal("The decision", reply));
+    };
+  }
+
+  @Override
+  void handleRefusal(QuorateException refusal) {
+    super.handleFailure(refusal);
+  }
+
+  @Override
+  public void handleFailure(QuorateException failure) {
+    super.handleFailure(new OutcomeUnknownException(transactionId, failure));
+  }
+}

@@ -1,0 +1,314 @@
+package dev.quorate.client.internal.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.wire.AttachRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The unanswered calls to one group. It batches them into frames, repeats them after a change of
+ * connection and expires them.
+ *
+ * <p>A quiet connection sends at once. A busy one leaves up to {@link ClientConfig#maxBatchDelay}
+ * between frames.
+ */
+final class GroupSession implements LeaderTracker.Listener {
+  private static final int TARGET_FRAME_BYTES = 256 << 10;
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long POLL_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  private final int groupId;
+  private final ClientEnvironment environment;
+  private final ClusterView view;
+  private final LeaderTracker tracker;
+  private final Consumer<GroupSession> flushScheduler;
+  private final int maxPendingCount;
+  private final QueueDelayGauge queueDelay;
+  private final BranchWindow branchWindow;
+  private final long maxBatchDelayNanos;
+
+  /** The calls that wait for an available leader. */
+  private final ArrayDeque<Call> unsentCalls = new ArrayDeque<>();
+
+  /** Includes the calls in {@link #frame}, which is empty unless a leader is connected. */
+  private final SentCalls sentCalls = new SentCalls();
+
+  private final RequestFrame frame = new RequestFrame();
+
+  /** The request id of each resource's attach on this connection, and the refusals by that id. */
+  private final Long2LongMap attachIdsByResourceId = new Long2LongOpenHashMap();
+
+  private final Map<Long, Reply> attachRefusals = new HashMap<>();
+
+  private final Long2LongMap serverIdsByResourceId = new Long2LongOpenHashMap();
+  private final long clientId;
+  private long connectionEpoch;
+  private long earliestDeadlineNanos = Call.NO_TIMEOUT;
+  private long frameIntervalNanos;
+  private long holdUntilNanos;
+  private long lastUseNanos;
+  private long leaderQueueDelayMs;
+  private boolean isFlushScheduled;
+  private boolean isHoldTimerScheduled;
+
+  /** {@code flushScheduler} must call {@link #flush} at the end of the event loop's turn. */
+  GroupSession(
+      int groupId,
+      ClientConfig config,
+      ClientEnvironment environment,
+      ClusterView view,
+      QueueDelayGauge queueDelay,
+      Consumer<GroupSession> flushScheduler) {
+    this.groupId = groupId;
+    this.environment = environment;
+    clientId = environment.nextRandomLong();
+    this.view = view;
+    this.flushScheduler = flushScheduler;
+    maxPendingCount = config.maxPendingRequests();
+    maxBatchDelayNanos = config.maxBatchDelay().toNanos();
+    lastUseNanos = environment.getTimeNanos();
+    this.queueDelay = queueDelay;
+    branchWindow = new BranchWindow(this, lastUseNanos);
+    tracker = new LeaderTracker(groupId, config, environment, view, this);
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  BranchWindow getBranchWindow() {
+    return branchWindow;
+  }
+
+  LeaderTracker getTracker() {
+    return tracker;
+  }
+
+  /** Returns a number that changes whenever the leader connection ends. */
+  long getConnectionEpoch() {
+    return connectionEpoch;
+  }
+
+  AttachRequest.Builder createAttach(ResourceRoute resource, long requestId) {
+    return AttachRequest.newBuilder()
+        .setRequestId(requestId)
+        .setResourceName(resource.name().value())
+        .setClientId(clientId)
+        .setConnectionEpoch(connectionEpoch)
+        .setServerId(serverIdsByResourceId.get(resource.id()));
+  }
+
+  /** Makes later connections name the database server that the group has accepted. */
+  void setServerId(ResourceRoute resource, long serverId) {
+    serverIdsByResourceId.put(resource.id(), serverId);
+  }
+
+  int getPendingCount() {
+    return unsentCalls.size() + sentCalls.getCallCount();
+  }
+
+  /**
+   * Queues {@code call}, or fails it if the session is full. Votes and polls have no deadline and
+   * are always accepted: each vote follows an acquire that was, which bounds their number.
+   */
+  void submit(Call call, long nowNanos) {
+    long deadlineNanos = call.getDeadlineNanos();
+    if (deadlineNanos != Call.NO_TIMEOUT && getPendingCount() >= maxPendingCount) {
+      call.handleFailure(
+          new QuorateException(
+              ErrorCode.OVERLOADED,
+              "Group " + groupId + " has maxPendingRequests = " + maxPendingCount + " unanswered"));
+      return;
+    }
+    if (unsentCalls.isEmpty() && tracker.isAvailable()) {
+      addToFrame(call, nowNanos);
+    } else {
+      unsentCalls.add(call);
+    }
+    earliestDeadlineNanos = Math.min(earliestDeadlineNanos, deadlineNanos);
+    lastUseNanos = nowNanos;
+    scheduleFlush();
+  }
+
+  boolean hasCall(Predicate<Call> predicate) {
+    return sentCalls.hasCall(predicate) || unsentCalls.stream().anyMatch(predicate);
+  }
+
+  /** Removes and returns the matching calls, oldest first. Later replies to them are ignored. */
+  List<Call> removeCalls(Predicate<Call> predicate) {
+    List<Call> removedCalls = sentCalls.removeCalls(predicate);
+    unsentCalls.removeIf(call -> predicate.test(call) && removedCalls.add(call));
+    return removedCalls;
+  }
+
+  void flush(long nowNanos) {
+    isFlushScheduled = false;
+    if (tracker.isAvailable()) {
+      while (!unsentCalls.isEmpty()) {
+        addToFrame(unsentCalls.remove(), nowNanos);
+      }
+    } else if (!unsentCalls.isEmpty()) {
+      // Writing to a suspected leader would grow the socket's queue without a bound.
+      tracker.searchForLeader(nowNanos);
+    }
+    if (frame.getRequestCount() == 0) {
+      return;
+    }
+    if (nowNanos < holdUntilNanos) {
+      scheduleHoldTimer(holdUntilNanos - nowNanos);
+    } else {
+      sendFrame(nowNanos);
+    }
+  }
+
+  void tick(long nowNanos) {
+    tracker.tick(nowNanos);
+    sentCalls.shrinkSlots();
+    branchWindow.serveCalls(nowNanos);
+    if (nowNanos >= earliestDeadlineNanos) {
+      expireCalls(nowNanos);
+    }
+    if (getPendingCount() > 0) {
+      lastUseNanos = nowNanos;
+      pingIfSilent(nowNanos);
+      tracker.searchForLeader(nowNanos);
+    } else if (nowNanos - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
+      lastUseNanos = nowNanos;
+      tracker.disconnect();
+    }
+  }
+
+  QuorateException createTimeoutFailure(Call call, long nowNanos) {
+    long elapsedMs = (nowNanos - call.getStartNanos()) / MILLISECONDS.toNanos(1);
+    return new QuorateException(
+        ErrorCode.UNAVAILABLE,
+        "Group " + groupId + " did not answer in " + elapsedMs + " ms: " + tracker.describeState());
+  }
+
+  @Override
+  public void handleDisconnected() {
+    connectionEpoch++;
+    attachIdsByResourceId.clear();
+    attachRefusals.clear();
+    frame.clear();
+    unsentCalls.addAll(removeCalls(call -> true));
+    scheduleFlush();
+  }
+
+  @Override
+  public void handleReplies(ReplyBatch replies) {
+    // A caller that repeats a stale read must find the position that covers the undo.
+    if (replies.hasPosition()) {
+      view.setAppliedIndex(groupId, replies.getPosition().getIndex());
+    }
+    leaderQueueDelayMs = replies.getQueueDelayMs();
+    frameIntervalNanos =
+        Math.min(maxBatchDelayNanos, Batching.computeFrameIntervalNanos(replies.getRoundTripUs()));
+    for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
+      completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
+    }
+    for (int index = 0; index < replies.getRepliesCount(); index++) {
+      Reply reply = replies.getReplies(index);
+      completeCall(reply.getRequestId(), reply);
+    }
+    scheduleFlush();
+  }
+
+  private void pingIfSilent(long nowNanos) {
+    long silenceNanos = tracker.measureSilenceNanos(nowNanos);
+    if (silenceNanos >= POLL_PING_INTERVAL_NANOS
+        || (silenceNanos >= PING_INTERVAL_NANOS && hasCall(call -> !call.isLongPoll()))) {
+      tracker.sendPing();
+    }
+  }
+
+  private void completeCall(long requestId, Reply reply) {
+    Call call = sentCalls.removeCall(requestId);
+    if (call != null) {
+      call.handleReply(findCause(call, reply));
+    } else if (reply.getStatus() != Status.OK && attachIdsByResourceId.containsValue(requestId)) {
+      attachRefusals.put(requestId, reply);
+    }
+  }
+
+  /** After a refused attach, the leader refuses the resource's calls only as not attached. */
+  private Reply findCause(Call call, Reply reply) {
+    ResourceRoute resource = attachRefusals.isEmpty() ? null : call.getResource();
+    return resource == null
+        ? reply
+        : attachRefusals.getOrDefault(attachIdsByResourceId.get(resource.id()), reply);
+  }
+
+  private void addToFrame(Call call, long nowNanos) {
+    ResourceRoute resource = call.getResource();
+    if (resource != null && !attachIdsByResourceId.containsKey(resource.id())) {
+      long attachId = sentCalls.allocateRequestId();
+      attachIdsByResourceId.put(resource.id(), attachId);
+      frame.addRequest(
+          RequestBatch.ATTACHES_FIELD_NUMBER, createAttach(resource, attachId).build());
+    }
+    call.addTo(frame, sentCalls.addCall(call), nowNanos);
+    if (frame.getSizeBytes() >= TARGET_FRAME_BYTES) {
+      sendFrame(nowNanos);
+    }
+  }
+
+  private void sendFrame(long nowNanos) {
+    holdUntilNanos = nowNanos + frameIntervalNanos;
+    int queueDelayMs = queueDelay.getDelayMs(nowNanos);
+    branchWindow.recordQueueDelay(queueDelayMs + leaderQueueDelayMs, frame.getRequestCount());
+    tracker.send(frame.takeContent(queueDelayMs));
+  }
+
+  private void expireCalls(long nowNanos) {
+    earliestDeadlineNanos = Call.NO_TIMEOUT;
+    List<Call> expiredCalls =
+        removeCalls(
+            call -> {
+              if (call.getDeadlineNanos() <= nowNanos) {
+                return true;
+              }
+              earliestDeadlineNanos = Math.min(earliestDeadlineNanos, call.getDeadlineNanos());
+              return false;
+            });
+    expiredCalls.forEach(call -> call.handleFailure(createTimeoutFailure(call, nowNanos)));
+  }
+
+  private void scheduleFlush() {
+    boolean isFlushNeeded =
+        !unsentCalls.isEmpty() || (frame.getRequestCount() > 0 && !isHoldTimerScheduled);
+    if (isFlushNeeded && !isFlushScheduled) {
+      isFlushScheduled = true;
+      flushScheduler.accept(this);
+    }
+  }
+
+  private void scheduleHoldTimer(long delayNanos) {
+    if (!isHoldTimerScheduled) {
+      isHoldTimerScheduled = true;
+      environment.schedule(
+          delayNanos,
+          () -> {
+            isHoldTimerScheduled = false;
+            scheduleFlush();
+          });
+    }
+  }
+}

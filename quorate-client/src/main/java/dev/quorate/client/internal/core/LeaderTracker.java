@@ -1,0 +1,440 @@
+package dev.quorate.client.internal.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.Redirect;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Welcome;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a connection to the leader of one group.
+ *
+ * <p>A probe is a connection that sends a ping; the one that is answered without a redirect becomes
+ * the leader connection. A leader that leaves a ping unanswered is suspected. It keeps its
+ * connection while the other replicas are probed, so a leader that is merely slow loses nothing.
+ *
+ * <p>A redirected probe stays open as a standby, also after the search, so a failover costs no TLS
+ * handshake at the moment when all clients would need one.
+ */
+final class LeaderTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
+
+  /** Counted in ticks and not in time, so that a stall of the client itself suspects nobody. */
+  private static final int PING_TIMEOUT_TICKS = 8;
+
+  /** Covers a TLS handshake on a busy machine, so that a correct hint costs one connection. */
+  private static final long PRESUMED_LEADER_WAIT_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
+  private static final long ELECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(160);
+  private static final long OUTAGE_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
+  private static final int ELECTION_ROUND_COUNT = 20;
+  private static final int REDISCOVERY_ROUND = 3;
+  private static final long SLOW_SEARCH_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A connection can be half-open while its node is healthy, so a second one is tried. */
+  private static final long PARALLEL_CONNECTION_DELAY_NANOS = SECONDS.toNanos(1);
+
+  private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** The longest time between pings of the standbys. It also spreads their handshakes. */
+  private static final long STANDBY_INTERVAL_NANOS = SECONDS.toNanos(16);
+
+  /** A search whose next round is overdue by this much has no caller, and its results are stale. */
+  private static final long ABANDONED_SEARCH_NANOS = SECONDS.toNanos(5);
+
+  /** Receives the events of the leader connection. */
+  interface Listener {
+    /** Reports that the connection ended; requests sent on it get no reply. */
+    void handleDisconnected();
+
+    /** Reports a frame from the leader. The first one of a connection makes it available. */
+    void handleReplies(ReplyBatch replies);
+  }
+
+  private final int groupId;
+  private final ClientConfig config;
+  private final ClientEnvironment environment;
+  private final ClusterView view;
+  private final Listener listener;
+  private final List<Link> probes = new ArrayList<>();
+  private final Set<ServerAddress> addressesOfRound = new HashSet<>();
+
+  private @Nullable Link leader;
+  private long leaderTerm;
+  private int presumedLeaderNodeId = ClusterView.NO_NODE;
+  private boolean isPingOutstanding;
+  private int unansweredTickCount;
+  private int roundCount;
+  private long searchStartNanos;
+  private long nextRoundNanos;
+  private long nextStandbyRoundNanos;
+  private boolean hasProbeFailed;
+  private String lastFailure = "no reply";
+
+  /** Ordered by term, then index: a forced recovery raises the term and can lower the index. */
+  private LogPosition witnessedPosition = LogPosition.getDefaultInstance();
+
+  LeaderTracker(
+      int groupId,
+      ClientConfig config,
+      ClientEnvironment environment,
+      ClusterView view,
+      Listener listener) {
+    this.groupId = groupId;
+    this.config = config;
+    this.environment = environment;
+    this.view = view;
+    this.listener = listener;
+  }
+
+  /** Returns whether a leader is connected and not suspected. */
+  boolean isAvailable() {
+    return leader != null && unansweredTickCount < PING_TIMEOUT_TICKS;
+  }
+
+  /** Returns whether the group seems to have no leader, as opposed to not being connected yet. */
+  boolean isFailing(long nowNanos) {
+    return leader != null
+        ? !isAvailable()
+        : hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SLOW_SEARCH_NANOS);
+  }
+
+  /** Returns the last node that led or was named as leader, or {@link ClusterView#NO_NODE}. */
+  int getPresumedLeaderNodeId() {
+    return presumedLeaderNodeId == ClusterView.NO_NODE
+        ? view.getLeaderNodeId(groupId)
+        : presumedLeaderNodeId;
+  }
+
+  String describeState() {
+    return leader == null ? "no leader (" + lastFailure + ")" : "leader " + leader.address;
+  }
+
+  /** Sends a frame on the leader connection, which must exist. */
+  void send(ByteBuffer requests) {
+    if (leader == null) {
+      throw new IllegalStateException("Group " + groupId + " has no leader connection");
+    }
+    leader.connection.send(requests);
+  }
+
+  /** Records a term from a database. A leader of a lower term is told through a new Hello. */
+  void witnessTerm(long term) {
+    if (witnessPosition(LogPosition.newBuilder().setTerm(term).build())) {
+      disconnect();
+    }
+  }
+
+  /** Returns the time since the leader's last frame, or 0 if no leader is connected. */
+  long measureSilenceNanos(long nowNanos) {
+    return leader == null ? 0 : nowNanos - leader.activeNanos;
+  }
+
+  /** Pings the connected leader, unless an earlier ping is unanswered. */
+  void sendPing() {
+    if (!isPingOutstanding) {
+      isPingOutstanding = true;
+      send(createPing());
+    }
+  }
+
+  void tick(long nowNanos) {
+    if (isPingOutstanding && unansweredTickCount < PING_TIMEOUT_TICKS) {
+      unansweredTickCount++;
+    }
+    if (leader != null && !isAvailable()) {
+      view.suspectAddress(leader.address, nowNanos);
+    }
+    for (int index = probes.size() - 1; index >= 0; index--) {
+      probes.get(index).checkTimeouts(nowNanos);
+    }
+    if (roundCount > 0 && nowNanos - nextRoundNanos >= ABANDONED_SEARCH_NANOS) {
+      disconnect();
+      presumedLeaderNodeId = ClusterView.NO_NODE;
+    }
+    if (leader != null && isAvailable() && nowNanos >= nextStandbyRoundNanos) {
+      pingStandbys(leader.address, nowNanos);
+    }
+  }
+
+  /** Starts a round of probes if no leader is available and the backoff has elapsed. */
+  void searchForLeader(long nowNanos) {
+    if (isAvailable() || nowNanos < nextRoundNanos || isAwaitingPresumedLeader(nowNanos)) {
+      return;
+    }
+    if (++roundCount == 1) {
+      searchStartNanos = nowNanos;
+    }
+    nextRoundNanos = nowNanos + computeBackoffNanos();
+    addressesOfRound.clear();
+    ServerAddress presumedLeader = view.findAddress(getPresumedLeaderNodeId());
+    if (roundCount == 1 && leader == null && presumedLeader != null) {
+      startProbe(presumedLeader, nowNanos);
+      return;
+    }
+    view.listReplicaAddresses(groupId).forEach(address -> startProbe(address, nowNanos));
+    if (roundCount >= REDISCOVERY_ROUND) {
+      startProbe(view.getAnyAddress(environment.nextRandomLong()), nowNanos);
+    }
+  }
+
+  /** Closes all connections. The next {@link #searchForLeader} starts without a backoff. */
+  void disconnect() {
+    closeLeader();
+    endSearch();
+  }
+
+  /** A ping is a batch without requests, whose encoding is empty. */
+  private static ByteBuffer createPing() {
+    return ByteBuffer.allocate(0);
+  }
+
+  /** Keeps exactly one connection to each replica other than the leader. */
+  private void pingStandbys(ServerAddress leaderAddress, long nowNanos) {
+    nextStandbyRoundNanos = nowNanos + addJitter(STANDBY_INTERVAL_NANOS);
+    List<ServerAddress> followers = new ArrayList<>(view.listReplicaAddresses(groupId));
+    followers.remove(leaderAddress);
+    for (Link probe : List.copyOf(probes)) {
+      if (!followers.remove(probe.address)) {
+        probe.closeProbe();
+      } else if (probe.isRedirected) {
+        probe.repeatPing(nowNanos);
+      }
+    }
+    followers.forEach(address -> probes.add(new Link(address, nowNanos)));
+  }
+
+  private boolean isAwaitingPresumedLeader(long nowNanos) {
+    return roundCount == 1
+        && leader == null
+        && nowNanos - searchStartNanos < PRESUMED_LEADER_WAIT_NANOS
+        && view.isReachable(getPresumedLeaderNodeId(), nowNanos)
+        && probes.stream().anyMatch(probe -> !probe.isRedirected);
+  }
+
+  /** Returns whether {@code position} is the highest so far. */
+  private boolean witnessPosition(LogPosition position) {
+    boolean isHighest =
+        position.getTerm() == witnessedPosition.getTerm()
+            ? position.getIndex() > witnessedPosition.getIndex()
+            : position.getTerm() > witnessedPosition.getTerm();
+    if (isHighest) {
+      witnessedPosition = position;
+    }
+    return isHighest;
+  }
+
+  private long computeBackoffNanos() {
+    long limitNanos =
+        roundCount > ELECTION_ROUND_COUNT && probes.stream().noneMatch(probe -> probe.isRedirected)
+            ? OUTAGE_BACKOFF_NANOS
+            : Math.min(FIRST_BACKOFF_NANOS * roundCount, ELECTION_BACKOFF_NANOS);
+    return addJitter(limitNanos);
+  }
+
+  private long addJitter(long limitNanos) {
+    return limitNanos - Math.floorMod(environment.nextRandomLong(), limitNanos / 2);
+  }
+
+  private void startProbe(ServerAddress address, long nowNanos) {
+    if (!addressesOfRound.add(address)) {
+      return;
+    }
+    for (Link probe : probes) {
+      if (probe.isRedirected && probe.address.equals(address)) {
+        probe.repeatPing(nowNanos);
+        return;
+      }
+    }
+    boolean isRedundant =
+        (leader != null && leader.isRecentLinkTo(address, nowNanos))
+            || probes.stream().anyMatch(probe -> probe.isRecentLinkTo(address, nowNanos));
+    if (!isRedundant) {
+      probes.add(new Link(address, nowNanos));
+    }
+  }
+
+  /** Keeps only the probes that can be standbys of a connected leader. */
+  private void endSearch() {
+    for (Link probe : List.copyOf(probes)) {
+      if (leader == null || probe.address.equals(leader.address)) {
+        probe.closeProbe();
+      }
+    }
+    addressesOfRound.clear();
+    roundCount = 0;
+    nextRoundNanos = 0;
+    hasProbeFailed = false;
+  }
+
+  private void closeLeader() {
+    if (leader != null) {
+      leader.connection.close();
+      leader = null;
+      isPingOutstanding = false;
+      unansweredTickCount = 0;
+      listener.handleDisconnected();
+    }
+  }
+
+  /** A probe or the leader connection. */
+  private final class Link implements Connection.Listener {
+    private final ServerAddress address;
+    private final Connection connection;
+    private final LogPosition helloPosition = witnessedPosition;
+    private int nodeId;
+
+    /** Whether the probe's last ping was answered with a redirect. */
+    private boolean isRedirected;
+
+    /** When the probe started or repeated its ping, or when the leader last sent a frame. */
+    private long activeNanos;
+
+    Link(ServerAddress address, long nowNanos) {
+      this.address = address;
+      activeNanos = nowNanos;
+      Hello hello =
+          Discovery.createHello(config, Hello.Purpose.CLIENT)
+              .setClusterId(view.getClusterId())
+              .setGroupId(groupId)
+              .setWitnessedPosition(witnessedPosition)
+              .build();
+      connection = environment.connect(address, hello, this);
+    }
+
+    boolean isRecentLinkTo(ServerAddress target, long nowNanos) {
+      return address.equals(target) && nowNanos - activeNanos < PARALLEL_CONNECTION_DELAY_NANOS;
+    }
+
+    void repeatPing(long nowNanos) {
+      isRedirected = false;
+      activeNanos = nowNanos;
+      connection.send(createPing());
+    }
+
+    void checkTimeouts(long nowNanos) {
+      if (!isRedirected && nowNanos - activeNanos >= SLOW_SEARCH_NANOS) {
+        view.suspectAddress(address, nowNanos);
+        if (nowNanos - activeNanos >= PROBE_TIMEOUT_NANOS) {
+          handleClosed("no reply");
+        }
+      }
+    }
+
+    void closeProbe() {
+      probes.remove(this);
+      connection.close();
+    }
+
+    /** A leader must see the evidence of a lost log before it serves, and the Hello may be old. */
+    private void updateWitnessedPosition() {
+      if (!witnessedPosition.equals(helloPosition)) {
+        var update = RequestBatch.newBuilder().setWitnessedPosition(witnessedPosition).build();
+        connection.send(ByteBuffer.wrap(update.toByteArray()));
+      }
+    }
+
+    @Override
+    public void handleWelcome(Welcome welcome) {
+      if (welcome.getRefusal().isEmpty()) {
+        nodeId = welcome.getNodeId();
+        view.clearSuspicion(address);
+        view.updateTopology(welcome.getTopology());
+        connection.send(createPing());
+      } else {
+        handleClosed("refused: " + welcome.getRefusal());
+      }
+    }
+
+    @Override
+    public void handleReplies(ReplyBatch replies) {
+      if (replies.hasRedirect()) {
+        if (equals(leader)) {
+          listener.handleReplies(replies);
+        }
+        followRedirect(replies.getRedirect());
+        return;
+      }
+      LogPosition position = replies.getPosition();
+      if (!equals(leader)) {
+        if (isAvailable() && position.getTerm() == leaderTerm) {
+          closeProbe();
+          return;
+        }
+        if (leader != null && position.getTerm() < leaderTerm) {
+          handleClosed("leader of the earlier term " + position.getTerm());
+          return;
+        }
+        probes.remove(this);
+        closeLeader();
+        updateWitnessedPosition();
+        leader = this;
+        endSearch();
+        leaderTerm = position.getTerm();
+        presumedLeaderNodeId = nodeId;
+        nextStandbyRoundNanos = environment.getTimeNanos() + addJitter(STANDBY_INTERVAL_NANOS);
+        LOGGER.debug("Group {} is led by {} in term {}", groupId, address, leaderTerm);
+      }
+      if (roundCount > 0) {
+        endSearch();
+      }
+      activeNanos = environment.getTimeNanos();
+      isPingOutstanding = false;
+      unansweredTickCount = 0;
+      witnessPosition(position);
+      listener.handleReplies(replies);
+    }
+
+    @Override
+    public void handleClosed(String reason) {
+      lastFailure = address + ": " + reason;
+      LOGGER.debug("Connection for group {} ended: {}", groupId, lastFailure);
+      hasProbeFailed |= roundCount > 0 && !equals(leader);
+      if (nodeId == ClusterView.NO_NODE) {
+        view.suspectAddress(address, environment.getTimeNanos());
+      }
+      if (equals(leader)) {
+        closeLeader();
+      } else {
+        closeProbe();
+      }
+    }
+
+    private void followRedirect(Redirect redirect) {
+      view.updateTopology(redirect.getTopology());
+      if (equals(leader)) {
+        closeLeader();
+      } else {
+        isRedirected = true;
+        if (roundCount == 0) {
+          return; // No search is under way.
+        }
+      }
+      ServerAddress target = view.findAddress(redirect.getLeaderNodeId());
+      if (target == null) {
+        lastFailure = address + ": the replica knows no leader";
+        hasProbeFailed = true;
+        return;
+      }
+      if (leader == null) {
+        presumedLeaderNodeId = redirect.getLeaderNodeId();
+      }
+      startProbe(target, environment.getTimeNanos());
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.quorate.client.internal.core;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
+import dev.quorate.client.ReadStatus;
+import dev.quorate.protocol.wire.Read;
+import dev.quorate.protocol.wire.ReadResult;
+import dev.quorate.protocol.wire.Reply;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/** Maps the parts that acquires and checks share between the public API and wire messages. */
+final class LockConversions {
+  static final int NO_WAIT = 0;
+
+  private LockConversions() {}
+
+  static int convertWaitToMs(String parameterName, Duration wait) {
+    return wait.isZero() ? NO_WAIT : ClientConfig.convertTimeoutToMs(parameterName, wait);
+  }
+
+  /** Returns the wait of a request that is sent, or repeated, after {@code elapsedNanos}. */
+  static int computeRemainingWaitMs(int waitMs, long elapsedNanos) {
+    return waitMs == NO_WAIT
+        ? NO_WAIT
+        : (int) Math.max(1, waitMs - NANOSECONDS.toMillis(elapsedNanos));
+  }
+
+  static Read convertRead(ReadSet read) {
+    Read.Builder message = Read.newBuilder().setPosition(read.position());
+    for (ReadKey key : read.keys()) {
+      if (key instanceof ReadKey.WriteLock lock) {
+        message.addLockKeys(lock.key().encoded());
+      } else {
+        message.addMarkPatterns(((ReadKey.MarkPattern) key).pattern());
+      }
+    }
+    return message.build();
+  }
+
+  static List<ReadStatus> convertReadResults(Reply reply, int readCount) {
+    return reply.getReadResultsCount() == 0
+        ? Collections.nCopies(readCount, ReadStatus.VALID)
+        : reply.getReadResultsList().stream().map(LockConversions::convertReadResult).toList();
+  }
+
+  private static ReadStatus convertReadResult(ReadResult result) {
+    return switch (result) {
+      case READ_VALID -> ReadStatus.VALID;
+      case READ_UNDECIDED -> ReadStatus.UNDECIDED;
+      case READ_STALE -> ReadStatus.STALE;
+      case READ_STALE_AFTER_OTHER_BRANCH, UNRECOGNIZED -> ReadStatus.STALE_AFTER_OTHER_BRANCH;
+    };
+  }
+}

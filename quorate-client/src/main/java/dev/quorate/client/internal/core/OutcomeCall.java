@@ -1,0 +1,38 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.client.Outcome;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.OutcomeRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+
+/** A linearizable read of a transaction's outcome. */
+final class OutcomeCall extends FutureCall<Outcome> {
+  private final long transactionId;
+
+  OutcomeCall(long transactionId, long timeoutNanos) {
+    super(TransactionIds.getGroupId(transactionId), timeoutNanos);
+    this.transactionId = transactionId;
+  }
+
+  @Override
+  void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    frame.addRequest(
+        RequestBatch.OUTCOME_QUERIES_FIELD_NUMBER,
+        OutcomeRequest.newBuilder()
+            .setRequestId(requestId)
+            .setTransactionId(transactionId)
+            .build());
+  }
+
+  @Override
+  Outcome convertReply(Reply reply) {
+    return switch (reply.getStatus()) {
+      case COMMITTED -> Outcome.COMMITTED;
+      case ROLLED_BACK -> Outcome.ROLLED_BACK;
+      case UNDECIDED -> Outcome.UNDECIDED;
+      case EXPIRED -> Outcome.EXPIRED;
+      default -> throw WireConversions.convertRefusal("The outcome query", reply);
+    };
+  }
+}

@@ -1,0 +1,139 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.client.PhaseTwoHandler;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.PollRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RequestBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Alternates between one long poll and one batch in a handler, for one resource. */
+final class PhaseTwoPoller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoPoller.class);
+  private static final long REFUSAL_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Dispatcher dispatcher;
+  private final ResourceRoute resource;
+  private final GroupSession session;
+
+  /** Empty once the poller has stopped, which is final. */
+  private final List<PhaseTwoHandler> handlers = new ArrayList<>();
+
+  private boolean isRefused;
+
+  PhaseTwoPoller(Dispatcher dispatcher, ResourceRoute resource) {
+    this.dispatcher = dispatcher;
+    this.resource = resource;
+    session = dispatcher.getSession(resource.groupId());
+  }
+
+  void addHandler(PhaseTwoHandler handler) {
+    handlers.add(handler);
+    if (handlers.size() == 1) {
+      dispatcher.submit(new PollCall(null, session.getConnectionEpoch()));
+    }
+  }
+
+  /** Removes {@code handler} and returns whether the poller still runs. */
+  boolean removeHandler(PhaseTwoHandler handler) {
+    handlers.remove(handler);
+    if (handlers.isEmpty()) {
+      // Only the end of its connection withdraws a poll, and returns a batch to the leader.
+      session.removeCalls(call -> call.isLongPoll() && resource.equals(call.getResource()));
+      session.getTracker().disconnect();
+    }
+    return !handlers.isEmpty();
+  }
+
+  private void applyOrders(OrderBatch orders) {
+    long connectionEpoch = session.getConnectionEpoch();
+    // Composing turns anything that the handler throws into a failed stage.
+    CompletionStage<PhaseTwoReport> result =
+        CompletableFuture.completedFuture(WireConversions.convertOrders(orders))
+            .thenCompose(handlers.get(0)::applyBatch);
+    result.whenComplete(
+        (report, failure) -> {
+          OrderReport.Builder wireReport =
+              WireConversions.convertReport(report != null ? report : describeFailure(failure))
+                  .setResourceId(resource.id())
+                  .setBatchId(orders.getBatchId());
+          dispatcher.submit(new PollCall(wireReport.build(), connectionEpoch));
+        });
+  }
+
+  private PhaseTwoReport describeFailure(@Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    LOGGER.warn("The phase-two handler of {} failed", resource.name(), cause);
+    return new PhaseTwoReport.Failed(
+        cause == null ? "The handler returned a null report" : cause.toString());
+  }
+
+  /** A poll, with the report of the previous batch. */
+  private final class PollCall extends Call {
+    private final @Nullable OrderReport report;
+    private final long reportEpoch;
+
+    PollCall(@Nullable OrderReport report, long reportEpoch) {
+      super(resource.groupId(), NO_TIMEOUT);
+      this.report = report;
+      this.reportEpoch = reportEpoch;
+    }
+
+    @Override
+    void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+      if (!handlers.isEmpty()) {
+        session.submit(this, nowNanos);
+      }
+    }
+
+    @Override
+    ResourceRoute getResource() {
+      return resource;
+    }
+
+    @Override
+    boolean isLongPoll() {
+      return true;
+    }
+
+    @Override
+    void addTo(RequestFrame frame, long requestId, long nowNanos) {
+      // On another connection, the batch id could name a batch that was not applied.
+      if (report != null && reportEpoch == session.getConnectionEpoch()) {
+        frame.addRequest(RequestBatch.ORDER_REPORTS_FIELD_NUMBER, report);
+      }
+      frame.addRequest(
+          RequestBatch.POLLS_FIELD_NUMBER,
+          PollRequest.newBuilder().setRequestId(requestId).setResourceId(resource.id()).build());
+    }
+
+    @Override
+    void handleReply(Reply reply) {
+      if (reply.hasOrders()) {
+        isRefused = false;
+        applyOrders(reply.getOrders());
+        return;
+      }
+      if (!isRefused) {
+        isRefused = true;
+        LOGGER.warn(
+            "{}; it is repeated every second",
+            WireConversions.convertRefusal("The poll for " + resource.name(), reply).getMessage());
+      }
+      dispatcher
+          .getEnvironment()
+          .schedule(
+              REFUSAL_BACKOFF_NANOS, () -> dispatcher.submit(new PollCall(null, reportEpoch)));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.quorate.client.internal.core;
+
+import dev.quorate.client.Branch;
+import dev.quorate.client.CheckResult;
+import dev.quorate.client.ReadSet;
+import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.ResourceName;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/** The implementation of {@link Resource}. */
+final class ResourceHandle implements Resource {
+  private final Dispatcher dispatcher;
+  private final ResourceRoute route;
+  private final Task closeTask;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  ResourceHandle(Dispatcher dispatcher, ResourceRoute route, Task closeTask) {
+    this.dispatcher = dispatcher;
+    this.route = route;
+    this.closeTask = closeTask;
+  }
+
+  ResourceRoute getRoute() {
+    return route;
+  }
+
+  boolean isClosed() {
+    return isClosed.get();
+  }
+
+  @Override
+  public ResourceName getName() {
+    return route.name();
+  }
+
+  @Override
+  public Branch openBranch(TransactionContext context) {
+    dispatcher.getHeaderSigner().verifyContext(context);
+    return new BranchHandle(dispatcher, this, context);
+  }
+
+  @Override
+  public boolean areUnlocked(Collection<LockKey> keys) {
+    return dispatcher.awaitResult(() -> areUnlockedAsync(keys));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> areUnlockedAsync(Collection<LockKey> keys) {
+    return new CheckLocksCall<>(
+            dispatcher,
+            route,
+            keys,
+            List.of(),
+            LockConversions.NO_WAIT,
+            result -> result.lockedKeys().isEmpty())
+        .submit(null);
+  }
+
+  @Override
+  public long getReadPosition() {
+    return dispatcher.getAppliedIndex(route.groupId());
+  }
+
+  @Override
+  public CheckResult check(Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait) {
+    return dispatcher.awaitResult(() -> checkAsync(keys, reads, maxWait));
+  }
+
+  @Override
+  public CompletableFuture<CheckResult> checkAsync(
+      Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait) {
+    int waitMs = LockConversions.convertWaitToMs("maxWait", maxWait);
+    return new CheckLocksCall<>(dispatcher, route, keys, reads, waitMs, Function.identity())
+        .submit(null);
+  }
+
+  @Override
+  public void witnessTerm(long term) {
+    dispatcher.submit(
+        (ignored, nowNanos) ->
+            dispatcher.getSession(route.groupId()).getTracker().witnessTerm(term));
+  }
+
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      dispatcher.submit(closeTask);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.quorate.client.internal.netty;
+
+import dev.quorate.client.ServerAddress;
+import dev.quorate.client.internal.core.ClientEnvironment;
+import dev.quorate.client.internal.core.Connection;
+import dev.quorate.protocol.wire.Hello;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's view of a Netty event loop. */
+final class NettyEnvironment implements ClientEnvironment {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyEnvironment.class);
+
+  private final long originNanos = System.nanoTime();
+  private final EventLoop eventLoop;
+  private final Bootstrap bootstrap;
+  private final Executor resolver;
+  private final @Nullable TlsCredentials credentials;
+
+  NettyEnvironment(
+      EventLoop eventLoop,
+      Bootstrap bootstrap,
+      Executor resolver,
+      @Nullable TlsCredentials credentials) {
+    this.eventLoop = eventLoop;
+    this.bootstrap = bootstrap;
+    this.resolver = resolver;
+    this.credentials = credentials;
+  }
+
+  @Override
+  public long getTimeNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  @Override
+  public long generateSecret() {
+    return new SecureRandom().nextLong();
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return ThreadLocalRandom.current().nextLong();
+  }
+
+  @Override
+  public boolean isEventLoopThread() {
+    return eventLoop.inEventLoop();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("Dropped a task that arrived after the client's event loop stopped", e);
+    }
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    try {
+      var unused = eventLoop.schedule(() -> runTimer(task), delayNanos, TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("Dropped a timer that arrived after the client's event loop stopped", e);
+    }
+  }
+
+  @Override
+  public Connection connect(ServerAddress address, Hello hello, Connection.Listener listener) {
+    NettyConnection connection = new NettyConnection(this, address, hello, credentials, listener);
+    String host = address.host();
+    boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+    if (isLiteral) {
+      execute(() -> connection.open(bootstrap, new InetSocketAddress(host, address.port())));
+    } else {
+      // A name lookup blocks, so it must not run on the loop.
+      resolver.execute(
+          () -> {
+            InetSocketAddress resolved = HostResolver.resolveAddress(address, getTimeNanos());
+            execute(() -> connection.open(bootstrap, resolved));
+          });
+    }
+    return connection;
+  }
+
+  /** Logs a failure, which would otherwise stay in a future that nobody reads. */
+  private static void runTimer(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LOGGER.error("A timer of the client failed", e);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package dev.quorate.client.internal.participant;
+
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
+import dev.quorate.client.PhaseTwoBatch.Undo;
+import dev.quorate.client.PhaseTwoBatch.UndoMode;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.PhaseTwoReport.Conflict;
+import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
+import dev.quorate.client.internal.participant.BranchStoreException.Kind;
+import dev.quorate.protocol.TransactionIds;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one batch of orders to a {@link BranchStore}. Barriers commit first and separately (R7).
+ * The other orders share one local transaction; an order that fails splits it into those before and
+ * those after it.
+ *
+ * <p>An applied record stays as a barrier until the coordinator has logged the report. So a branch
+ * that voted and has no row was never in this store, and its order is a conflict.
+ */
+public final class BatchExecution<R> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BatchExecution.class);
+
+  /** After this time, a failure leaves the orders behind it to a later batch. */
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private sealed interface Order {
+    List<Long> listTransactionIds();
+  }
+
+  private record Barriers(Undo undo) implements Order {
+    @Override
+    public List<Long> listTransactionIds() {
+      return List.of(undo.transactionId());
+    }
+  }
+
+  private record Rollback(Undo undo) implements Order {
+    @Override
+    public List<Long> listTransactionIds() {
+      return List.of(undo.transactionId());
+    }
+  }
+
+  private record Confirm(long transactionId) implements Order {
+    @Override
+    public List<Long> listTransactionIds() {
+      return List.of(transactionId);
+    }
+  }
+
+  /** All deletions of the batch. They touch no row of the application, so they fail together. */
+  private record Deletions(List<Long> transactionIds, List<EndedBranch> branches) implements Order {
+    @Override
+    public List<Long> listTransactionIds() {
+      List<Long> ids = new ArrayList<>(transactionIds);
+      branches.forEach(branch -> ids.add(branch.transactionId()));
+      return ids;
+    }
+  }
+
+  /** {@code orderIndex} is the number of orders if the commit failed. */
+  private record Failure(int orderIndex, BranchStoreException cause) {}
+
+  private final BranchStore<R> store;
+  private final PhaseTwoBatch batch;
+  private final LongSupplier nanoClock;
+  private final long startNanos;
+  private final ReportBuilder report = new ReportBuilder();
+  private long storedTerm;
+  private boolean hasStartedCommit;
+
+  private BatchExecution(BranchStore<R> store, PhaseTwoBatch batch, LongSupplier nanoClock) {
+    this.store = store;
+    this.batch = batch;
+    this.nanoClock = nanoClock;
+    startNanos = nanoClock.getAsLong();
+  }
+
+  public static <R> PhaseTwoReport applyBatch(
+      BranchStore<R> store, PhaseTwoBatch batch, LongSupplier nanoClock) {
+    return new BatchExecution<>(store, batch, nanoClock).applyAllOrders();
+  }
+
+  private PhaseTwoReport applyAllOrders() {
+    try {
+      List<Order> barriers =
+          batch.undos().stream()
+              .filter(undo -> !undo.unvotedBranchIds().isEmpty())
+              .<Order>map(Barriers::new)
+              .toList();
+      if (!barriers.isEmpty()) {
+        applyOrders(barriers);
+      }
+      applyOrders(listOrders());
+    } catch (BranchStoreException failure) {
+      LOGGER.debug("A phase-two batch failed", failure);
+      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()), !hasStartedCommit);
+    }
+    return storedTerm > batch.term() ? new PhaseTwoReport.Fenced(storedTerm) : report.buildReport();
+  }
+
+  private List<Order> listOrders() {
+    List<Order> orders = new ArrayList<>();
+    for (Undo undo : batch.undos()) {
+      if (!report.blockedIds.contains(undo.transactionId())) {
+        orders.add(new Rollback(undo));
+      }
+    }
+    batch.confirmTransactionIds().forEach(id -> orders.add(new Confirm(id)));
+    if (!batch.cleanupTransactionIds().isEmpty() || !batch.endedBranches().isEmpty()) {
+      orders.add(new Deletions(batch.cleanupTransactionIds(), batch.endedBranches()));
+    }
+    return orders;
+  }
+
+  private void applyOrders(List<Order> orders) {
+    List<Order> remaining = orders;
+    do {
+      Failure failure = tryCommit(remaining, /* isLastAttempt= */ false);
+      if (failure == null) {
+        return;
+      }
+      int count = remaining.size();
+      if (failure.orderIndex == count && count > 1) {
+        // Any order may have violated a deferred constraint.
+        applyOrders(remaining.subList(0, count / 2));
+        remaining = remaining.subList(count / 2, count);
+      } else {
+        int failedIndex = Math.min(failure.orderIndex, count - 1);
+        if (failedIndex > 0) {
+          applyOrders(remaining.subList(0, failedIndex));
+        }
+        retryOrder(remaining.get(failedIndex), failure);
+        remaining = remaining.subList(failedIndex + 1, count);
+      }
+    } while (!remaining.isEmpty() && nanoClock.getAsLong() - startNanos < TIMEOUT_NANOS);
+    remaining.forEach(order -> report.blockedIds.addAll(order.listTransactionIds()));
+  }
+
+  private void retryOrder(Order order, Failure firstFailure) {
+    Failure failure =
+        firstFailure.cause.getKind() == Kind.BLOCKED
+            ? firstFailure
+            : tryCommit(List.of(order), /* isLastAttempt= */ true);
+    if (failure == null) {
+      return;
+    }
+    Kind kind = failure.cause.getKind();
+    long transactionId = order.listTransactionIds().get(0);
+    String formattedId = TransactionIds.format(transactionId);
+    if (kind == Kind.BLOCKED) {
+      report.blockedIds.addAll(order.listTransactionIds());
+    } else if (order instanceof Barriers || order instanceof Deletions) {
+      // The order touches only the store's own rows, so every other order would fail as well.
+      throw failure.cause;
+    } else if (kind == Kind.CONFLICT) {
+      LOGGER.error(
+          "Transaction {} has a conflict and awaits an operator", formattedId, failure.cause);
+      report.conflicts.add(new Conflict(transactionId, String.valueOf(failure.cause.getMessage())));
+    } else {
+      LOGGER.warn(
+          "Phase two of transaction {} failed and will be retried", formattedId, failure.cause);
+      report.blockedIds.add(transactionId);
+    }
+  }
+
+  /** Returns null if {@code orders} were committed, or if the batch is fenced. */
+  private @Nullable Failure tryCommit(List<Order> orders, boolean isLastAttempt) {
+    storedTerm = store.beginTransaction(batch.term(), isLastAttempt);
+    if (storedTerm > batch.term()) {
+      store.rollBackTransaction();
+      return null;
+    }
+    ReportBuilder results = new ReportBuilder();
+    int orderIndex = 0;
+    try {
+      for (; orderIndex < orders.size(); orderIndex++) {
+        applyOrder(orders.get(orderIndex), results);
+      }
+      hasStartedCommit = true;
+      store.commitTransaction();
+      report.addReport(results.buildReport());
+      return null;
+    } catch (BranchStoreException failure) {
+      if (failure.getKind() == Kind.UNAVAILABLE || orders.isEmpty()) {
+        throw failure;
+      }
+      store.rollBackTransaction();
+      return new Failure(orderIndex, failure);
+    }
+  }
+
+  private void applyOrder(Order order, ReportBuilder results) {
+    if (order instanceof Barriers barriers) {
+      for (long branchId : barriers.undo.unvotedBranchIds()) {
+        store.insertBarrier(barriers.undo.transactionId(), branchId);
+      }
+    } else if (order instanceof Rollback rollback) {
+      applyUndo(rollback.undo, results);
+    } else if (order instanceof Confirm confirm) {
+      long id = confirm.transactionId;
+      applyRecords(id, List.of(), 1, records -> store.confirmRecords(id, records), results);
+    } else if (order instanceof Deletions deletions) {
+      store.deleteBarriers(deletions.branches);
+      List<Long> missingIds = store.deleteRecords(deletions.transactionIds);
+      if (batch.isFirstDelivery()) {
+        results.missingIds.addAll(missingIds);
+      }
+    }
+  }
+
+  private void applyUndo(Undo undo, ReportBuilder results) {
+    if (undo.mode() == UndoMode.KEEP) {
+      // The records are not read, so this also resolves one that is unreadable.
+      store.deleteRecords(List.of(undo.transactionId()));
+      return;
+    }
+    applyRecords(
+        undo.transactionId(),
+        undo.unvotedBranchIds(),
+        undo.mode() == UndoMode.VERIFY ? undo.preparedBranchCount() : 0,
+        records -> store.undoRecords(undo, records),
+        results);
+  }
+
+  private void applyRecords(
+      long transactionId,
+      List<Long> unvotedBranchIds,
+      int expectedCount,
+      Consumer<List<R>> action,
+      ReportBuilder results) {
+    List<R> records = new ArrayList<>();
+    List<EndedBranch> appliedBranches = new ArrayList<>();
+    int votedCount = 0;
+    for (StoredBranch<R> branch : store.claimBranches(transactionId)) {
+      boolean hasVoted = !unvotedBranchIds.contains(branch.branchId());
+      votedCount += hasVoted ? 1 : 0;
+      if (branch.record() != null) {
+        records.add(branch.record());
+      }
+      if (branch.record() != null || hasVoted) {
+        appliedBranches.add(new EndedBranch(transactionId, branch.branchId()));
+      }
+    }
+    if (votedCount < expectedCount) {
+      results.missingIds.add(transactionId);
+      results.conflicts.add(
+          new Conflict(
+              transactionId,
+              "The database has %d of %d branches that were committed in it, so it has lost data"
+                  .formatted(votedCount, expectedCount)));
+      return;
+    }
+    if (!records.isEmpty()) {
+      action.accept(records);
+    }
+    results.appliedBranches.addAll(appliedBranches);
+  }
+}

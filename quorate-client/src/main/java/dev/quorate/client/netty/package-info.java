@@ -1,5 +1,0 @@
-/** Runs the client core on Netty event loops and sockets. It is not public API. */
-@NullMarked
-package dev.quorate.client.netty;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The participant's side of phase two, for any store of branches. */
-@NullMarked
-package dev.quorate.client.participant;
-
-import org.jspecify.annotations.NullMarked;

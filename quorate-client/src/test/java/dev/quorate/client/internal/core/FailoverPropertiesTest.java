@@ -1,0 +1,163 @@
+package dev.quorate.client.internal.core;
+
+import static dev.quorate.client.internal.core.ClientFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+/** The client's share of the failover time, for any jitter and any moment of the failure. */
+class FailoverPropertiesTest {
+  private MockCluster cluster;
+  private ClientCore client;
+
+  @Property(tries = 200, seed = "1")
+  void beginMovesToAnotherNodeBeforeAnyElection(@ForAll long seed, @ForAll boolean isCrash) {
+    beginAndFailLeader(seed, isCrash);
+    CompletableFuture<GlobalTransaction> begin = client.beginAsync(TIMEOUT);
+
+    assertThat(cluster.measureMs(() -> begin)).isLessThan(isCrash ? 50 : 320);
+    assertThat(begin).isCompleted();
+  }
+
+  @Property(tries = 200, seed = "2")
+  void commitFollowsTheElection(
+      @ForAll long seed, @ForAll boolean isCrash, @ForAll @IntRange(max = 1_500) int electionMs) {
+    CompletableFuture<Void> commit = beginAndFailLeader(seed, isCrash).commitAsync();
+    cluster.schedule(TimeUnit.MILLISECONDS.toNanos(electionMs), () -> cluster.setLeader(0, 3));
+
+    assertThat(cluster.measureMs(() -> commit)).isLessThan(Math.max(electionMs, 300) + 200);
+    assertThat(commit).isCompleted();
+  }
+
+  @Property(tries = 200, seed = "3")
+  void minorityIsRefusedWithinOneSecond(
+      @ForAll long seed, @ForAll boolean isCrash, @ForAll boolean isLeaderKnown) {
+    beginAndFailLeader(seed, isCrash);
+    cluster.pauseNode(3);
+    for (int groupId = 0; groupId < MockCluster.GROUP_COUNT; groupId++) {
+      cluster.setLeader(groupId, isLeaderKnown ? 3 : 0);
+    }
+    for (int attempt = 0; attempt < 10; attempt++) {
+      CompletableFuture<GlobalTransaction> begin = client.beginAsync(TIMEOUT);
+      assertThat(cluster.measureMs(() -> begin)).isLessThan(1_000);
+      assertThat(begin).isCompletedExceptionally();
+    }
+    assertThat(cluster.connections).hasSizeLessThan(500);
+  }
+
+  @Property(tries = 50, seed = "4")
+  void longElectionCostsOneConnectionPerLiveReplica(@ForAll long seed) {
+    CompletableFuture<Void> commit = beginAndFailLeader(seed, true).commitAsync();
+    cluster.connections.clear();
+    cluster.runFor(3_500);
+    cluster.setLeader(0, 3);
+
+    assertThat(cluster.measureMs(() -> commit)).isLessThan(200);
+    assertThat(commit).isCompleted();
+    assertThat(cluster.connections.stream().map(connection -> connection.nodeId))
+        .filteredOn(nodeId -> nodeId != 1)
+        .containsExactlyInAnyOrder(2, 3);
+    assertThat(cluster.listOpenConnections()).filteredOn(open -> open.nodeId != 1).hasSize(2);
+  }
+
+  @Property(tries = 10, seed = "9")
+  void standbyLearnsTheWitnessedPositionBeforeItServes(@ForAll long seed) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    long id = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join().getId();
+    cluster.runFor(20_000);
+
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      cluster.leaderFrames.clear();
+      cluster.setLeader(0, nodeId);
+      assertThat(cluster.runUntilDone(client.queryOutcomeAsync(id))).isCompleted();
+    }
+
+    assertThat(cluster.leaderFrames.stream().filter(frame -> frame.getSerializedSize() > 0))
+        .first()
+        .matches(frame -> frame.getWitnessedPosition().getTerm() == 2);
+  }
+
+  @Property(tries = 50, seed = "8")
+  void failoverOfABusyClientNeedsNoHandshake(@ForAll long seed, @ForAll boolean isCrash) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    GlobalTransaction transaction = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join();
+    cluster.runFor(20_000);
+    int connectionCount = cluster.connections.size();
+
+    failFirstNode(isCrash);
+    cluster.setLeader(0, 3);
+
+    assertThat(cluster.runUntilDone(transaction.commitAsync())).isCompleted();
+    assertThat(cluster.connections.stream().skip(connectionCount))
+        .allMatch(link -> link.nodeId == 1);
+    assertThat(cluster.listOpenConnections().stream().filter(link -> link.nodeId == 3)).hasSize(1);
+  }
+
+  @Property(tries = 50, seed = "5")
+  void beginDoesNotTryEveryGroupWhileNoneHasALeader(@ForAll long seed) {
+    beginAndFailLeader(seed, true);
+    for (int groupId = 0; groupId < MockCluster.GROUP_COUNT; groupId++) {
+      cluster.setLeader(groupId, 0);
+    }
+    cluster.connections.clear();
+    var unused = cluster.runUntilDone(client.beginAsync(TIMEOUT));
+
+    assertThat(cluster.connections.stream().map(link -> link.hello.getGroupId()).distinct())
+        .hasSizeBetween(1, 3);
+  }
+
+  @Property(tries = 50, seed = "6")
+  void clientWaitsInItsPreferredGroupWhileAllNodesAreDown(@ForAll long seed) {
+    beginAndFailLeader(seed, true);
+    cluster.crashNode(2);
+    cluster.crashNode(3);
+
+    assertThat(listGroupsOfRepeatedBegins()).containsOnly(0);
+  }
+
+  @Property(tries = 50, seed = "7")
+  void minorityClientTriesOnlyGroupsThatItsNodeMayLead(@ForAll long seed) {
+    beginAndFailLeader(seed, false);
+    cluster.pauseNode(3);
+    cluster.setLeader(1, 0);
+    cluster.setLeader(4, 0);
+
+    assertThat(listGroupsOfRepeatedBegins()).containsOnly(0);
+  }
+
+  /** Returns the group of each connection that is opened after the first refusal. */
+  private List<Integer> listGroupsOfRepeatedBegins() {
+    for (int attempt = 0; attempt < 8; attempt++) {
+      assertThat(cluster.runUntilDone(client.beginAsync(TIMEOUT))).isCompletedExceptionally();
+      if (attempt == 0) {
+        cluster.connections.clear();
+      }
+    }
+    return cluster.connections.stream().map(link -> link.hello.getGroupId()).toList();
+  }
+
+  private GlobalTransaction beginAndFailLeader(long seed, boolean isCrash) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    GlobalTransaction transaction = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join();
+    cluster.runFor(Math.floorMod(seed, 200));
+    failFirstNode(isCrash);
+    return transaction;
+  }
+
+  private void failFirstNode(boolean isCrash) {
+    if (isCrash) {
+      cluster.crashNode(1);
+    } else {
+      cluster.pauseNode(1);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.quorate.client.internal.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoutingTest extends ClientFixture {
+  @Test
+  void consecutiveClientsBeginInConsecutiveGroups() {
+    for (int clientIndex = 0; clientIndex < 2 * MockCluster.GROUP_COUNT; clientIndex++) {
+      client = cluster.connectClient(MockCluster.createConfig(), clientIndex);
+      assertThat(beginAndGetGroupId()).isEqualTo(clientIndex % MockCluster.GROUP_COUNT);
+    }
+  }
+
+  @Test
+  void participantBeginsInGroupOfItsResource() {
+    client = cluster.connectClient(MockCluster.createConfig(), 4);
+    openResource();
+
+    assertThat(beginAndGetGroupId()).isZero();
+    assertThat(cluster.listOpenConnections()).hasSize(1);
+  }
+
+  @Test
+  void beginIsRefusedByAnOverloadedGroupAndDoesNotSpreadTheLoad() {
+    cluster.scripts[0].beginStatus = Status.OVERLOADED;
+    assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void retriesOfRefusedBeginsDoNotReachTheEventLoopUntilTheOverloadEnds() {
+    cluster.scripts[0].beginStatus = Status.OVERLOADED;
+    assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    cluster.scripts[0].beginStatus = Status.OK;
+
+    assertThat(startBegins(1_000)).filteredOn(begin -> !begin.isDone()).hasSize(64);
+    cluster.runFor(100);
+    assertThat(startBegins(1_000)).filteredOn(begin -> !begin.isDone()).hasSize(3 * 64);
+    cluster.runFor(900);
+    assertThat(startBegins(1_000)).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void repliesOfABusyMachineAreNotShed() {
+    beginTransaction();
+    cluster.oneWayDelayNanos = TimeUnit.MILLISECONDS.toNanos(100);
+
+    assertThat(beginFor(5_000)).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private List<CompletableFuture<GlobalTransaction>> beginFor(int durationMs) {
+    List<CompletableFuture<GlobalTransaction>> begins = new ArrayList<>();
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      begins.add(client.beginAsync(TIMEOUT));
+      cluster.runFor(1);
+    }
+    return begins;
+  }
+
+  @Test
+  void slowLeaderKeepsItsConnectionAndGetsNoDuplicate() {
+    GlobalTransaction transaction = beginTransaction();
+    var leaderConnection = cluster.listOpenConnections().get(0);
+    cluster.pauseNode(1);
+    CompletableFuture<Void> commit = transaction.commitAsync();
+    cluster.runFor(3_000);
+    cluster.resumeNodes();
+    getResult(commit);
+
+    assertThat(cluster.listOpenConnections())
+        .filteredOn(open -> open.nodeId == 1)
+        .containsExactly(leaderConnection);
+    assertThat(cluster.listRequests(RequestBatch::getDecidesList)).hasSize(1);
+  }
+
+  @Test
+  void halfOpenConnectionIsReplaced() {
+    GlobalTransaction transaction = beginTransaction();
+    cluster.listOpenConnections().get(0).isHalfOpen = true;
+    CompletableFuture<Void> commit = transaction.commitAsync();
+
+    assertThat(cluster.measureMs(() -> commit)).isLessThan(1_300);
+    assertThat(commit).isCompleted();
+  }
+
+  @Test
+  void idleSessionIsClosedAndReopened() {
+    beginTransaction();
+    cluster.runFor(31_000);
+
+    assertThat(cluster.listOpenConnections()).isEmpty();
+    assertThat(beginAndGetGroupId()).isZero();
+  }
+
+  @Test
+  void callsOfOneTurnShareOneFrame() {
+    beginTransaction();
+    cluster.leaderFrames.clear();
+    getResult(CompletableFuture.allOf(startBegins(100).toArray(CompletableFuture[]::new)));
+
+    assertThat(cluster.leaderFrames).extracting(RequestBatch::getBeginsCount).containsExactly(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250, 10, 1", "2000, 10, 6", "2000, 3, 3", "2000, 0, 1"})
+  void framesAreThreeRoundTripsApartUpToMaxBatchDelay(
+      int roundTripUs, int maxBatchDelayMs, int expectedIntervalMs) {
+    client =
+        cluster.connectClient(
+            MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(maxBatchDelayMs)), 0);
+    cluster.scripts[0].roundTripUs = roundTripUs;
+    beginTransaction();
+    cluster.runFor(10);
+    cluster.leaderFrames.clear();
+
+    beginEveryMs(1, 31);
+
+    assertThat(cluster.leaderFrames.remove(0).getBeginsCount())
+        .as("the frame of a quiet connection")
+        .isOne();
+    assertThat(cluster.leaderFrames.subList(1, cluster.leaderFrames.size()))
+        .extracting(RequestBatch::getBeginsCount)
+        .hasSize(30 / expectedIntervalMs - 1)
+        .containsOnly(expectedIntervalMs);
+  }
+
+  private void beginEveryMs(int beginCount, int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      startBegins(beginCount);
+      cluster.runFor(1);
+    }
+  }
+
+  @Test
+  void lostRepliesExpireAndFreeTheirCapacity() {
+    cluster.scripts[0].beginStatus = null;
+    List<CompletableFuture<GlobalTransaction>> lostBegins = startBegins(100_000);
+
+    assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    cluster.runFor(5_100);
+    assertThat(lostBegins).allMatch(CompletableFuture::isCompletedExceptionally);
+    cluster.scripts[0].beginStatus = Status.OK;
+    assertThat(beginAndGetGroupId()).isZero();
+  }
+
+  @Test
+  void connectNamesUnreachableSeed() {
+    cluster.crashNode(2);
+    assertThat(getConnectFailure()).hasMessageContaining("node:2=connection reset");
+  }
+
+  @Test
+  void connectReplacesUnansweredAttempt() {
+    var connecting = ClientCore.connectAsync(MockCluster.createConfig().build(), cluster, 0);
+    cluster.runFor(0);
+    cluster.listOpenConnections().get(0).isHalfOpen = true;
+
+    assertThat(getResult(connecting).getClusterId()).isEqualTo("cluster");
+  }
+
+  @Test
+  void connectReportsPermanentRefusal() {
+    cluster.welcome.setRefusal("unsupported protocol version");
+    assertThat(getConnectFailure()).hasMessageContaining("unsupported protocol version");
+  }
+
+  private QuorateException getConnectFailure() {
+    return getResult(
+        ClientCore.connectAsync(MockCluster.createConfig().build(), cluster, 0)
+            .handle((connected, failure) -> (QuorateException) failure.getCause()));
+  }
+
+  private List<CompletableFuture<GlobalTransaction>> startBegins(int count) {
+    return IntStream.range(0, count).mapToObj(index -> client.beginAsync(TIMEOUT)).toList();
+  }
+
+  private int beginAndGetGroupId() {
+    return TransactionIds.getGroupId(beginTransaction().getId());
+  }
+}

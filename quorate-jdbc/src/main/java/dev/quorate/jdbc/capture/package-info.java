@@ -1,5 +1,0 @@
-/** Internal. Executes a statement and records exactly the rows that it changes. */
-@NullMarked
-package dev.quorate.jdbc.capture;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The dialect of PostgreSQL 14 and later. */
-@NullMarked
-package dev.quorate.jdbc.dialect.postgresql;
-
-import org.jspecify.annotations.NullMarked;

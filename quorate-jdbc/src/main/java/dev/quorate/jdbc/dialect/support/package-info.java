@@ -1,5 +1,0 @@
-/** Codecs and catalog helpers that the dialects of database servers share. */
-@NullMarked
-package dev.quorate.jdbc.dialect.support;
-
-import org.jspecify.annotations.NullMarked;

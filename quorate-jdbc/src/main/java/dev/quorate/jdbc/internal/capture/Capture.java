@@ -1,0 +1,279 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.ColumnList;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.Change.Layout;
+import dev.quorate.jdbc.internal.undo.Change.RowChange;
+import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.protocol.LockKey;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.sql.SQLIntegrityConstraintViolationException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to run a statement or a batch: what it may use, and what it locks and changes. */
+public final class Capture implements SessionSupplier {
+  /** Work on the database. */
+  @FunctionalInterface
+  public interface Action {
+    void runAction() throws SQLException;
+  }
+
+  /** The branch that a capture belongs to. */
+  public interface BranchState {
+    /** Returns the branch's undo record so far, to which a capture appends. */
+    UndoRecord getUndoRecord();
+
+    boolean holdsWriteLock(LockKey key);
+
+    /** Reads the committed records of the same global transaction in this database. */
+    List<UndoRecord> readSiblingRecords(Session session) throws SQLException;
+  }
+
+  private final SessionSupplier sessions;
+  private final Schema schema;
+  private final @Nullable BranchState branch;
+  private final LockSet locks = new LockSet();
+  private final List<Change> changes = new ArrayList<>();
+  private @Nullable PendingCredits pendingCredits;
+  private @Nullable List<Change> statementChanges;
+  private @Nullable Action previewCheck;
+  private boolean hasWritten;
+  private boolean runsSafeCode;
+  private boolean precedesCommit;
+
+  /** Without a {@code branch}, only locks are collected. */
+  public Capture(SessionSupplier sessions, Schema schema, @Nullable BranchState branch) {
+    this.sessions = sessions;
+    this.schema = schema;
+    this.branch = branch;
+  }
+
+  @Override
+  public Session getSession() throws SQLException {
+    return sessions.getSession();
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  public @Nullable BranchState getBranch() {
+    return branch;
+  }
+
+  /** Returns the global locks that the attempt needs. The caller confirms them afterwards. */
+  public LockSet getLocks() {
+    return locks;
+  }
+
+  /** Returns the attempt's changes in order, also without a branch. */
+  public List<Change> getChanges() {
+    return changes;
+  }
+
+  /** Returns whether a write has succeeded, so that a failure leaves the attempt half applied. */
+  public boolean hasWritten() {
+    return hasWritten;
+  }
+
+  public void markWritten() {
+    hasWritten = true;
+  }
+
+  /** Precedes each write to {@code table} and its reads, also one by a foreign-key action. */
+  public void prepareWrite(Table table) throws SQLException {
+    Session session = getSession();
+    session.getWrittenTables().recordWrite(table.getMetadata());
+    if (branch == null) {
+      session.getDefinitionLocks().scheduleLocalCheck(table.getMetadata(), sessions);
+      return;
+    }
+    session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);
+    prepareCalls(
+        !WriteExecutor.returnsFinalRows(table)
+            || !table.getMetadata().writingDefaultFunctions().isEmpty()
+            || !table.getMetadata().listImplicitCalls().isEmpty());
+  }
+
+  /** Precedes a statement of a global transaction, which may run code that is declared safe. */
+  public void prepareCalls(boolean callsSafeCode) throws SQLException {
+    runsSafeCode |= callsSafeCode;
+    if (runsSafeCode) {
+      getSession().getWriteCounter().scheduleVerification();
+    } else {
+      getSession().getWriteCounter().prepareForFailure();
+      schema.getCallInspector().startCounting(sessions);
+    }
+  }
+
+  public boolean runsSafeCode() {
+    return runsSafeCode;
+  }
+
+  void countWrittenRows(long rowCount) throws SQLException {
+    getSession().getWriteCounter().addExpectedRows(rowCount);
+  }
+
+  /** Makes {@code check} precede the first preliminary read, if there is one. */
+  public void setPreviewCheck(Action check) {
+    previewCheck = check;
+  }
+
+  /**
+   * Returns the session for a preliminary read. That evaluates the statement's predicate, so it
+   * needs the same locks against DDL. The caller of the plan rolls back what this begins.
+   */
+  Session beginPreview() throws SQLException {
+    Session session = getSession();
+    if (session.getDialect().getStoredCode() != null) {
+      session.beginRead();
+    }
+    Action check = previewCheck;
+    previewCheck = null;
+    if (check != null) {
+      check.runAction();
+    }
+    return session;
+  }
+
+  /** Like {@link #beginPreview}, for a write to {@code table}, which a view may have replaced. */
+  Session beginWritePreview(Table table) throws SQLException {
+    if (!getSession().isInTransaction()) {
+      getSession().getWrittenTables().ensureProbe(table.getMetadata());
+    } else {
+      prepareCalls(false);
+    }
+    Session session = beginPreview();
+    session.getDefinitionLocks().scheduleCheck(table.getMetadata(), sessions);
+    return session;
+  }
+
+  /** Notes that the commit directly follows the one statement that is about to run. */
+  public void markPrecedesCommit() {
+    precedesCommit = true;
+  }
+
+  /** Returns whether {@link #deferWrite} is possible for a write to {@code table}. */
+  boolean mayDeferWrite(Table table) throws SQLException {
+    return precedesCommit
+        && branch != null
+        && getSession().getDialect().canWriteWithUndo()
+        && getSession().getWrittenTables().hasProbe(table.getMetadata());
+  }
+
+  /**
+   * Sends {@code write} with the undo record, which saves a round trip. The caller must record its
+   * change. If it does not count one row, the statement is executed again.
+   */
+  WriteResult deferWrite(SqlBuilder write) throws SQLException {
+    getSession().deferWrite(write);
+    return new WriteResult(1, null);
+  }
+
+  /** Must follow a truncation of the undo record. */
+  public void discardCachedCredits() {
+    pendingCredits = null;
+  }
+
+  PendingCredits getPendingCredits() {
+    if (pendingCredits == null) {
+      pendingCredits = new PendingCredits(this);
+    }
+    return pendingCredits;
+  }
+
+  /** Starts a new group of changes in the undo record. */
+  void beginStatement() {
+    statementChanges = null;
+  }
+
+  void addChange(Change change) {
+    changes.add(change);
+    if (branch != null) {
+      if (statementChanges == null) {
+        statementChanges = new ArrayList<>();
+        branch.getUndoRecord().statements().add(statementChanges);
+      }
+      statementChanges.add(change);
+    }
+  }
+
+  /**
+   * Records a row's images, where null is an absent row. An unchanged row is still locked: the
+   * write may have been a no-op only because of a value that is yet to be undone.
+   */
+  void recordRow(Table table, @Nullable Tuple before, @Nullable Tuple after) throws SQLException {
+    table.getLockKeyFormat().addLocks(before, after, locks);
+    if (before != null && table.mayAffectChildRows(before, after)) {
+      getSession().getWrittenTables().recordReferencedChange(table.getMetadata());
+    }
+    if (branch != null && before != null && !before.equals(after)) {
+      checkRestorable(table, before);
+    }
+    ColumnList columns = table.getStoredColumns();
+    if (before != null && after != null) {
+      if (before.equals(after)) {
+        return;
+      }
+      checkLowerBounds(table, before, after);
+      columns = table.getChangedColumns(before, after);
+    }
+    table.getMarkFormat().addMarks(before, after, locks);
+    RowChange change =
+        new RowChange(
+            new Layout(table.getName(), columns.getNames(), table.getKey().size()),
+            before == null ? null : columns.selectValues(before),
+            after == null ? null : columns.selectValues(after));
+    if (branch != null && change.getKey().containsNull()) {
+      throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
+    }
+    addChange(change);
+  }
+
+  static SQLException createBoundViolation(Table table, int columnIndex) {
+    return new SQLIntegrityConstraintViolationException(
+        table
+            + "."
+            + table.getColumn(columnIndex).name()
+            + " would fall below its lower bound of "
+            + table.getPolicy().lowerBounds().get(columnIndex),
+        "23514");
+  }
+
+  private static void checkRestorable(Table table, Tuple before) throws SQLException {
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      if (table.getColumn(index).hasTrait(Trait.VIOLATION) && before.getValue(index) != null) {
+        throw SqlErrors.createRefusal(
+            "a write to a row of "
+                + table
+                + " that violates a CHECK constraint, because no undo could restore it; repair it outside a global transaction");
+      }
+    }
+  }
+
+  private static void checkLowerBounds(Table table, Tuple before, Tuple after) throws SQLException {
+    for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().lowerBounds().entrySet()) {
+      BigDecimal oldValue = Counters.toDecimal(before.getValue(bound.getKey()));
+      BigDecimal newValue = Counters.toDecimal(after.getValue(bound.getKey()));
+      if (newValue != null
+          && newValue.compareTo(bound.getValue()) < 0
+          && (oldValue == null || newValue.compareTo(oldValue) < 0)) {
+        throw createBoundViolation(table, bound.getKey());
+      }
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+
+/**
+ * A write has met, or may have changed, a row that the reads around it did not find. Another
+ * attempt usually succeeds, because the cause is a concurrent commit.
+ */
+public final class ConcurrentInsertException extends SQLTransientException {
+  private static final long serialVersionUID = 1;
+
+  /** {@code failure} describes the case that no attempt succeeds. */
+  ConcurrentInsertException(SQLException failure) {
+    super(failure.getMessage(), failure.getSQLState(), failure);
+  }
+
+  static SQLException forTable(Table table) {
+    return new ConcurrentInsertException(
+        SqlErrors.createSerializationFailure(
+            "a statement could not tell its rows of " + table + " from concurrently inserted ones",
+            null));
+  }
+}

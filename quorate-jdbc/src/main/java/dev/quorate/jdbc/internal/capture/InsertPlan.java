@@ -1,0 +1,295 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.capture.WriteExecutor.Outcome;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.BufferedRows.Cell;
+import dev.quorate.jdbc.internal.session.BufferedRows.ColumnDescription;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.InsertRow;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an insert that changes no existing row, as one statement. The inserted rows come from
+ * RETURNING, or else from a query whose result must have as many rows as the insert has counted.
+ */
+final class InsertPlan implements Plan.Write {
+  private final Insert statement;
+  private final Table table;
+  private final Dialect dialect;
+  private final InsertRows rows;
+  private final ConflictFinder conflicts;
+  private volatile @Nullable Map<String, String> defaults;
+
+  InsertPlan(Insert statement, Table table, Dialect dialect) throws SQLException {
+    this.statement = statement;
+    this.table = table;
+    this.dialect = dialect;
+    rows = new InsertRows(statement, table, dialect);
+    conflicts = new ConflictFinder(table, dialect);
+  }
+
+  InsertRows getRows() {
+    return rows;
+  }
+
+  ConflictFinder getConflictFinder() {
+    return conflicts;
+  }
+
+  InsertRewriter createRewriter() {
+    return new InsertRewriter(statement, table, rows, dialect);
+  }
+
+  @Override
+  public Table getTable() {
+    return table;
+  }
+
+  @Override
+  public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
+      throws SQLException {
+    for (InsertRow row : statement.rows()) {
+      Tuple image = rows.computeImage(row, parameters);
+      table.getLockKeyFormat().addLocks(null, image, capture.getLocks());
+      table.getMarkFormat().predictMarks(null, image, capture.getLocks());
+    }
+  }
+
+  @Override
+  public Plan.Write createReplayPlan(WriteResult result) throws SQLException {
+    // PostgreSQL's lastval() would not follow an explicit key.
+    boolean keepsKeys =
+        !result.counterValues().isEmpty()
+            && (result.rows() != null || !dialect.returnsAllColumnsAsGeneratedKeys());
+    return keepsKeys
+        ? new InsertPlan(
+            createRewriter().assignCounterValues(result.counterValues()), table, dialect)
+        : this;
+  }
+
+  @Override
+  public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    capture.beginStatement();
+    Outcome outcome = executeInsert(capture, parameters, keyRequest);
+    recordInserts(capture, outcome.images());
+    List<Long> counterValues = listCounterValues(outcome.images(), parameters);
+    if (!counterValues.isEmpty()) {
+      capture.getSession().getDiagnostics().recordGeneratedKey();
+    }
+    WriteResult result = addGeneratedKeys(outcome, keyRequest);
+    return new WriteResult(result.updateCount(), result.rows(), counterValues);
+  }
+
+  /** Returns nothing unless the counter has generated a value for each row of VALUES. */
+  private List<Long> listCounterValues(List<Tuple> images, Parameters parameters)
+      throws SQLException {
+    int columnIndex = InsertedRowFinder.findCounterColumn(table);
+    if (columnIndex < 0
+        || images.size() != statement.rows().size()
+        || statement.table().alias() != null) {
+      return List.of();
+    }
+    List<Long> values = new ArrayList<>(images.size());
+    for (ProposedRow row : rows.listProposedRows(parameters)) {
+      if (row.findSource(columnIndex) != ProposedRow.Source.AUTO_INCREMENT
+          || !(images.get(values.size()).getValue(columnIndex) instanceof Long value)) {
+        return List.of();
+      }
+      values.add(value);
+    }
+    return List.copyOf(values);
+  }
+
+  private Outcome executeInsert(Capture capture, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    if (statement.conflictAction() == ConflictAction.SKIP) {
+      // A skipped row must not be one that is yet to be undone.
+      predictLocks(capture, parameters, false);
+    }
+    SqlBuilder sql =
+        rows.composeHead(parameters).appendFragment(" ", statement.conflictClause(), parameters);
+    if (!dialect.supportsReturning(WriteKind.INSERT) || needsDriverKeys(keyRequest)) {
+      return executeAndFind(capture, sql, parameters, keyRequest);
+    }
+    Tuple image = capture.mayDeferWrite(table) ? computeOnlyImage(parameters) : null;
+    return image != null
+        ? new Outcome(capture.deferWrite(sql), List.of(image))
+        : executeReturning(capture, sql, parameters, keyRequest);
+  }
+
+  List<ProposedRow> listProposedRows(Session session, Parameters parameters) throws SQLException {
+    return statement.rows().isEmpty()
+        ? new SourceQuery(statement, table, rows, conflicts).readProposedRows(session, parameters)
+        : rows.listProposedRows(parameters);
+  }
+
+  /**
+   * Returns the statement with a known key in each row, or null if it lacks a value that has no
+   * default, so that the database will reject it.
+   */
+  InsertRewriter.@Nullable BoundInsert evaluateKeys(Session session, Parameters parameters)
+      throws SQLException {
+    if (statement.rows().isEmpty()) {
+      throw SqlErrors.createRefusal(
+          "INSERT ... SELECT with a default in the key of "
+              + table
+              + ", on a database without RETURNING");
+    }
+    Map<String, String> currentDefaults = defaults;
+    if (currentDefaults == null) {
+      currentDefaults = dialect.readDefaults(session.getConnection(), table.getName());
+      defaults = currentDefaults;
+    }
+    for (InsertRow row : statement.rows()) {
+      for (int columnIndex : table.getKey().streamIndexes().toArray()) {
+        String sql = currentDefaults.get(table.getColumn(columnIndex).name());
+        if (row.values().size() != statement.rows().get(0).values().size()
+            || (sql == null && rows.getOperand(row, columnIndex) instanceof Operand.Default)) {
+          return null;
+        }
+      }
+    }
+    return createRewriter().evaluateKeys(session, parameters, currentDefaults);
+  }
+
+  Outcome executeReturning(
+      Capture capture, SqlBuilder sql, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    SqlFragment returningList =
+        WriteExecutor.getReturningList(dialect, statement.returningList(), keyRequest);
+    Outcome outcome =
+        WriteExecutor.executeWrite(capture, sql, table, true, returningList, parameters);
+    if (WriteExecutor.returnsFinalRows(table)) {
+      return outcome;
+    }
+    List<Tuple> keys = table.selectKeys(outcome.images()).stream().distinct().toList();
+    List<Tuple> images = table.lockRows(capture.getSession(), keys);
+    checkRowCount(images.size(), keys.size());
+    return new Outcome(outcome.result(), images);
+  }
+
+  void recordInserts(Capture capture, List<Tuple> images) throws SQLException {
+    for (Tuple image : images) {
+      capture.recordRow(table, null, image);
+    }
+  }
+
+  /** Answers a request for generated keys from the images, unless RETURNING has. */
+  WriteResult addGeneratedKeys(Outcome outcome, KeyRequest keyRequest) {
+    if (!keyRequest.isRequested() || outcome.result().rows() != null) {
+      return outcome.result();
+    }
+    int columnIndex = InsertedRowFinder.findCounterColumn(table);
+    if (columnIndex < 0) {
+      return outcome.result();
+    }
+    List<List<Cell>> keys = new ArrayList<>();
+    for (Tuple image : outcome.images()) {
+      Object value = image.getValue(columnIndex);
+      keys.add(List.of(new Cell(value, String.valueOf(value))));
+    }
+    String label = dialect.getGeneratedKeyLabel(table.getColumn(columnIndex));
+    ColumnDescription description = new ColumnDescription(label, Types.BIGINT, "BIGINT", 20, 0);
+    return new WriteResult(
+        outcome.result().updateCount(), new BufferedRows(List.of(description), keys));
+  }
+
+  /** Fails unless the queries after the write have found exactly the rows that it inserted. */
+  void checkRowCount(long foundCount, long expectedCount) throws SQLException {
+    if (foundCount > expectedCount) {
+      throw ConcurrentInsertException.forTable(table);
+    } else if (foundCount < expectedCount) {
+      throw createMissingRowFailure();
+    }
+  }
+
+  /** Another attempt helps if the date, or the result of the statement's query, has changed. */
+  SQLException createMissingRowFailure() {
+    return new ConcurrentInsertException(
+        SqlErrors.createRefusal(
+            "an insert into " + table + " whose key the database or a trigger changes"));
+  }
+
+  /** Which keys of several rows a driver returns depends on its settings. */
+  private boolean needsDriverKeys(KeyRequest keyRequest) {
+    return keyRequest.isRequested()
+        && statement.rows().size() > 1
+        && statement.returningList().isEmpty()
+        && !dialect.supportsReturning(WriteKind.UPSERT);
+  }
+
+  /** Returns the one row that the statement inserts, or null if only the database knows it. */
+  private @Nullable Tuple computeOnlyImage(Parameters parameters) throws SQLException {
+    if (statement.rows().size() != 1
+        || statement.conflictAction() != ConflictAction.FAIL
+        || !statement.returningList().isEmpty()
+        || table.hasTriggers()) {
+      return null;
+    }
+    Tuple image = rows.computeImage(statement.rows().get(0), parameters);
+    return Arrays.asList(image.copyValues()).contains(Parameters.UNKNOWN_VALUE) ? null : image;
+  }
+
+  private Outcome executeAndFind(
+      Capture capture, SqlBuilder sql, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    Session session = capture.getSession();
+    Tuple image = computeOnlyImage(parameters);
+    InsertedRowFinder finder =
+        new InsertedRowFinder(statement, table, conflicts, listProposedRows(session, parameters));
+    InsertRewriter.BoundInsert evaluated =
+        finder.canFindAllRows() ? null : evaluateKeys(session, parameters);
+    if (evaluated != null) {
+      return new InsertPlan(evaluated.statement(), table, dialect)
+          .executeInsert(capture, evaluated.parameters(), keyRequest);
+    }
+    boolean insertsAllOrNone =
+        statement.rows().size() == 1
+            || (!statement.rows().isEmpty() && statement.conflictAction() == ConflictAction.FAIL);
+    // Without a branch, the images only serve to compute locks.
+    boolean needsImages =
+        table.hasKey() || capture.getBranch() != null || table.getLockKeyFormat().hasValueKeys();
+    if (!needsImages) {
+      return new Outcome(
+          WriteExecutor.executeWithGeneratedKeys(capture, sql, table).selectKeys(keyRequest),
+          List.of());
+    }
+    List<Tuple> existing =
+        image != null || (insertsAllOrNone && table.hasKey())
+            ? List.of()
+            : finder.findKnownRows(session);
+    finder.excludeLaterInserts(session);
+    sql.appendFragment(
+        " RETURNING ", statement.returningList(), parameters); // For the server's error.
+    WriteResult result = WriteExecutor.executeWithGeneratedKeys(capture, sql, table);
+    List<Tuple> images = new ArrayList<>();
+    if (image != null) {
+      images.add(image);
+    } else if (result.updateCount() > 0) {
+      images.addAll(RowSets.subtractRows(table, finder.findKnownRows(session), existing));
+      List<Tuple> generated =
+          finder.findGeneratedRows(session, result.rows(), result.updateCount());
+      images.addAll(RowSets.subtractRows(table, generated, images));
+    }
+    checkRowCount(images.size(), result.updateCount());
+    return new Outcome(result.selectKeys(keyRequest), images);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.LockingRead;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds the rows of {@code SELECT ... FOR UPDATE}, in each table that it names. */
+public final class LockingReadPlan implements Plan {
+  private final LockingRead statement;
+  private final List<RowSelector> selectors;
+  private final boolean hasRowLocks;
+
+  LockingReadPlan(LockingRead statement, List<RowSelector> selectors, boolean hasRowLocks) {
+    this.statement = statement;
+    this.selectors = selectors;
+    this.hasRowLocks = hasRowLocks;
+  }
+
+  public LockingRead getStatement() {
+    return statement;
+  }
+
+  /** Returns false if the query names no table whose rows can be determined, such as a view. */
+  public boolean selectsRows() {
+    return !selectors.isEmpty();
+  }
+
+  List<RowSelector> getSelectors() {
+    return selectors;
+  }
+
+  /** Returns the query to send instead, if the database does not accept a locking clause. */
+  public Optional<SqlFragment> getReplacementQuery() {
+    return hasRowLocks ? Optional.empty() : Optional.of(statement.query());
+  }
+
+  /** Like {@link Plan.Write#predictLocks}. */
+  public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
+      throws SQLException {
+    for (RowSelector selector : selectors) {
+      List<Tuple> keys = selector.computeKeys(parameters);
+      if (keys != null) {
+        selector.addKeyLocks(capture, keys);
+      } else if (mayRead) {
+        addLocks(
+            capture, selector.getTable(), selector.previewRows(capture.beginPreview(), parameters));
+      }
+    }
+  }
+
+  /** Runs before the query, so that it returns the transaction's own deferred credits. */
+  public void applyPendingCredits(Capture capture, Parameters parameters) throws SQLException {
+    for (RowSelector selector : selectors) {
+      Table table = selector.getTable();
+      if (capture.getBranch() != null && !table.getPolicy().lowerBounds().isEmpty()) {
+        capture.beginStatement();
+        capture.getPendingCredits().applyCredits(table, queryRows(capture, selector, parameters));
+      }
+    }
+  }
+
+  /**
+   * Runs after the query, whose database locks keep its rows among the matching ones.
+   *
+   * @return the number of locked rows, or -1 if a lock may be that of a row that does not exist
+   */
+  public int collectLocks(Capture capture, Parameters parameters) throws SQLException {
+    int rowCount = 0;
+    boolean isCountKnown = true;
+    for (RowSelector selector : selectors) {
+      List<Tuple> keys = selector.computeKeys(parameters);
+      if (keys != null) {
+        selector.addKeyLocks(capture, keys);
+        isCountKnown = false;
+      } else {
+        List<Tuple> images = queryRows(capture, selector, parameters);
+        addLocks(capture, selector.getTable(), images);
+        rowCount += images.size();
+      }
+    }
+    return isCountKnown ? rowCount : -1;
+  }
+
+  List<Tuple> queryRows(Capture capture, RowSelector selector, Parameters parameters)
+      throws SQLException {
+    String lockingClause = hasRowLocks ? " " + statement.lockingClause().text() : "";
+    return selector.queryRows(
+        capture.getSession(),
+        parameters,
+        lockingClause,
+        capture.getSession().getDialect().getSharedLockingClause());
+  }
+
+  private static void addLocks(Capture capture, Table table, List<Tuple> images) {
+    images.forEach(image -> table.getLockKeyFormat().addLocks(image, image, capture.getLocks()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.ColumnList;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Merge;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Runs a MERGE of PostgreSQL, which has no RETURNING before version 17. The rows that join the
+ * source are locked and read before it, and read again after it. A guard fails for a matched row
+ * that is not locked, and the update count proves that every inserted row was found.
+ */
+record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
+  @Override
+  public Table getTable() {
+    return selector.getTable();
+  }
+
+  @Override
+  public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    Session session = capture.getSession();
+    Table table = getTable();
+    capture.beginStatement();
+    List<Tuple> matched = selector.lockRows(session, parameters);
+    if (capture.getPendingCredits().applyCredits(table, matched)) {
+      return execute(capture, parameters, keyRequest);
+    }
+    Deletion affectedRows = new Deletion(capture);
+    affectedRows.addLockedRows(table, matched, statement.mayDelete());
+    Set<String> writtenVersions = readRowVersions(session, matched);
+    SqlBuilder sql =
+        new SqlBuilder("")
+            .markApplicationWrite()
+            .appendFragment("", statement.head(), parameters)
+            .appendText(" WHEN MATCHED AND NOT ")
+            .appendSql(
+                WriteExecutor.composeGuard(
+                    session.getDialect(), table, statement.table().labelSql(), matched))
+            .appendFragment(" THEN DO NOTHING ", statement.whenClauses(), parameters);
+    long updateCount;
+    try {
+      updateCount = session.executeUpdate(sql);
+    } catch (SQLException failure) {
+      throw session.getDialect().getAssertion().isFailure(failure)
+          ? ConcurrentInsertException.forTable(table)
+          : failure;
+    }
+    capture.markWritten();
+    capture.countWrittenRows(updateCount);
+    writtenVersions.removeAll(readRowVersions(session, matched));
+    affectedRows.recordChanges();
+    long insertCount = updateCount - writtenVersions.size();
+    List<Tuple> inserted =
+        insertCount <= 0
+            ? List.of()
+            : RowSets.subtractRows(table, selector.lockRows(session, parameters), matched);
+    if (inserted.size() > insertCount) {
+      throw ConcurrentInsertException.forTable(table);
+    } else if (inserted.size() < insertCount) {
+      throw SqlErrors.createRefusal(
+          "a MERGE that inserts a row which its ON condition does not match");
+    }
+    for (Tuple image : inserted) {
+      capture.recordRow(table, null, image);
+    }
+    return new WriteResult(updateCount, null);
+  }
+
+  /** Every update moves a row, even one that changes no value. */
+  private Set<String> readRowVersions(Session session, List<Tuple> images) throws SQLException {
+    ColumnList key = getTable().getKey();
+    Set<String> versions = new HashSet<>();
+    for (List<Tuple> chunk : ConflictFinder.splitRows(images)) {
+      SqlBuilder query =
+          new SqlBuilder("SELECT tableoid, ctid FROM " + getTable().getSqlName() + " WHERE ")
+              .appendText(key.formatPredicate(session.getDialect(), "", key, chunk.size()));
+      chunk.forEach(image -> key.bindValues(query, key.selectValues(image)));
+      session.executeSelect(
+          query,
+          rows -> {
+            while (rows.next()) {
+              versions.add(rows.getString(1) + rows.getString(2));
+            }
+            return versions;
+          });
+    }
+    return versions;
+  }
+}

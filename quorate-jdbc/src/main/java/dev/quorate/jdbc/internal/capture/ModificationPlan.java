@@ -1,0 +1,313 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.capture.WriteExecutor.Outcome;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an UPDATE or a DELETE. It locks and reads the selected rows, and then confines the statement
+ * to their keys, so that it cannot change a row that has no before image.
+ */
+final class ModificationPlan implements Plan.Write {
+  private final Modification statement;
+  private final RowSelector selector;
+  private final Table table;
+  private final Assignments assignments;
+  private final boolean assignsKey;
+  private final boolean takesOneRoundTrip;
+
+  ModificationPlan(Modification statement, RowSelector selector, Assignments assignments) {
+    this.statement = statement;
+    this.selector = selector;
+    this.table = selector.getTable();
+    this.assignments = assignments;
+    assignsKey = assignments.getValues().keySet().stream().anyMatch(table.getKey()::contains);
+    takesOneRoundTrip =
+        table.getMetadata().validityCondition() != null
+            && !statement.selection().isJoin()
+            && table.getPolicy().lowerBounds().isEmpty()
+            && (statement.kind() == WriteKind.DELETE
+                ? !table.hasTriggers()
+                    && table.getChildKeys().stream()
+                        .allMatch(key -> key.deleteAction() == ForeignKey.Action.RESTRICT)
+                : WriteExecutor.returnsFinalRows(table) && selector.namesUniqueKey());
+  }
+
+  @Override
+  public Table getTable() {
+    return table;
+  }
+
+  @Override
+  public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
+      throws SQLException {
+    List<Tuple> keys = selector.computeKeys(parameters);
+    if (keys != null) {
+      for (Tuple key : keys) {
+        predictRowLocks(capture, table.createKeyImage(key), parameters);
+      }
+    } else if (mayRead) {
+      for (Tuple image : selector.previewRows(capture.beginWritePreview(table), parameters)) {
+        predictRowLocks(capture, image, parameters);
+      }
+    }
+  }
+
+  @Override
+  public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    Session session = capture.getSession();
+    capture.beginStatement();
+    List<Tuple> keys = selector.computeKeys(parameters);
+    if (takesOneRoundTrip) {
+      return executeAsWritten(capture, keys, parameters, keyRequest);
+    }
+    List<Tuple> images = lockRows(session, keys, parameters);
+    if (capture.getPendingCredits().applyCredits(table, images)) {
+      return execute(capture, parameters, keyRequest);
+    }
+    if (keys != null && keys.size() != images.size()) {
+      selector.addKeyLocks(capture, keys);
+    }
+    SqlBuilder sql = composeStatement(session.getDialect(), keys, images, parameters);
+    SqlFragment returningList =
+        WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
+    return statement.kind() == WriteKind.DELETE
+        ? executeDelete(capture, sql, images, returningList, parameters, keyRequest)
+        : executeUpdate(capture, sql, images, returningList, parameters, keyRequest);
+  }
+
+  /**
+   * On PostgreSQL, a DELETE returns its before images, and the query for those of an UPDATE travels
+   * ahead of it. The attempt fails if the UPDATE returns a row that began to match in between.
+   */
+  private WriteResult executeAsWritten(
+      Capture capture, @Nullable List<Tuple> keys, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    Session session = capture.getSession();
+    List<Tuple> images = new ArrayList<>(1);
+    if (statement.kind() == WriteKind.UPDATE) {
+      session.addLeadingQuery(
+          selector.composeImageQuery(parameters).appendText(" FOR NO KEY UPDATE"),
+          rows -> images.addAll(table.getImageFormat().readImages(rows)));
+    }
+    SqlBuilder sql =
+        KeylessModificationPlan.composeConfinedSql(statement, new SqlBuilder("true"), parameters);
+    SqlFragment returningList =
+        WriteExecutor.getReturningList(session.getDialect(), statement.returningList(), keyRequest);
+    Outcome outcome =
+        WriteExecutor.executeWrite(capture, sql, table, true, returningList, parameters);
+    if (keys != null && keys.size() != outcome.images().size()) {
+      selector.addKeyLocks(capture, keys);
+    }
+    if (statement.kind() == WriteKind.UPDATE) {
+      recordUpdates(capture, images, outcome, true, parameters);
+    } else {
+      for (Tuple before : outcome.images()) {
+        capture.recordRow(table, before, null);
+      }
+    }
+    return outcome.result();
+  }
+
+  private void predictRowLocks(Capture capture, Tuple before, Parameters parameters)
+      throws SQLException {
+    Tuple after = before;
+    if (statement.kind() == WriteKind.DELETE) {
+      after = null;
+    } else if (table.getLockKeyFormat().hasValueKeys() || table.getMarkFormat().hasIndexMarks()) {
+      after = assignments.applyTo(before, parameters);
+    }
+    table.getLockKeyFormat().addLocks(before, after, capture.getLocks());
+    table.getMarkFormat().predictMarks(before, after, capture.getLocks());
+  }
+
+  private List<Tuple> lockRows(Session session, @Nullable List<Tuple> keys, Parameters parameters)
+      throws SQLException {
+    if (keys != null) {
+      return table.lockRows(session, keys);
+    }
+    List<Tuple> images = selector.lockRows(session, parameters);
+    if (table.selectKeys(images).stream().anyMatch(Tuple::containsNull)) {
+      throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
+    }
+    return images;
+  }
+
+  private SqlBuilder composeStatement(
+      Dialect dialect, @Nullable List<Tuple> keys, List<Tuple> images, Parameters parameters)
+      throws SQLException {
+    RowSelection selection = statement.selection();
+    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
+    // A query has evaluated the predicate. Evaluating it again could select other rows.
+    boolean keepsClauses = keys != null || selection.isJoin();
+    sql.appendText(" WHERE ");
+    if (keys != null && keys.size() == images.size()) {
+      sql.appendFragment("", selection.predicate(), parameters);
+    } else {
+      if (keepsClauses && !selection.predicate().isEmpty()) {
+        sql.appendFragment("(", selection.predicate(), parameters).appendText(") AND ");
+      }
+      sql.appendText(
+          table
+              .getKey()
+              .formatPredicate(dialect, selector.getQualifier(), table.getKey(), images.size()));
+      images.forEach(image -> table.getKey().bindValues(sql, table.getKey().selectValues(image)));
+    }
+    sql.appendFragment(" ", selection.orderClause(), parameters);
+    if (keepsClauses) {
+      sql.appendFragment(" ", selection.limitClause(), parameters);
+    } else if (!selection.limitClause().isEmpty()) {
+      sql.appendText(" LIMIT " + images.size());
+    }
+    if (sql.getParameterCount() > dialect.getMaxParameterCount()) {
+      throw SqlErrors.createRefusal(
+          String.format(
+              "a statement that selects %d rows of %s, whose keys exceed the limit of %d parameters",
+              images.size(), table, dialect.getMaxParameterCount()));
+    }
+    return sql;
+  }
+
+  private WriteResult executeUpdate(
+      Capture capture,
+      SqlBuilder sql,
+      List<Tuple> images,
+      SqlFragment returningList,
+      Parameters parameters,
+      KeyRequest keyRequest)
+      throws SQLException {
+    List<Tuple> computed = assignments.computeAfterImages(images, parameters);
+    if (computed != null
+        && assignsKey
+        && !table.selectKeys(computed).equals(table.selectKeys(images))) {
+      computed = null;
+    }
+    if (computed != null
+        && images.size() == 1
+        && !computed.equals(images)
+        && returningList.isEmpty()
+        && !keyRequest.isRequested()
+        && capture.mayDeferWrite(table)
+        && table.getMetadata().columns().stream()
+            .noneMatch(column -> column.hasTrait(Column.Trait.AUTO_UPDATED))) {
+      recordUpdate(capture, images.get(0), computed.get(0));
+      return capture.deferWrite(sql);
+    }
+    // In a join, the star of RETURNING covers other tables.
+    boolean returnsImages =
+        computed == null
+            && capture.getSession().getDialect().supportsReturning(WriteKind.UPDATE)
+            && WriteExecutor.returnsFinalRows(table)
+            && !statement.selection().isJoin();
+    Outcome outcome =
+        executeWrite(capture, sql, returnsImages, returningList, parameters, keyRequest);
+    long updateCount = outcome.result().updateCount();
+    if (computed != null && (updateCount == 0 || updateCount == images.size())) {
+      for (int index = 0; index < images.size(); index++) {
+        Tuple before = images.get(index);
+        recordUpdate(capture, before, updateCount == 0 ? before : computed.get(index));
+      }
+      return outcome.result();
+    }
+    recordUpdates(capture, images, outcome, returnsImages, parameters);
+    return outcome.result();
+  }
+
+  private void recordUpdates(
+      Capture capture,
+      List<Tuple> images,
+      Outcome outcome,
+      boolean returnsImages,
+      Parameters parameters)
+      throws SQLException {
+    List<Tuple> appeared = RowSets.subtractRows(table, outcome.images(), images);
+    boolean hasAllChanges = returnsImages && appeared.isEmpty();
+    Map<Tuple, Tuple> afterImages =
+        table.indexImages(
+            hasAllChanges
+                ? outcome.images()
+                : table.lockRows(capture.getSession(), table.selectKeys(images)));
+    List<Tuple> vanished = new ArrayList<>(0);
+    for (Tuple before : images) {
+      Tuple after = afterImages.get(table.getKey().selectValues(before));
+      if (after != null || hasAllChanges) {
+        recordUpdate(capture, before, after == null ? before : after);
+      } else {
+        vanished.add(before);
+      }
+    }
+    if (appeared.size() > vanished.size()) {
+      throw ConcurrentInsertException.forTable(table);
+    } else if (!vanished.isEmpty()) {
+      KeyUpdate keyUpdate = new KeyUpdate(table, assignments);
+      if (!returnsImages) {
+        appeared =
+            RowSets.subtractRows(
+                table, keyUpdate.readNewKeys(capture.getSession(), images, parameters), images);
+      }
+      keyUpdate.recordChanges(capture, vanished, appeared);
+    }
+  }
+
+  private void recordUpdate(Capture capture, Tuple before, Tuple after) throws SQLException {
+    RowSets.checkCascadingColumns(table, before, after);
+    capture.recordRow(table, before, after);
+  }
+
+  /** MariaDB and MySQL report the argument of {@code LAST_INSERT_ID} as a generated key. */
+  private Outcome executeWrite(
+      Capture capture,
+      SqlBuilder sql,
+      boolean returnsImages,
+      SqlFragment returningList,
+      Parameters parameters,
+      KeyRequest keyRequest)
+      throws SQLException {
+    boolean needsDriverKeys =
+        keyRequest.isRequested()
+            && returningList.isEmpty()
+            && !capture.getSession().getDialect().supportsReturning(WriteKind.UPDATE);
+    return needsDriverKeys
+        ? new Outcome(WriteExecutor.executeWithGeneratedKeys(capture, sql, table), List.of())
+        : WriteExecutor.executeWrite(
+            capture, sql, table, selector.getQualifier(), returnsImages, returningList, parameters);
+  }
+
+  private WriteResult executeDelete(
+      Capture capture,
+      SqlBuilder sql,
+      List<Tuple> images,
+      SqlFragment returningList,
+      Parameters parameters,
+      KeyRequest keyRequest)
+      throws SQLException {
+    Deletion deletion = Deletion.prepareDeletion(capture, table, images);
+    WriteResult result =
+        executeWrite(capture, sql, false, returningList, parameters, keyRequest).result();
+    if (result.updateCount() != images.size() || deletion.hasCascades() || table.hasTriggers()) {
+      deletion.recordChanges();
+    } else {
+      for (Tuple before : images) {
+        capture.recordRow(table, before, null);
+      }
+    }
+    return result;
+  }
+}

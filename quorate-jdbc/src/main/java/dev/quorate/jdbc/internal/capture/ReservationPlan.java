@@ -1,0 +1,274 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.capture.Capture.BranchState;
+import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
+import dev.quorate.jdbc.internal.catalog.CreditMarks;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.Operand.Delta;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.Versions;
+import dev.quorate.protocol.LockKey;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@code UPDATE ... SET counter = counter ± amount WHERE ...} on one row under a reservation.
+ * A debit applies now, within the lower bound. A credit waits for the global commit, so that nobody
+ * spends an amount that may be undone. Any other execution takes the write lock.
+ */
+final class ReservationPlan implements Plan.Write {
+  private record Reservation(Tuple image, Tuple key, LockKey lockKey, List<Amount> amounts) {}
+
+  private final Modification statement;
+  private final RowSelector selector;
+  private final Table table;
+  private final ReservationShape shape;
+  private final boolean needsExactCounters;
+  private final ModificationPlan exclusivePlan;
+
+  private ReservationPlan(Modification original, RowSelector selector) throws SQLException {
+    this.selector = selector;
+    table = selector.getTable();
+    shape = new ReservationShape(original, table);
+    statement = shape.addsToReservableColumn() ? addVersionIncrement(original, table) : original;
+    // A guard without a key could match further rows after a credit.
+    needsExactCounters =
+        (shape.selectsByCounter() && !shape.namesUniqueKey())
+            || !shape.hasOnlyLowerBoundGuards()
+            || !original.returningList().isEmpty();
+    exclusivePlan = createExclusivePlan(statement, selector);
+  }
+
+  /** Returns the plan of an UPDATE or a DELETE, with reservations if its shape permits them. */
+  static Plan.Write createPlan(Modification statement, RowSelector selector) throws SQLException {
+    return selector.getTable().getPolicy().lowerBounds().isEmpty()
+        ? createExclusivePlan(statement, selector)
+        : new ReservationPlan(statement, selector);
+  }
+
+  @Override
+  public Table getTable() {
+    return table;
+  }
+
+  @Override
+  public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
+      throws SQLException {
+    List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
+    Reservation reservation = null;
+    if (amounts != null) {
+      List<Tuple> images = computeKeyImages(parameters);
+      if (images == null && mayRead) {
+        images = selector.previewRows(capture.beginWritePreview(table), parameters);
+      }
+      reservation = createReservation(capture, images, amounts);
+    }
+    if (reservation == null) {
+      exclusivePlan.predictLocks(capture, parameters, mayRead);
+    } else {
+      addLocks(capture, reservation);
+    }
+  }
+
+  @Override
+  public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
+    List<Tuple> keyImages = computeKeyImages(parameters);
+    Reservation reservation = null;
+    if (amounts != null
+        && !(needsExactCounters && capture.getPendingCredits().applyCredits(table))) {
+      List<Tuple> images =
+          keyImages != null ? keyImages : selector.lockRows(capture.getSession(), parameters);
+      reservation = createReservation(capture, images, amounts);
+    }
+    if (reservation == null) {
+      return executeExclusively(capture, parameters, keyRequest);
+    }
+    capture.beginStatement();
+    addLocks(capture, reservation);
+    if (writesRow(reservation)) {
+      return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
+    }
+    // A locking read, since a local writer that has passed its lock check may yet delete the row.
+    List<Tuple> keys =
+        keyImages == null
+            ? List.of(reservation.key)
+            : table.selectKeys(selector.lockRows(capture.getSession(), parameters));
+    for (Tuple key : keys) {
+      recordAmounts(capture, key, reservation.amounts);
+    }
+    return new WriteResult(keys.size(), null);
+  }
+
+  private static ModificationPlan createExclusivePlan(Modification statement, RowSelector selector)
+      throws SQLException {
+    return new ModificationPlan(
+        statement,
+        selector,
+        new Assignments(
+            selector.getTable(), statement.assignments(), statement.selection().isJoin()));
+  }
+
+  /** Otherwise the save of an entity that was read earlier would overwrite the amount. */
+  private static Modification addVersionIncrement(Modification update, Table table) {
+    int columnIndex = Versions.findOwnColumn(table);
+    if (columnIndex < 0
+        || update.assignments().stream()
+            .anyMatch(each -> table.findColumn(each.column().name()) == columnIndex)) {
+      return update;
+    }
+    Operand.ColumnReference column =
+        new Operand.ColumnReference(
+            null, new Identifier(table.getColumn(columnIndex).name(), true));
+    List<Assignment> assignments = new ArrayList<>(update.assignments());
+    assignments.add(new Assignment(column, new Delta(column, false, new Operand.Literal(1L))));
+    String head = update.head().text() + ", " + Versions.formatIncrement(table, columnIndex);
+    return new Modification(
+        update.kind(),
+        new SqlFragment(head, update.head().parameterIndexes()),
+        update.targets(),
+        assignments,
+        update.selection(),
+        update.returningList());
+  }
+
+  private WriteResult executeExclusively(
+      Capture capture, Parameters parameters, KeyRequest keyRequest) throws SQLException {
+    if (shape.selectsByCounter()) {
+      capture.getPendingCredits().applyCredits(table);
+    }
+    if (shape.addsToReservableColumn() && Versions.isSecondaryTable(table)) {
+      for (Tuple key : table.selectKeys(selector.lockRows(capture.getSession(), parameters))) {
+        capture.getPendingCredits().incrementSharedVersion(table, key);
+      }
+    }
+    return exclusivePlan.execute(capture, parameters, keyRequest);
+  }
+
+  /** Returns false for a statement that consists of credits. */
+  private boolean writesRow(Reservation reservation) {
+    return shape.assignsOtherColumn()
+        || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
+  }
+
+  private void addLocks(Capture capture, Reservation reservation) {
+    capture.getLocks().addReservationKey(reservation.lockKey);
+    table.getMarkFormat().addDebitMarks(reservation.image, capture.getLocks());
+    if (reservation.amounts.stream().anyMatch(Amount::isCredit)) {
+      CreditMarks.addMarks(table, reservation.image, capture.getLocks());
+    }
+    if (shape.addsToOtherColumn()) {
+      table.getMarkFormat().addAdditionMarks(reservation.image, capture.getLocks());
+    }
+  }
+
+  private @Nullable List<Tuple> computeKeyImages(Parameters parameters) throws SQLException {
+    List<Tuple> keys = selector.computeKeys(parameters);
+    return keys == null ? null : keys.stream().map(table::createKeyImage).toList();
+  }
+
+  /** Returns null unless {@code images} is one row whose write lock the branch does not hold. */
+  private @Nullable Reservation createReservation(
+      Capture capture, @Nullable List<Tuple> images, List<Amount> amounts) {
+    BranchState branch = capture.getBranch();
+    if (images != null && images.size() > 1) {
+      shape.logWriteLock("it changes several rows");
+    }
+    if (branch == null || images == null || images.size() != 1) {
+      return null;
+    }
+    LockKey lockKey = table.getLockKeyFormat().createRowKey(images.get(0));
+    return lockKey == null || branch.holdsWriteLock(lockKey)
+        ? null
+        : new Reservation(
+            images.get(0), table.getKey().selectValues(images.get(0)), lockKey, amounts);
+  }
+
+  /** Unless the statement {@code namesKey}, a query has evaluated its predicate. */
+  private WriteResult applyDebit(
+      Capture capture,
+      Reservation reservation,
+      boolean namesKey,
+      Parameters parameters,
+      KeyRequest keyRequest)
+      throws SQLException {
+    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
+    if (namesKey) {
+      sql.appendFragment(" WHERE (", statement.selection().predicate(), parameters).appendText(")");
+    } else {
+      table
+          .getKey()
+          .bindValues(sql.appendText(" WHERE " + table.getKeyPredicate()), reservation.key);
+    }
+    int debitedIndex = -1;
+    for (Amount amount : reservation.amounts) {
+      BigDecimal lowerBound = amount.counter().lowerBound();
+      if (lowerBound != null && amount.value().signum() < 0) {
+        debitedIndex = amount.counter().columnIndex();
+        sql.appendText(" AND ")
+            .appendText(table.getImageFormat().getColumnSql(debitedIndex))
+            .appendText(" >= ?")
+            .addBinding(Counters.bindAmount(lowerBound.subtract(amount.value())));
+      }
+    }
+    SqlFragment returningList =
+        WriteExecutor.getReturningList(
+            capture.getSession().getDialect(), statement.returningList(), keyRequest);
+    List<Amount> credits = reservation.amounts.stream().filter(Amount::isCredit).toList();
+    WriteResult result =
+        returningList.isEmpty() && credits.isEmpty() && capture.mayDeferWrite(table)
+            ? capture.deferWrite(sql)
+            : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
+                .result();
+    if (result.updateCount() == 0) {
+      if (capture.getPendingCredits().applyCredits(table)) {
+        return executeExclusively(capture, parameters, keyRequest);
+      } else if (debitedIndex >= 0
+          && !selector.lockRows(capture.getSession(), parameters).isEmpty()) {
+        throw Capture.createBoundViolation(table, debitedIndex);
+      }
+      return result;
+    }
+    // The statement has added its credits too, and the row is still locked.
+    for (Amount credit : credits) {
+      Counters.addAmount(
+          capture.getSession(),
+          table,
+          credit.counter().columnIndex(),
+          reservation.key,
+          credit.value().negate(),
+          -1);
+      capture.countWrittenRows(1);
+    }
+    recordAmounts(capture, reservation.key, reservation.amounts);
+    capture.getPendingCredits().incrementSharedVersion(table, reservation.key);
+    return result;
+  }
+
+  private void recordAmounts(Capture capture, Tuple key, List<Amount> amounts) {
+    capture.markWritten();
+    for (Amount amount : amounts) {
+      if (amount.value().signum() != 0) {
+        capture
+            .getPendingCredits()
+            .recordAmount(
+                table,
+                new CounterChange(
+                    amount.counter().layout(), key, amount.value(), amount.isCredit()));
+      }
+    }
+  }
+}

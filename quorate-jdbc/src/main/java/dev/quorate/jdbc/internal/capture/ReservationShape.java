@@ -1,0 +1,208 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.Operand.Delta;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.internal.undo.Change.Layout;
+import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.Versions;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether an execution of a statement commutes with other reservations, and logs why not.
+ * See journal/reservable-columns.md.
+ */
+final class ReservationShape {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReservationShape.class);
+
+  /** Messages name only tables and columns, so their number is bounded. */
+  private static final Set<String> LOGGED_MESSAGES = ConcurrentHashMap.newKeySet();
+
+  private static final Pattern NEGATION = Pattern.compile("(?i)\\b(NOT|CASE|XOR|IS|IF)\\b|!");
+
+  /** A column that the statement adds to. {@code lowerBound} is null unless it is reservable. */
+  record Counter(int columnIndex, Delta delta, Layout layout, @Nullable BigDecimal lowerBound) {}
+
+  /** What one execution adds to a counter. */
+  record Amount(Counter counter, BigDecimal value) {
+    boolean isCredit() {
+      return counter.lowerBound != null && value.signum() > 0;
+    }
+  }
+
+  private final Modification statement;
+  private final Table table;
+  private final List<Counter> counters = new ArrayList<>();
+  private final boolean assignsReservableColumn;
+  private boolean assignsOtherColumn;
+  private @Nullable String exclusionReason;
+
+  ReservationShape(Modification statement, Table table) throws SQLException {
+    this.statement = statement;
+    this.table = table;
+    Map<Integer, Operand> values =
+        new Assignments(table, statement.assignments(), statement.selection().isJoin()).getValues();
+    assignsReservableColumn =
+        !Collections.disjoint(values.keySet(), table.getPolicy().lowerBounds().keySet());
+    for (Map.Entry<Integer, Operand> value : values.entrySet()) {
+      addAssignment(value.getKey(), value.getValue());
+    }
+    if (statement.selection().isJoin() || !statement.selection().limitClause().isEmpty()) {
+      exclusionReason = "it has a join or a limit";
+    }
+  }
+
+  boolean addsToReservableColumn() {
+    return counters.stream().anyMatch(counter -> counter.lowerBound != null);
+  }
+
+  boolean addsToOtherColumn() {
+    return counters.stream().anyMatch(counter -> counter.lowerBound == null);
+  }
+
+  /** Returns whether the statement must run now, even if it has no debit. */
+  boolean assignsOtherColumn() {
+    return assignsOtherColumn;
+  }
+
+  /** Returns whether a reservable column may decide which rows the statement selects. */
+  boolean selectsByCounter() {
+    return !statement.selection().limitClause().isEmpty()
+        || statement.selection().isJoin()
+        || streamPredicateCounters().findAny().isPresent();
+  }
+
+  /** Returns whether the predicate gives one value for each column of a unique key. */
+  boolean namesUniqueKey() {
+    List<String> names =
+        statement.selection().equalities().stream()
+            .filter(equality -> equality.values().size() == 1)
+            .map(equality -> table.findColumn(equality.column().name()))
+            .filter(index -> index >= 0)
+            .map(index -> table.getColumn(index).name())
+            .toList();
+    return names.containsAll(table.getKey().getNames())
+        || table.getMetadata().uniqueKeys().stream().anyMatch(names::containsAll);
+  }
+
+  /** Returns whether a row that matches would also match after a credit, as with {@code n >= ?}. */
+  boolean hasOnlyLowerBoundGuards() {
+    String predicate = statement.selection().predicate().text();
+    return streamPredicateCounters()
+        .mapToObj(index -> Pattern.quote(table.getColumn(index).name()))
+        .map(
+            name -> Pattern.compile("(?i)\\b" + name + "\\b(?![\"`\\]]?\\s*(-\\s*[?\\d.]+\\s*)?>)"))
+        .noneMatch(
+            otherUse -> otherUse.matcher(predicate).find() || NEGATION.matcher(predicate).find());
+  }
+
+  /** Returns the amount of each counter, or null if the execution needs the write lock. */
+  @Nullable List<Amount> evaluateAmounts(Parameters parameters) throws SQLException {
+    if (!assignsReservableColumn) {
+      return null;
+    }
+    String reason = exclusionReason;
+    List<Amount> amounts = new ArrayList<>();
+    for (int index = 0; reason == null && index < counters.size(); index++) {
+      Counter counter = counters.get(index);
+      String name = table.getColumn(counter.columnIndex).name();
+      BigDecimal value = Assignments.evaluateAmount(counter.delta, parameters);
+      if (value == null || !isExact(counter, value, parameters)) {
+        reason = "its amount for " + name + " is not a number that the column stores exactly";
+      } else if (counter.lowerBound == null && value.signum() < 0) {
+        reason = "it subtracts from " + name + ", which is not reservable";
+      } else if (new Amount(counter, value).isCredit() && addsToOtherColumn()) {
+        reason =
+            "its credit to "
+                + name
+                + " would follow its addition to a column that is not reservable";
+      } else if (new Amount(counter, value).isCredit()
+          && (!statement.returningList().isEmpty()
+              || streamPredicateCounters().anyMatch(each -> each == counter.columnIndex))) {
+        reason =
+            "it is a credit to " + name + " with RETURNING or with that column in its predicate";
+      } else {
+        amounts.add(new Amount(counter, value));
+      }
+    }
+    if (reason != null) {
+      logWriteLock(reason);
+    }
+    return reason == null ? amounts : null;
+  }
+
+  void logWriteLock(String reason) {
+    if (LOGGED_MESSAGES.add(table + reason)) {
+      LOGGER.warn(
+          "An UPDATE of a reservable column of {} takes the row's write lock instead of a"
+              + " reservation, because {}. This is logged once",
+          table,
+          reason);
+    }
+  }
+
+  private void addAssignment(int columnIndex, Operand value) {
+    Column column = table.getColumn(columnIndex);
+    BigDecimal lowerBound = table.getPolicy().lowerBounds().get(columnIndex);
+    assignsOtherColumn |= lowerBound == null;
+    if (columnIndex == Versions.findOwnColumn(table)
+        || (column.isModificationTime() && !TablePolicy.isInKey(table.getMetadata(), column))) {
+      return;
+    }
+    if (value instanceof Delta delta) {
+      String problem = TablePolicy.findAdditionProblem(table.getMetadata(), column);
+      // Its readers need marks of both values, which a reservation does not know.
+      if (lowerBound == null
+          && table.getMarkFormat().getIndexes().stream()
+              .anyMatch(index -> index.getColumns().contains(columnIndex))) {
+        problem = "it is indexed and not reservable";
+      }
+      if (problem == null) {
+        counters.add(
+            new Counter(columnIndex, delta, Counters.createLayout(table, columnIndex), lowerBound));
+      } else {
+        exclusionReason = "it adds to " + column.name() + ", and " + problem;
+      }
+    } else {
+      exclusionReason =
+          "it assigns %1$s other than as %1$s = %1$s + ? or %1$s - ?".formatted(column.name());
+    }
+  }
+
+  /** A generated column may be computed from a reservable one. */
+  private IntStream streamPredicateCounters() {
+    return statement.selection().predicateNames().stream()
+        .mapToInt(table::findColumn)
+        .filter(
+            index ->
+                table.getPolicy().lowerBounds().containsKey(index)
+                    || (index >= 0 && table.getColumn(index).hasTrait(Trait.GENERATED)));
+  }
+
+  /** An amount that the column would round cannot be undone by its negation. */
+  private boolean isExact(Counter counter, BigDecimal amount, Parameters parameters)
+      throws SQLException {
+    Object magnitude =
+        parameters.evaluateOperand(counter.delta.amount()) instanceof Long
+            ? Counters.narrowDecimal(amount.abs())
+            : amount.abs();
+    return !Parameters.UNKNOWN_VALUE.equals(table.convertValue(counter.columnIndex, magnitude));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.ColumnList;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Equality;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows of one table that a statement selects, from its parameters or by a query. */
+final class RowSelector {
+  private static final int MAX_KEY_COMBINATION_COUNT = 10_000;
+
+  private final Table table;
+  private final TableReference reference;
+  private final RowSelection selection;
+  private final SqlFragment selectList;
+
+  /** The values to which WHERE restricts each key column; empty unless it restricts all of them. */
+  private final List<List<Operand>> keyOperands = new ArrayList<>();
+
+  /** {@code selectList} is what the ORDER BY of a query may refer to. */
+  RowSelector(
+      Table table, TableReference reference, RowSelection selection, SqlFragment selectList) {
+    this.table = table;
+    this.reference = reference;
+    this.selection = selection;
+    this.selectList = selectList;
+    for (int columnIndex : table.getKey().streamIndexes().toArray()) {
+      selection.equalities().stream()
+          .filter(equality -> table.findColumn(equality.column().name()) == columnIndex)
+          .map(Equality::values)
+          .findFirst()
+          .ifPresent(keyOperands::add);
+    }
+    double combinationCount =
+        keyOperands.stream().mapToDouble(List::size).reduce(1, (left, right) -> left * right);
+    if (keyOperands.size() < table.getKey().size()
+        || combinationCount > MAX_KEY_COMBINATION_COUNT) {
+      keyOperands.clear();
+    }
+  }
+
+  /** Returns a selector that queries with {@code predicate} instead of the statement's. */
+  RowSelector replacePredicate(SqlFragment predicate) {
+    RowSelection replaced =
+        new RowSelection(
+            selection.prefix(),
+            selection.sources(),
+            selection.tables(),
+            selection.isJoin(),
+            predicate,
+            selection.equalities(),
+            selection.predicateNames(),
+            selection.orderClause(),
+            selection.limitClause());
+    return new RowSelector(table, reference, replaced, selectList);
+  }
+
+  Table getTable() {
+    return table;
+  }
+
+  /** Returns the text before a column of this table in the statement. */
+  String getQualifier() {
+    return selection.isJoin() ? reference.qualifierSql() + "." : "";
+  }
+
+  /** Returns the distinct keys of all rows that can match, or null if only a query can tell. */
+  @Nullable List<Tuple> computeKeys(Parameters parameters) throws SQLException {
+    if (keyOperands.isEmpty()) {
+      return null;
+    }
+    List<Tuple> keys = List.of(new Tuple(new Object[keyOperands.size()]));
+    for (int position = 0; position < keyOperands.size(); position++) {
+      List<Tuple> extended = new ArrayList<>();
+      for (Operand operand : keyOperands.get(position)) {
+        Object value =
+            table.convertValue(
+                table.getKey().getIndex(position), parameters.evaluateOperand(operand));
+        if (Parameters.UNKNOWN_VALUE.equals(value)) {
+          return null;
+        }
+        for (Tuple key : keys) {
+          @Nullable Object[] values = key.copyValues();
+          values[position] = value;
+          extended.add(new Tuple(values));
+        }
+      }
+      keys = extended;
+    }
+    return keys.size() == 1 ? keys : List.copyOf(new LinkedHashSet<>(keys));
+  }
+
+  /** Adds the write locks of {@code keys}, whether or not their rows exist. */
+  void addKeyLocks(Capture capture, List<Tuple> keys) {
+    for (Tuple key : keys) {
+      Tuple image = table.createKeyImage(key);
+      table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
+    }
+  }
+
+  /**
+   * Returns whether the predicate fixes a unique key, so that other rows rarely begin to match it.
+   */
+  boolean namesUniqueKey() {
+    Set<String> names = new HashSet<>();
+    for (Equality equality : selection.equalities()) {
+      int columnIndex = table.findColumn(equality.column().name());
+      if (columnIndex >= 0) {
+        names.add(table.getColumn(columnIndex).name());
+      }
+    }
+    return !keyOperands.isEmpty()
+        || table.getMetadata().uniqueKeys().stream().anyMatch(names::containsAll);
+  }
+
+  /** Returns the query for the images of the matching rows, if the statement has no join. */
+  SqlBuilder composeImageQuery(Parameters parameters) throws SQLException {
+    SqlBuilder query = new SqlBuilder("").appendFragment("", selection.prefix(), parameters);
+    return appendClauses(
+        query.appendText(" SELECT " + table.getImageFormat().getSelection()), parameters);
+  }
+
+  /** Returns the images of the matching rows, without database locks. */
+  List<Tuple> previewRows(Session session, Parameters parameters) throws SQLException {
+    return queryRows(session, parameters, "", "");
+  }
+
+  /** Returns the images of the matching rows, and locks them. */
+  List<Tuple> lockRows(Session session, Parameters parameters) throws SQLException {
+    Dialect dialect = session.getDialect();
+    return queryRows(
+        session,
+        parameters,
+        dialect.getLockingClause(selection.isJoin() ? reference.labelSql() : null),
+        dialect.getLockingClause(null));
+  }
+
+  /**
+   * Returns the images of the matching rows.
+   *
+   * @param selectionSuffix the locking clause of the query with the statement's own clauses
+   * @param imageSuffix the locking clause of the query by key, which a join needs in addition
+   */
+  List<Tuple> queryRows(
+      Session session, Parameters parameters, String selectionSuffix, String imageSuffix)
+      throws SQLException {
+    boolean selectsImages = !selection.isJoin() && selectList.isEmpty();
+    if (!selectsImages && !table.hasKey()) {
+      SqlBuilder join =
+          new SqlBuilder("")
+              .appendFragment("", selection.prefix(), parameters)
+              .appendText(
+                  " SELECT "
+                      + table.getImageFormat().getSelection()
+                      + " FROM (SELECT "
+                      + getQualifier()
+                      + "*");
+      appendClauses(join, parameters).appendText(selectionSuffix + ") AS quorate_rows");
+      return session.executeSelect(join, table.getImageFormat()::readImages);
+    }
+    ColumnList key = table.getKey();
+    SqlBuilder query =
+        new SqlBuilder("")
+            .appendFragment("", selection.prefix(), parameters)
+            .appendText(" SELECT ");
+    if (selectsImages) {
+      query.appendText(table.getImageFormat().getSelection());
+    } else {
+      query.appendFragment("", selectList, parameters);
+      for (int position = 0; position < key.size(); position++) {
+        String column = getQualifier() + key.getColumnSql(position);
+        query.appendText(position == 0 && selectList.isEmpty() ? "" : ", ");
+        query.appendText(key.getColumn(position).codec().formatSelection(column));
+        query.appendText(" AS quorate_key_" + position);
+      }
+    }
+    appendClauses(query, parameters).appendText(selectionSuffix);
+    return selectsImages
+        ? session.executeSelect(query, table.getImageFormat()::readImages)
+        : table.readRows(
+            session, key, key, session.executeSelect(query, this::readKeys), imageSuffix);
+  }
+
+  /** Appends the statement's clauses from FROM on. */
+  private SqlBuilder appendClauses(SqlBuilder query, Parameters parameters) throws SQLException {
+    for (int index = 0; index < selection.sources().size(); index++) {
+      query.appendFragment(
+          index == 0 ? " FROM " : ", ", selection.sources().get(index), parameters);
+    }
+    return query
+        .appendFragment(" WHERE ", selection.predicate(), parameters)
+        .appendFragment(" ", selection.orderClause(), parameters)
+        .appendFragment(" ", selection.limitClause(), parameters);
+  }
+
+  private List<Tuple> readKeys(ResultSet rows) throws SQLException {
+    ColumnList key = table.getKey();
+    int firstIndex = rows.getMetaData().getColumnCount() - key.size() + 1;
+    Set<Tuple> keys = new LinkedHashSet<>();
+    while (rows.next()) {
+      @Nullable Object[] values = new Object[key.size()];
+      for (int position = 0; position < values.length; position++) {
+        values[position] = key.getColumn(position).codec().readValue(rows, firstIndex + position);
+      }
+      keys.add(new Tuple(values));
+    }
+    return List.copyOf(keys);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.quorate.jdbc.internal.capture;
+
+import dev.quorate.jdbc.internal.catalog.ColumnList;
+import dev.quorate.jdbc.internal.catalog.ImageFormat;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.ValidityCondition;
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** Sends a write, with one RETURNING clause for both the after images and the application. */
+final class WriteExecutor {
+  /** A write's result for the application, and the after images if they were asked for. */
+  record Outcome(WriteResult result, List<Tuple> images) {}
+
+  private WriteExecutor() {}
+
+  /** Returns the list that the application expects back, by its own clause or its driver's. */
+  static SqlFragment getReturningList(Dialect dialect, SqlFragment ownList, KeyRequest keyRequest) {
+    if (!ownList.isEmpty()
+        || !keyRequest.isRequested()
+        || !dialect.returnsAllColumnsAsGeneratedKeys()) {
+      return ownList;
+    }
+    List<String> names = keyRequest.columnNames();
+    String list = names.stream().map(dialect::quoteIdentifier).collect(Collectors.joining(", "));
+    return new SqlFragment(names.isEmpty() || names.contains("*") ? "*" : list, List.of());
+  }
+
+  /**
+   * Appends the RETURNING clause to {@code sql}, if one is needed, and executes it. The separator
+   * column holds a condition on each row, because the table's lock does not block all DDL.
+   */
+  static Outcome executeWrite(
+      Capture capture,
+      SqlBuilder sql,
+      Table table,
+      boolean returnsImages,
+      SqlFragment returningList,
+      Parameters parameters)
+      throws SQLException {
+    return executeWrite(capture, sql, table, "", returnsImages, returningList, parameters);
+  }
+
+  /** For a statement in which {@code qualifier} must precede the columns of {@code table}. */
+  static Outcome executeWrite(
+      Capture capture,
+      SqlBuilder sql,
+      Table table,
+      String qualifier,
+      boolean returnsImages,
+      SqlFragment returningList,
+      Parameters parameters)
+      throws SQLException {
+    Session session = capture.getSession();
+    ValidityCondition condition = table.getMetadata().validityCondition();
+    Outcome outcome;
+    sql.markApplicationWrite();
+    session.getWriteCounter().prepareForFailure();
+    if (!returnsImages && returningList.isEmpty() && condition == null) {
+      outcome = new Outcome(new WriteResult(session.executeUpdate(sql), null), List.of());
+    } else {
+      boolean hasSeparator = condition != null || !returningList.isEmpty();
+      StringJoiner selections = new StringJoiner(", ", " RETURNING ", "");
+      if (returnsImages) {
+        selections.add(table.getImageFormat().getSelection());
+      }
+      if (hasSeparator) {
+
+        String separator = condition == null ? "1" : condition.formatRowCondition(qualifier);
+        selections.add(separator + " AS " + ImageFormat.SEPARATOR_LABEL);
+      }
+      sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
+      outcome =
+          session.executeQuery(
+              sql,
+              rows -> {
+                if (rows == null) { // MariaDB, if the predicate of a DELETE is constantly false.
+                  return new Outcome(
+                      new WriteResult(0, returningList.isEmpty() ? null : BufferedRows.EMPTY),
+                      List.of());
+                } else if (returnsImages) {
+                  capture.markWritten();
+                  table.getImageFormat().checkShape(rows, hasSeparator);
+                }
+                return readOutcome(capture, rows, table, returnsImages, !returningList.isEmpty());
+              });
+    }
+    capture.countWrittenRows(outcome.result().updateCount());
+
+    // Without a counted row only a trigger can have written.
+    if (outcome.result().updateCount() > 0 || table.hasTriggers()) {
+      capture.markWritten();
+    }
+    return outcome;
+  }
+
+  /** Executes {@code sql} without RETURNING, and returns the driver's own generated keys. */
+  static WriteResult executeWithGeneratedKeys(Capture capture, SqlBuilder sql, Table table)
+      throws SQLException {
+    return capture
+        .getSession()
+        .executeWithGeneratedKeys(
+            sql.markApplicationWrite(),
+            (write, updateCount) -> {
+              if (updateCount > 0 || table.hasTriggers()) {
+                capture.markWritten();
+              }
+              return new WriteResult(updateCount, BufferedRows.readAll(write.getGeneratedKeys()));
+            });
+  }
+
+  /** Returns a condition that fails unless the row of {@code labelSql} is one of {@code images}. */
+  static SqlBuilder composeGuard(
+      Dialect dialect, Table table, String labelSql, List<Tuple> images) {
+    ColumnList key = table.getKey();
+    // The server would evaluate a constant before it meets any row.
+    String condition =
+        images.isEmpty()
+            ? "%1$s.%2$s <> %1$s.%2$s".formatted(labelSql, key.getColumnSql(0))
+            : key.formatPredicate(dialect, labelSql + ".", key, images.size());
+    SqlBuilder guard = new SqlBuilder(dialect.getAssertion().template().formatSql(condition));
+    images.forEach(image -> key.bindValues(guard, key.selectValues(image)));
+    return guard;
+  }
+
+  private static Outcome readOutcome(
+      Capture capture, ResultSet rows, Table table, boolean hasImages, boolean hasReturningList)
+      throws SQLException {
+    ImageFormat format = table.getImageFormat();
+    int separatorIndex = hasImages ? format.getResultColumnCount() + 1 : 1;
+    BufferedRows returned =
+        hasReturningList ? BufferedRows.describeColumns(rows, separatorIndex + 1) : null;
+    List<Tuple> images = new ArrayList<>();
+    long rowCount = 0;
+    for (; rows.next(); rowCount++) {
+      capture.markWritten();
+      if (table.getMetadata().validityCondition() != null && !rows.getBoolean(separatorIndex)) {
+        throw new StaleSchemaException(table.getName());
+      }
+      if (hasImages) {
+        images.add(format.readImage(rows));
+      }
+      if (returned != null) {
+        returned.addCurrentRow(rows, separatorIndex + 1);
+      }
+    }
+    return new Outcome(new WriteResult(rowCount, returned), images);
+  }
+
+  /**
+   * RETURNING omits the changes of AFTER triggers, which need a statement of their own for them.
+   */
+  static boolean returnsFinalRows(Table table) {
+    return !table.hasTriggers() || table.getPolicy().triggers().onlyAssignColumns();
+  }
+}

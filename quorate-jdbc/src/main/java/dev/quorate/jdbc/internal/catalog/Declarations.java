@@ -1,0 +1,73 @@
+package dev.quorate.jdbc.internal.catalog;
+
+import dev.quorate.jdbc.internal.dialect.TableName;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a database's owner has declared about its tables, by optionally qualified name.
+ *
+ * @param phaseTwoDataSource null if the application's account applies the undos
+ */
+public record Declarations(
+    List<Counter> counters,
+    List<Version> versions,
+    boolean infersVersions,
+    List<String> excludedTables,
+    List<String> tablesWithSafeTriggers,
+    List<String> safeFunctions,
+    @Nullable DataSource phaseTwoDataSource) {
+  /** A reservable column. */
+  public record Counter(String table, String column, BigDecimal lowerBound) {}
+
+  /** A version column, which also covers the rows with the same key in {@code secondaryTables}. */
+  public record Version(String table, String column, List<String> secondaryTables) {}
+
+  /** Versions may be added while the database is in use. */
+  public Declarations {
+    versions = new CopyOnWriteArrayList<>(versions);
+  }
+
+  /** Infers no versions. */
+  public Declarations(
+      List<Counter> counters,
+      List<Version> versions,
+      List<String> excludedTables,
+      List<String> tablesWithSafeTriggers,
+      List<String> safeFunctions,
+      @Nullable DataSource phaseTwoDataSource) {
+    this(
+        counters,
+        versions,
+        /* infersVersions= */ false,
+        excludedTables,
+        tablesWithSafeTriggers,
+        safeFunctions,
+        phaseTwoDataSource);
+  }
+
+  @Nullable Version findVersion(TableName table) {
+    return Stream.concat(
+            versions.stream().filter(version -> matchesTable(version.table, table)),
+            versions.stream().filter(version -> containsTable(version.secondaryTables, table)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  static boolean matchesTable(String declaredName, TableName table) {
+    return declaredName.equalsIgnoreCase(table.name())
+        || declaredName.equalsIgnoreCase(table.toString());
+  }
+
+  static boolean containsTable(List<String> declaredNames, TableName table) {
+    return declaredNames.stream().anyMatch(name -> matchesTable(name, table));
+  }
+
+  boolean isSafeFunction(String name) {
+    return safeFunctions.stream().anyMatch(name::equalsIgnoreCase);
+  }
+}

@@ -1,0 +1,189 @@
+package dev.quorate.jdbc.internal.catalog;
+
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.ValueCodec;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.protocol.LockKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The global locks that a change of a table's row needs, so that its undo cannot fail.
+ *
+ * <ul>
+ *   <li>{@code schema.table/key}: the write lock of the row.
+ *   <li>{@code schema.table(columns)/values}: a write lock for creating or freeing a unique or
+ *       referenced value, and a reservation for creating or removing a reference to it. Children of
+ *       one parent therefore do not wait for each other, nor for an ordinary update of the parent.
+ * </ul>
+ */
+public final class LockKeyFormat {
+  private record Component(int columnIndex, int slot, ValueCodec codec, boolean isNullLocked) {
+    /** A comparison key omits trailing spaces, which some collations distinguish. */
+    boolean isUnchanged(Tuple before, Tuple after) {
+      return before.hasSameValue(after, slot)
+          && (before.hasSameValue(after, columnIndex)
+              || Parameters.UNKNOWN_VALUE.equals(after.getValue(columnIndex)));
+    }
+  }
+
+  private record KeyShape(String namespace, List<Component> components) {
+    /** Returns null if a value is unknown, or NULL and so in conflict with nothing. */
+    @Nullable LockKey createKey(@Nullable Tuple image) {
+      if (image == null) {
+        return null;
+      }
+      LockKey.Builder key = LockKey.inNamespace(namespace);
+      for (Component component : components) {
+        Object value = image.getValue(component.slot);
+        if (Parameters.UNKNOWN_VALUE.equals(value) || (value == null && !component.isNullLocked)) {
+          return null;
+        } else if (value == null) {
+          key.addText("");
+        } else {
+          component.codec.addToLockKey(key, value);
+        }
+      }
+      return key.build();
+    }
+  }
+
+  private final TableMetadata metadata;
+  private final ImageFormat imageFormat;
+  private final KeyShape rowShape;
+  private final List<KeyShape> valueShapes;
+  private final List<KeyShape> referenceShapes = new ArrayList<>();
+
+  /** Adds the slots for comparison keys to {@code imageFormat}. */
+  LockKeyFormat(
+      TableMetadata metadata,
+      List<String> keyColumns,
+      Map<TableName, TableMetadata> parents,
+      ImageFormat imageFormat) {
+    this.metadata = metadata;
+    this.imageFormat = imageFormat;
+    rowShape =
+        new KeyShape(
+            metadata.name().toString(),
+            keyColumns.isEmpty()
+                ? listValueComponents()
+                : keyColumns.stream().map(name -> createComponent(name, metadata, name)).toList());
+    Map<List<String>, KeyShape> shapes = new LinkedHashMap<>();
+    List<List<String>> valueKeys = new ArrayList<>(metadata.uniqueKeys());
+    for (ForeignKey foreignKey : metadata.foreignKeys()) {
+      if (foreignKey.parentTable().equals(metadata.name())) {
+        valueKeys.add(foreignKey.parentColumns());
+      }
+      TableMetadata parent = parents.get(foreignKey.parentTable());
+      if (foreignKey.childTable().equals(metadata.name()) && parent != null) {
+        referenceShapes.add(
+            createValueShape(foreignKey.childColumns(), parent, foreignKey.parentColumns()));
+      }
+    }
+    // Where a new child leaves its parent's version unchanged, any key may be referenced already.
+    if (!keyColumns.isEmpty()
+        && metadata.version() != null
+        && metadata.version().referenceCheck() != null) {
+      valueKeys.add(keyColumns);
+    }
+    for (List<String> columns : valueKeys) {
+      shapes.computeIfAbsent(
+          columns.stream().sorted().toList(), names -> createValueShape(names, metadata, names));
+    }
+    valueShapes = List.copyOf(shapes.values());
+  }
+
+  /** Returns the key of the row's own lock; null if {@code image} does not determine it. */
+  public @Nullable LockKey createRowKey(Tuple image) {
+    return rowShape.createKey(image);
+  }
+
+  /**
+   * Adds the locks for changing a row from {@code before} to {@code after}, where null is an absent
+   * row. Keys with a slot that is {@link Parameters#UNKNOWN_VALUE} are omitted.
+   */
+  public void addLocks(@Nullable Tuple before, @Nullable Tuple after, LockSet locks) {
+    LockKey rowKey = rowShape.createKey(before != null ? before : after);
+    if (rowKey != null) {
+      locks.addWriteKey(rowKey);
+    }
+    for (KeyShape shape : valueShapes) {
+      addChangedKeys(shape, before, after, locks::addWriteKey);
+    }
+    for (KeyShape shape : referenceShapes) {
+      addChangedKeys(shape, before, after, locks::addReservationKey);
+    }
+  }
+
+  /** Returns whether a row has other keys than its own, so that only its image determines them. */
+  public boolean hasValueKeys() {
+    return !valueShapes.isEmpty() || !referenceShapes.isEmpty();
+  }
+
+  static String formatValueNamespace(TableName table, List<String> columns) {
+    return table + "(" + String.join(",", columns.stream().sorted().toList()) + ")";
+  }
+
+  private static void addChangedKeys(
+      KeyShape shape, @Nullable Tuple before, @Nullable Tuple after, Consumer<LockKey> sink) {
+    LockKey oldKey = shape.createKey(before);
+    LockKey newKey = shape.createKey(after);
+    // Unequal values may share a key, so the values decide whether there is a change.
+    boolean isUnchanged =
+        before != null
+            && after != null
+            && Objects.equals(oldKey, newKey)
+            && shape.components.stream().allMatch(part -> part.isUnchanged(before, after));
+    if (!isUnchanged && oldKey != null) {
+      sink.accept(oldKey);
+    }
+    if (!isUnchanged && newKey != null) {
+      sink.accept(newKey);
+    }
+  }
+
+  /** Orders the components by the owner's column names, on which a parent and its child agree. */
+  private KeyShape createValueShape(
+      List<String> columns, TableMetadata owner, List<String> ownerColumns) {
+    return new KeyShape(
+        formatValueNamespace(owner.name(), ownerColumns),
+        IntStream.range(0, columns.size())
+            .boxed()
+            .sorted(Comparator.comparing(ownerColumns::get))
+            .map(index -> createComponent(columns.get(index), owner, ownerColumns.get(index)))
+            .toList());
+  }
+
+  /** In a table without a key, equal rows share a lock. */
+  private List<Component> listValueComponents() {
+    return IntStream.range(0, metadata.columns().size())
+        .filter(index -> !metadata.columns().get(index).hasTrait(Trait.GENERATED))
+        .mapToObj(index -> new Component(index, index, metadata.columns().get(index).codec(), true))
+        .toList();
+  }
+
+  private Component createComponent(String columnName, TableMetadata owner, String ownerName) {
+    int columnIndex = Table.findCatalogColumn(metadata, columnName);
+    Column ownerColumn = owner.columns().get(Table.findCatalogColumn(owner, ownerName));
+    boolean isNullLocked = ownerColumn.hasTrait(Trait.NULLS_NOT_DISTINCT);
+    ValueCodec lockCodec = ownerColumn.codec().getLockCodec();
+    return lockCodec == null
+        ? new Component(columnIndex, columnIndex, ownerColumn.codec(), isNullLocked)
+        : new Component(
+            columnIndex,
+            imageFormat.addSelectedSlot(columnIndex, lockCodec),
+            lockCodec,
+            isNullLocked);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.quorate.jdbc.internal.catalog;
+
+import dev.quorate.client.Mark;
+import dev.quorate.protocol.LockKey;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** Write locks, reservations and marks. A write lock covers a reservation of the same key. */
+public final class LockSet {
+  private final Set<LockKey> writeKeys = new LinkedHashSet<>();
+  private final Set<LockKey> reservationKeys = new LinkedHashSet<>();
+  private final Set<Mark> marks = new LinkedHashSet<>();
+
+  public void addWriteKey(LockKey key) {
+    writeKeys.add(key);
+    reservationKeys.remove(key);
+  }
+
+  public void addReservationKey(LockKey key) {
+    if (!writeKeys.contains(key)) {
+      reservationKeys.add(key);
+    }
+  }
+
+  public void addMark(Mark mark) {
+    marks.add(mark);
+  }
+
+  public void addAll(LockSet other) {
+    marks.addAll(other.marks);
+    other.writeKeys.forEach(this::addWriteKey);
+    other.reservationKeys.forEach(this::addReservationKey);
+  }
+
+  public Set<LockKey> getWriteKeys() {
+    return writeKeys;
+  }
+
+  public Set<LockKey> getReservationKeys() {
+    return reservationKeys;
+  }
+
+  public Set<Mark> getMarks() {
+    return marks;
+  }
+
+  /** Returns whether there is no write lock and no reservation, whatever the marks. */
+  public boolean isEmpty() {
+    return writeKeys.isEmpty() && reservationKeys.isEmpty();
+  }
+
+  public LockSet withoutMarks() {
+    LockSet locks = new LockSet();
+    locks.writeKeys.addAll(writeKeys);
+    locks.reservationKeys.addAll(reservationKeys);
+    return locks;
+  }
+
+  /** Returns the locks of this set that {@code held} does not cover. */
+  public LockSet subtractLocks(LockSet held) {
+    LockSet missing = new LockSet();
+    for (LockKey key : writeKeys) {
+      if (!held.writeKeys.contains(key)) {
+        missing.writeKeys.add(key);
+      }
+    }
+    for (LockKey key : reservationKeys) {
+      if (!held.writeKeys.contains(key) && !held.reservationKeys.contains(key)) {
+        missing.reservationKeys.add(key);
+      }
+    }
+    for (Mark mark : marks) {
+      if (!held.marks.contains(mark)) {
+        missing.marks.add(mark);
+      }
+    }
+    return missing;
+  }
+}

@@ -1,0 +1,210 @@
+package dev.quorate.jdbc.internal.catalog;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generation of cached definitions, filled on demand. A schema change replaces the generation,
+ * so a load that overlaps the change cannot leave a stale entry behind. Thread-safe.
+ */
+public final class Schema {
+  private static final long LOAD_WAIT_MS = 1_000;
+
+  private record Spelling(String namespace, @Nullable Identifier schema, Identifier name) {}
+
+  private final Dialect dialect;
+  private final Declarations declarations;
+  private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
+  private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
+  private final Set<TableName> usedTables = ConcurrentHashMap.newKeySet();
+  private final Map<String, List<StoredCode.Function>> routines = new ConcurrentHashMap<>();
+
+  /** Concurrent catalog queries slow each other down on MariaDB, so one thread loads at a time. */
+  private final Lock loadLock = new ReentrantLock();
+
+  private final CallInspector callInspector;
+
+  Schema(Dialect dialect, Declarations declarations) {
+    this.dialect = dialect;
+    this.declarations = declarations;
+    callInspector = new CallInspector(dialect, declarations);
+  }
+
+  /**
+   * Returns the table that {@code reference} means in the session's {@code namespace}, in order to
+   * write or lock it.
+   */
+  public Optional<Table> resolveTable(
+      SessionSupplier sessions, String namespace, TableReference reference) throws SQLException {
+    Optional<TableName> name =
+        resolveName(sessions, namespace, reference.schema(), reference.name());
+    Optional<Table> table = name.isEmpty() ? Optional.empty() : findTable(sessions, name.get());
+    if (table.isPresent() && table.get().getPolicy().belongsToOtherResource()) {
+      throw table.get().createResourceRefusal();
+    }
+    return table;
+  }
+
+  /** Like {@link #resolveTable}, without loading the definition. */
+  public Optional<TableName> resolveName(
+      SessionSupplier sessions, String namespace, @Nullable Identifier schema, Identifier name)
+      throws SQLException {
+    Spelling spelling = new Spelling(namespace, schema, name);
+    Optional<TableName> resolved = Optional.ofNullable(resolvedNames.get(spelling));
+    if (resolved.isEmpty()) {
+      resolved = dialect.resolveTable(sessions.getSession().getConnection(), schema, name);
+      resolved.ifPresent(tableName -> resolvedNames.put(spelling, tableName));
+    }
+    return resolved;
+  }
+
+  /** Returns the functions and procedures, in any schema, that have the folded {@code name}. */
+  public List<StoredCode.Function> findRoutines(SessionSupplier sessions, String name)
+      throws SQLException {
+    List<StoredCode.Function> found = routines.get(name);
+    if (found == null) {
+      StoredCode storedCode = dialect.getStoredCode();
+      found =
+          storedCode == null
+              ? List.of()
+              : storedCode.findFunctions(sessions.getSession().getConnection(), List.of(name));
+      routines.put(name, found);
+    }
+    return found;
+  }
+
+  /** Makes the next {@link #findRoutines} of the folded {@code name} query the database. */
+  public void invalidateRoutines(String name) {
+    routines.remove(name);
+  }
+
+  public boolean isSafeFunction(String name) {
+    return declarations.isSafeFunction(name);
+  }
+
+  public CallInspector getCallInspector() {
+    return callInspector;
+  }
+
+  public Optional<Table> findTable(SessionSupplier sessions, TableName name) throws SQLException {
+    if (!usedTables.contains(name)) {
+      usedTables.add(name); // Unlike the test, it takes a lock.
+    }
+    Table cached = tables.get(name);
+    if (cached != null) {
+      return Optional.of(cached);
+    }
+    Connection connection = sessions.getSession().getConnection();
+    boolean isLocked = tryLockForLoad();
+    try {
+      cached = tables.get(name);
+      return cached != null ? Optional.of(cached) : loadTable(connection, name);
+    } finally {
+      if (isLocked) {
+        loadLock.unlock();
+      }
+    }
+  }
+
+  /** Returns the tables that have been requested, and not merely loaded in advance. */
+  Set<TableName> getUsedTables() {
+    return usedTables;
+  }
+
+  /**
+   * The wait is bounded, because the holder may wait for DDL that waits for this thread's locks.
+   */
+  private boolean tryLockForLoad() {
+    try {
+      return loadLock.tryLock(LOAD_WAIT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  /** Reads the definition of {@code name}, and returns the one that is cached afterwards. */
+  public Optional<Table> loadTable(Connection connection, TableName name) throws SQLException {
+    TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
+    if (metadata == null) {
+      return Optional.empty();
+    }
+    Map<TableName, TableMetadata> parents = new HashMap<>(Map.of(name, metadata));
+    for (ForeignKey foreignKey : metadata.foreignKeys()) {
+      if (!parents.containsKey(foreignKey.parentTable())) {
+        dialect
+            .loadTable(connection, foreignKey.parentTable())
+            .ifPresent(parent -> parents.put(parent.name(), parent));
+      }
+    }
+    TablePolicy policy =
+        TablePolicy.create(
+            metadata,
+            loadVersionOwner(connection, metadata),
+            TriggerEffects.inspectTriggers(connection, dialect, metadata),
+            isOtherResource(connection, name.schema()),
+            declarations);
+    Table table = new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata));
+    return Optional.of(tables.computeIfAbsent(name, absent -> table));
+  }
+
+  /** Asks phase two's account only if the application's lacks a privilege. */
+  private List<String> loadDeniedUndoPrivileges(TableMetadata table) throws SQLException {
+    if (declarations.phaseTwoDataSource() == null || table.deniedPrivileges().isEmpty()) {
+      return table.deniedPrivileges();
+    }
+    try (Connection connection = declarations.phaseTwoDataSource().getConnection()) {
+      return dialect.loadTable(connection, table.name()).orElse(table).deniedPrivileges();
+    }
+  }
+
+  /** The home schema of every resource has the table that names the resource. */
+  public boolean isOtherResource(Connection connection, String schema) throws SQLException {
+    return !schema.equalsIgnoreCase(dialect.getHomeSchema())
+        && dialect
+            .resolveTable(
+                connection, new Identifier(schema, true), new Identifier("quorate_resource", true))
+            .isPresent();
+  }
+
+  /** Returns the table that is declared to hold the versions of {@code table}, if it exists. */
+  private @Nullable TableMetadata loadVersionOwner(Connection connection, TableMetadata table)
+      throws SQLException {
+    Declarations.Version version = declarations.findVersion(table.name());
+    if (version == null || Declarations.matchesTable(version.table(), table.name())) {
+      return table;
+    }
+    int dotIndex = version.table().indexOf('.');
+    for (boolean isQuoted : List.of(true, false)) {
+      Optional<TableName> owner =
+          dialect.resolveTable(
+              connection,
+              dotIndex < 0
+                  ? new Identifier(table.name().schema(), true)
+                  : new Identifier(version.table().substring(0, dotIndex), isQuoted),
+              new Identifier(version.table().substring(dotIndex + 1), isQuoted));
+      if (owner.isPresent()) {
+        return dialect.loadTable(connection, owner.get()).orElse(null);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.quorate.jdbc.internal.catalog;
+
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What global transactions may do with a table.
+ *
+ * @param keyColumns the primary key, or else a unique key without NULLs; empty if there is neither
+ * @param refusalReason why they cannot write the table; local writes then need no lock check
+ * @param defaultRefusal describes a call that may write in a column default, if there is one
+ * @param immutableColumns the key, and the columns whose change would cascade to child rows
+ * @param lowerBounds the bound of each reservable column, by column index
+ * @param version null unless one is declared
+ * @param belongsToOtherResource whether its writers take the locks of another resource
+ */
+public record TablePolicy(
+    List<String> keyColumns,
+    boolean isExcluded,
+    @Nullable String refusalReason,
+    @Nullable String defaultRefusal,
+    Set<String> immutableColumns,
+    Map<Integer, BigDecimal> lowerBounds,
+    @Nullable VersionColumn version,
+    TriggerEffects triggers,
+    boolean belongsToOtherResource) {
+
+  static TablePolicy create(
+      TableMetadata table,
+      @Nullable TableMetadata versionOwner,
+      TriggerEffects triggers,
+      boolean belongsToOtherResource,
+      Declarations declarations)
+      throws SQLException {
+    List<String> keyColumns = findKeyColumns(table);
+    boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
+    String refusalReason = table.refusalReason();
+    String keylessProblem = findKeylessProblem(table, declarations);
+    if (isExcluded) {
+      refusalReason = "it is excluded from global transactions";
+    } else if (belongsToOtherResource) {
+      refusalReason = "its schema belongs to another resource; use that resource's data source";
+    } else if (refusalReason == null && keyColumns.isEmpty() && keylessProblem != null) {
+      refusalReason = "it has no primary key and " + keylessProblem;
+    } else if (refusalReason == null
+        && !table.triggerNames().isEmpty()
+        && !canFireDuringUndo(table, triggers, declarations)
+        && !Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name())) {
+      refusalReason = "its triggers " + table.triggerNames() + " are not declared safe";
+    } else if (refusalReason == null) {
+      String call = CallInspector.describeUnsafeCall(table.listImplicitCalls(), declarations);
+      refusalReason = call == null ? null : "of " + call;
+    }
+    Declarations.Version declared = declarations.findVersion(table.name());
+    VersionColumn version = null;
+    if (declared != null && refusalReason == null) {
+      int columnIndex =
+          versionOwner == null ? -1 : findDeclaredColumn(versionOwner, declared.column());
+      String problem = "it does not exist";
+      if (versionOwner != null && columnIndex >= 0) {
+        Column column = versionOwner.columns().get(columnIndex);
+        problem = findAdditionProblem(versionOwner, column);
+        version = problem == null ? VersionColumn.create(table, versionOwner, column) : null;
+      }
+      if (version == null) {
+        refusalReason =
+            String.format(
+                "an undo cannot advance its version column %s.%s: %s",
+                declared.table(),
+                declared.column(),
+                problem == null ? "the two tables have different keys" : problem);
+      }
+    }
+    Set<String> immutableColumns = new HashSet<>(keyColumns);
+    for (ForeignKey foreignKey : table.foreignKeys()) {
+      if (foreignKey.parentTable().equals(table.name())
+          && foreignKey.updateAction() != ForeignKey.Action.RESTRICT) {
+        immutableColumns.addAll(foreignKey.parentColumns());
+      }
+    }
+    String defaultRefusal =
+        table.writingDefaultFunctions().stream()
+            .filter(name -> !declarations.isSafeFunction(name))
+            .map(
+                name -> CallInspector.describeCall(name, " in a column default of " + table.name()))
+            .findFirst()
+            .orElse(null);
+    return new TablePolicy(
+        keyColumns,
+        isExcluded,
+        refusalReason,
+        defaultRefusal,
+        immutableColumns,
+        findBounds(table, declarations),
+        version,
+        triggers,
+        belongsToOtherResource && !isExcluded);
+  }
+
+  /** Returns the indexes of the columns that a trigger may assign, also during an undo. */
+  public Set<Integer> triggerColumns() {
+    return triggers.assignedColumns();
+  }
+
+  /** An undo must restore the values that identify and link rows, and those that it adds to. */
+  private static boolean canFireDuringUndo(
+      TableMetadata table, TriggerEffects triggers, Declarations declarations) throws SQLException {
+    List<String> names = new ArrayList<>(findKeyColumns(table));
+    for (ForeignKey key : table.foreignKeys()) {
+      names.addAll(key.childTable().equals(table.name()) ? key.childColumns() : List.of());
+      names.addAll(key.parentTable().equals(table.name()) ? key.parentColumns() : List.of());
+    }
+    Declarations.Version version = declarations.findVersion(table.name());
+    if (version != null) {
+      names.add(version.column());
+    }
+    return triggers.onlyAssignColumns()
+        && !findKeyColumns(table).isEmpty()
+        && names.stream()
+            .noneMatch(name -> triggers.assignedColumns().contains(findDeclaredColumn(table, name)))
+        && Collections.disjoint(
+            triggers.assignedColumns(), findBounds(table, declarations).keySet());
+  }
+
+  static List<String> findKeyColumns(TableMetadata table) {
+    if (!table.primaryKey().isEmpty()) {
+      return table.primaryKey();
+    }
+    // Every instance must choose the same key, whatever order the catalog lists them in.
+    return table.uniqueKeys().stream()
+        .filter(key -> key.stream().allMatch(name -> isNotNull(table, name)))
+        .min((left, right) -> left.toString().compareTo(right.toString()))
+        .orElse(List.of());
+  }
+
+  private static @Nullable String findKeylessProblem(
+      TableMetadata table, Declarations declarations) {
+    if (table.columns().size() == 1 && table.columns().get(0).hasTrait(Trait.EXACT_NUMERIC)) {
+      return "looks like a sequence, whose undo would issue ids twice";
+    } else if (!table.triggerNames().isEmpty()) {
+      return "has triggers";
+    } else if (table.foreignKeys().stream()
+        .anyMatch(key -> key.parentTable().equals(table.name()))) {
+      return "is referenced by a foreign key";
+    }
+    return declarations.findVersion(table.name()) == null ? null : "has a version column";
+  }
+
+  private static boolean isNotNull(TableMetadata table, String columnName) {
+    return table.columns().get(Table.findCatalogColumn(table, columnName)).hasTrait(Trait.NOT_NULL);
+  }
+
+  private static Map<Integer, BigDecimal> findBounds(TableMetadata table, Declarations declarations)
+      throws SQLException {
+    Map<Integer, BigDecimal> lowerBounds = new HashMap<>();
+    for (Declarations.Counter counter : declarations.counters()) {
+      if (Declarations.matchesTable(counter.table(), table.name())) {
+        int columnIndex = findDeclaredColumn(table, counter.column());
+        String problem =
+            columnIndex < 0
+                ? "it does not exist"
+                : findAdditionProblem(table, table.columns().get(columnIndex));
+        if (problem != null) {
+          throw SqlErrors.createRefusal(
+              "the reservable column " + table.name() + "." + counter.column() + ": " + problem);
+        }
+        lowerBounds.put(columnIndex, counter.lowerBound());
+      }
+    }
+    return lowerBounds;
+  }
+
+  private static int findDeclaredColumn(TableMetadata table, String name) {
+    return IntStream.range(0, table.columns().size())
+        .filter(index -> table.columns().get(index).name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Returns whether a unique or foreign key depends on {@code column}. */
+  public static boolean isInKey(TableMetadata table, Column column) {
+    List<String> keyedNames = new ArrayList<>(table.primaryKey());
+    table.uniqueKeys().forEach(keyedNames::addAll);
+    table.foreignKeys().stream()
+        .filter(foreignKey -> foreignKey.childTable().equals(table.name()))
+        .forEach(foreignKey -> keyedNames.addAll(foreignKey.childColumns()));
+    return keyedNames.stream().anyMatch(compileMention(column).asPredicate());
+  }
+
+  private static Pattern compileMention(Column column) {
+    return Pattern.compile("(?i)(?<![\\w$])" + Pattern.quote(column.name()) + "(?![\\w$])");
+  }
+
+  /** Returns why phase two might be unable to add to {@code column}, or null. */
+  public static @Nullable String findAdditionProblem(TableMetadata table, Column column) {
+    if (!column.hasTrait(Trait.EXACT_NUMERIC) || column.hasTrait(Trait.GENERATED)) {
+      return "it is not a stored integer or decimal";
+    }
+    String name = Pattern.quote(column.name());
+    Pattern mention = compileMention(column);
+    if (isInKey(table, column)) {
+      return "it is part of a unique or foreign key";
+    }
+    Pattern lowerBound =
+        Pattern.compile(
+            "(?i)(CHECK)?[\\s(\"`\\[]*"
+                + name
+                + "[\\s)\"`\\]]*>=?[\\s(']*-?[0-9.]+[\\s)']*(::\\w+[\\s)]*)*");
+    return table.checkConstraints().stream()
+        .filter(mention.asPredicate())
+        .filter(check -> !lowerBound.matcher(check).matches())
+        .map(check -> "the constraint " + check + " is not a constant lower bound")
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.quorate.jdbc.internal.dialect;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a table, or an expression over its columns that a unique index covers.
+ *
+ * @param expression the SQL text of such an expression, with unqualified column names
+ * @param conversion converts an expression to the value that assigning it would store, so that a
+ *     comparison with the column finds exactly the rows that an insert conflicts with
+ */
+public record Column(
+    String name,
+    ValueCodec codec,
+    Set<Trait> traits,
+    @Nullable String expression,
+    SqlTemplate conversion) {
+  /** A property that affects capture or undo. */
+  public enum Trait {
+    NOT_NULL,
+    /** An insert that omits the column stores something other than NULL. */
+    HAS_DEFAULT,
+    /** An insert that omits the column stores a new unique value: an identity or a serial. */
+    AUTO_INCREMENT,
+    /** Computed from other columns, so undo never writes it. */
+    GENERATED,
+    /** Changed by the database on an update, as by {@code ON UPDATE CURRENT_TIMESTAMP}. */
+    AUTO_UPDATED,
+    /** Absent from {@code SELECT *} and from an insert without a column list. */
+    HIDDEN,
+    /** An integer or decimal type, in which adding and then subtracting a value is exact. */
+    EXACT_NUMERIC,
+    /** Holds a date and a time. */
+    TIMESTAMP,
+    /** PostgreSQL's {@code oid}, which may reference a large object. */
+    OBJECT_ID,
+    /** An expression that is not NULL if the row violates a CHECK constraint. */
+    VIOLATION,
+    /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
+    NULLS_NOT_DISTINCT
+  }
+
+  private static final Pattern MODIFICATION_NAME =
+      Pattern.compile(
+          "(?i)(last_?|gmt_?|date_?)?(updated?|modified|modify|modification|changed?)_?(at|on|time|date|datetime|timestamp|ts)?");
+
+  public Column {
+    traits = Set.copyOf(traits);
+  }
+
+  public Column(String name, ValueCodec codec, Set<Trait> traits) {
+    this(name, codec, traits, null, SqlTemplate.IDENTITY);
+  }
+
+  /** Creates the hidden column for an indexed expression, which also serves as its name. */
+  public static Column createExpression(String expression, ValueCodec codec) {
+    return new Column(
+        expression, codec, Set.of(Trait.GENERATED, Trait.HIDDEN), expression, SqlTemplate.IDENTITY);
+  }
+
+  /** Creates the hidden column for a {@code check} that existing rows need not satisfy. */
+  public static Column createViolation(String check, ValueCodec codec) {
+    String expression = "CASE WHEN NOT (" + check + ") THEN 1 END";
+    return new Column(
+        expression,
+        codec,
+        Set.of(Trait.GENERATED, Trait.HIDDEN, Trait.VIOLATION),
+        expression,
+        SqlTemplate.IDENTITY);
+  }
+
+  /** Returns whether the column holds the time of its row's last write, like {@code updated_at}. */
+  public boolean isModificationTime() {
+    return hasTrait(Trait.AUTO_UPDATED)
+        || (hasTrait(Trait.TIMESTAMP) && MODIFICATION_NAME.matcher(name).matches());
+  }
+
+  public boolean hasTrait(Trait trait) {
+    return traits.contains(trait);
+  }
+}

@@ -1,0 +1,309 @@
+package dev.quorate.jdbc.internal.dialect;
+
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog access, SQL fragments and session settings of one database. Thread-safe.
+ *
+ * <p>A method that takes a connection may be called inside an application's transaction, unless it
+ * says otherwise. It must not end that transaction, and should not run a statement that can fail.
+ */
+public interface Dialect {
+  SqlSyntax getSyntax();
+
+  String quoteIdentifier(String catalogName);
+
+  default String quoteTable(TableName table) {
+    return quoteIdentifier(table.schema()) + "." + quoteIdentifier(table.name());
+  }
+
+  /**
+   * Returns a form in which two names of a column or an alias are equal exactly if the database
+   * considers them equal. A catalog spelling is passed as a quoted identifier.
+   */
+  String foldIdentifier(Identifier identifier);
+
+  /** Reads the session state that resolves unqualified table names, such as the search path. */
+  String readNamespace(Connection connection) throws SQLException;
+
+  /** Restores a result of {@link #readNamespace}, in autocommit mode. */
+  void restoreNamespace(Connection connection, String namespace) throws SQLException;
+
+  /** Returns the catalog spelling of the table or view that the session means by a name. */
+  Optional<TableName> resolveTable(
+      Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException;
+
+  /** Reads the current definition of {@code table}; empty if it does not exist. */
+  Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException;
+
+  /** Returns null if the database has no stored functions. */
+  default @Nullable StoredCode getStoredCode() {
+    return null;
+  }
+
+  /** Returns null if a schema version or validity conditions reveal DDL instead. */
+  default @Nullable DefinitionProbes getDefinitionProbes() {
+    return null;
+  }
+
+  /**
+   * Returns whether the catalog queries of an open transaction may read its snapshot.
+   *
+   * @param isolationLevel the level that JDBC has set; null if SQL may have changed it
+   */
+  default boolean hidesNewDefinitions(Connection connection, @Nullable Integer isolationLevel)
+      throws SQLException {
+    return false;
+  }
+
+  /** Returns how an undo writes rows whose constraints no order of single writes satisfies. */
+  CycleStrategy getCycleStrategy();
+
+  /**
+   * Returns a query for a number that changes with any DDL, if it is cheap enough for every write
+   * transaction. Without it, the wrapper verifies the tables of each transaction.
+   */
+  default Optional<String> getSchemaVersionSql() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the suffix, with a leading space, that makes a query lock its rows exclusively.
+   *
+   * @param tableReference in a join, the alias or unqualified name of the table to lock
+   */
+  String getLockingClause(@Nullable String tableReference);
+
+  /** Like {@link #getLockingClause}, and also keeps others from adding references to the rows. */
+  default String getParentLockingClause() {
+    return getLockingClause(null);
+  }
+
+  /** Returns the suffix, with a leading space, that takes shared row locks. */
+  String getSharedLockingClause();
+
+  /** Returns whether {@code kind} accepts RETURNING and returns one row per counted row. */
+  boolean supportsReturning(WriteKind kind);
+
+  /** Returns whether a write locks the rows that its subqueries read, although a query does not. */
+  default boolean locksSubqueriesOfWrites() {
+    return false;
+  }
+
+  /**
+   * Returns a condition that lets an index find the rows for which the indexed {@code expression}
+   * of one column is the same as for a value; null if a comparison of the expressions does.
+   */
+  default @Nullable SqlTemplate findIndexFilter(String expression) {
+    return null;
+  }
+
+  /**
+   * Returns the SQL of each column's default by name; needed only without RETURNING for upserts.
+   */
+  default Map<String, String> readDefaults(Connection connection, TableName table)
+      throws SQLException {
+    return Map.of();
+  }
+
+  /**
+   * Returns whether the driver answers {@code RETURN_GENERATED_KEYS} with every column, and not
+   * only with the auto-increment column.
+   */
+  default boolean returnsAllColumnsAsGeneratedKeys() {
+    return false;
+  }
+
+  /** Returns the label under which the driver returns an auto-increment value. */
+  default String getGeneratedKeyLabel(Column column) {
+    return column.name();
+  }
+
+  /** Returns the text before VALUES, with a leading space, that permits explicit identities. */
+  default String getIdentityOverrideClause() {
+    return "";
+  }
+
+  /**
+   * Returns an index-friendly predicate that matches any of {@code tupleCount} tuples.
+   *
+   * @param columns the SQL text of each column
+   * @param placeholders the SQL text of each column's parameter
+   */
+  default String formatTuplePredicate(
+      List<String> columns, List<String> placeholders, int tupleCount) {
+    String tuple = String.join(", ", placeholders);
+    String element = columns.size() == 1 ? tuple : "(" + tuple + ")";
+    return "("
+        + String.join(", ", columns)
+        + ") IN ("
+        + String.join(", ", Collections.nCopies(tupleCount, element))
+        + ")";
+  }
+
+  int getMaxParameterCount();
+
+  Assertion getAssertion();
+
+  /** Returns a statement that deletes any one of the rows that {@code predicateSql} matches. */
+  String formatSingleRowDelete(String tableSql, String predicateSql);
+
+  /** Returns whether SQL can ask about the previous statement, as {@code ROW_COUNT()} does. */
+  default boolean hasDiagnosticsArea() {
+    return false;
+  }
+
+  /** Returns whether a procedure can commit a transaction that its caller has begun. */
+  default boolean canProcedureCommitCaller() {
+    return false;
+  }
+
+  /** Returns whether the driver, as configured, runs several statements in one call. */
+  default boolean acceptsScripts(Connection connection) throws SQLException {
+    return false;
+  }
+
+  /** Returns whether the statements of one call share a transaction in autocommit mode. */
+  default boolean runsScriptAtomically() {
+    return false;
+  }
+
+  /**
+   * Lets the database parse {@code sql} without running it, and returns its error if that is about
+   * the syntax or a missing table or column.
+   */
+  @Nullable SQLException findParseError(Connection connection, String sql) throws SQLException;
+
+  /** Returns whether an upsert may update a row that it has inserted, and fails atomically. */
+  default boolean canUpsertRowTwice() {
+    return true;
+  }
+
+  /** Returns the size of the largest undo payload that one statement can insert. */
+  long getMaxUndoPayloadBytes();
+
+  /** Returns the schema that holds {@code quorate_undo} and {@code quorate_resource}. */
+  String getHomeSchema();
+
+  /**
+   * Returns the insert of an undo record, with the parameters transaction id, deadline, branch id
+   * and payload; see {@link ServerInspector#getExpiringValueSql}. It assigns a sequence number
+   * above that of every committed record of the same transaction, fails on a duplicate key, and
+   * leaves the session's last generated key unchanged.
+   *
+   * @param checks run first; empty without {@link #getDefinitionProbes}
+   * @param commit is {@code NONE} unless {@link #canCommitWithUndo}
+   */
+  String getInsertUndoSql(Checks checks, UndoCommit commit);
+
+  /**
+   * Like {@link #getInsertUndoSql}, with {@code writeSql} after the probes. Unless that counts
+   * exactly one row, the statement fails like a check. Called only if {@link #canWriteWithUndo}.
+   */
+  default String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
+    throw new UnsupportedOperationException("The undo insert cannot include " + writeSql);
+  }
+
+  default boolean canWriteWithUndo() {
+    return false;
+  }
+
+  /** Returns whether the undo insert can also commit, and that saves a round trip. */
+  default boolean canCommitWithUndo() {
+    return false;
+  }
+
+  /**
+   * Returns the insert of a barrier, with the parameters transaction id and branch id. It waits for
+   * an uncommitted row with that key, and does nothing if a committed one exists.
+   */
+  String getInsertBarrierSql();
+
+  FailureKind classifyFailure(SQLException failure);
+
+  /** Returns whether the database itself chose the transaction as the victim of a deadlock. */
+  default boolean isDeadlock(SQLException failure) {
+    return false;
+  }
+
+  /** Returns the error with which the database reports a locked row to a query with NOWAIT. */
+  default SQLException createNowaitFailure(String message) {
+    return new SQLException(message, "55P03");
+  }
+
+  /** Returns the error with which the database reports a query timeout. */
+  default SQLTimeoutException createQueryTimeout(String message, @Nullable Throwable cause) {
+    return new SQLTimeoutException(message, "57014", cause);
+  }
+
+  /** Directly follows a rollback. Returns whether that has left writes in effect. */
+  default boolean wasRollbackIncomplete(Connection connection) throws SQLException {
+    return false;
+  }
+
+  /** Returns whether writes and locking reads use the latest rows under REPEATABLE READ. */
+  default boolean locksBeyondSnapshot() {
+    return false;
+  }
+
+  /** Returns whether READ UNCOMMITTED shows the writes of open local transactions. */
+  default boolean canReadUncommitted() {
+    return false;
+  }
+
+  /** Describes a setting with which a power loss can lose a committed transaction, if any. */
+  Optional<String> findDurabilityRisk(Connection connection) throws SQLException;
+
+  /**
+   * Returns the start of a statement that makes the server end the open transaction, and no later
+   * one, once it has been idle for the milliseconds that follow. The driver must be able to send it
+   * ahead of another statement. Null if the database has none.
+   */
+  default @Nullable String getLocalIdleTimeoutSql() {
+    return null;
+  }
+
+  /**
+   * Returns the statements that begin a transaction of phase two under READ COMMITTED and a lock
+   * timeout; none if {@link #configurePhaseTwoSession} sets those.
+   */
+  default List<String> listPhaseTwoBeginStatements(Duration lockTimeout) {
+    return List.of();
+  }
+
+  /**
+   * Applies those settings of phase two that cannot be local to a transaction. Called in autocommit
+   * mode.
+   *
+   * @return the action that restores the settings before the connection returns to its pool
+   */
+  default SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
+      throws SQLException {
+    return () -> {};
+  }
+
+  /** Returns how to take the write lock of a database that has only one. */
+  default Optional<SingleWriter> getSingleWriter() {
+    return Optional.empty();
+  }
+
+  /** Returns whether the driver lacks a statement cache, so that the wrapper keeps one. */
+  default boolean needsStatementCache() {
+    return false;
+  }
+
+  /** Restores session settings, in autocommit mode. */
+  @FunctionalInterface
+  interface SessionReset {
+    void resetSession() throws SQLException;
+  }
+}

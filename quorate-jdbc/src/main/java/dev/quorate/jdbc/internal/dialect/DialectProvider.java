@@ -1,0 +1,35 @@
+package dev.quorate.jdbc.internal.dialect;
+
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.SQLException;
+import java.util.List;
+
+/** The entry point of a dialect, found through {@link java.util.ServiceLoader}. */
+public interface DialectProvider {
+  /** Returns the lower-case names by which a user asks for this dialect. */
+  List<String> getNames();
+
+  boolean supportsDatabase(DatabaseMetaData database) throws SQLException;
+
+  /**
+   * Returns idempotent DDL, without terminators, for these tables in the default schema.
+   *
+   * <ul>
+   *   <li>{@code quorate_undo(transaction_id, branch_id, sequence_number, payload)}: three 64-bit
+   *       integers and a binary value, keyed by the first two columns. A barrier has a NULL {@code
+   *       payload}.
+   *   <li>{@code quorate_resource(id, resource_name, cluster_id, term)}: an integer key, two texts
+   *       of up to 128 characters and a 64-bit integer. The wrapper inserts its only row.
+   * </ul>
+   */
+  List<String> getSchemaStatements();
+
+  /**
+   * Creates the dialect of one data source. It may read versions, settings and the default schema
+   * from {@code connection}, but must not retain it. The wrapper's tables may not exist yet.
+   */
+  Dialect createDialect(Connection connection) throws SQLException;
+
+  ServerInspector getServerInspector();
+}

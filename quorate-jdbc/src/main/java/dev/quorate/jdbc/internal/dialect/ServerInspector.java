@@ -1,0 +1,42 @@
+package dev.quorate.jdbc.internal.dialect;
+
+import dev.quorate.client.DatabaseIdentity.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+
+/**
+ * Reads which server a connection reaches, its clock, and how it replicates. It needs no privilege.
+ */
+public interface ServerInspector {
+  /**
+   * Returns a text that is equal for all connections to one running server, and differs for a
+   * replica or a copy. It may change with a restart.
+   */
+  String describeServer(Connection connection) throws SQLException;
+
+  /** Returns an expression for the server's current time, in seconds since 1970. */
+  String getTimeSql();
+
+  /** Returns an expression of a deadline and a value, which is NULL from that deadline on. */
+  default String getExpiringValueSql() {
+    return "CASE WHEN " + getTimeSql() + " < ? THEN ? END";
+  }
+
+  default Role readRole(Connection connection) throws SQLException {
+    return Role.PRIMARY;
+  }
+
+  /** Describes why a failover can lose a commit, if there are standbys and none is synchronous. */
+  default Optional<String> findFailoverRisk(Connection connection) throws SQLException {
+    return Optional.empty();
+  }
+
+  /** Fails if a replication setting keeps phase two from writing. */
+  default void checkReplicationFormat(Connection connection) throws SQLException {}
+
+  /** Returns whether {@code failure} says that the server accepts no writes. */
+  default boolean isReadOnlyFailure(SQLException failure) {
+    return "25006".equals(failure.getSQLState());
+  }
+}

@@ -1,0 +1,50 @@
+package dev.quorate.jdbc.internal.dialect;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of a table. Every name has its catalog spelling.
+ *
+ * @param columns the columns of {@code SELECT *} in order, then the hidden ones
+ * @param primaryKey the columns in index order; empty if the table has none
+ * @param uniqueKeys the columns of each other unique index. An indexed expression or prefix is a
+ *     {@linkplain Column#createExpression hidden column}, and so is the predicate of a partial
+ *     index, as {@code CASE WHEN predicate THEN 1 END}: a tuple with a NULL takes no lock.
+ * @param foreignKeys the enforced foreign keys from this table and to it; one from the table to
+ *     itself is listed once
+ * @param checkConstraints the SQL expression of each CHECK constraint
+ * @param triggerNames the application's triggers on the table
+ * @param refusalReason why no write to the table can be undone, such as "it is a view"
+ * @param missingPrivilege why the account may not see all effects of a write, and what to grant
+ * @param deniedPrivileges those of INSERT, UPDATE and DELETE that the account lacks for an undo
+ * @param writingDefaultFunctions the functions that may write and that a column default calls
+ * @param validityCondition null unless one is cheap enough for every write to return
+ * @param version null unless the dialect has {@link DefinitionProbes}
+ */
+public record TableMetadata(
+    TableName name,
+    List<Column> columns,
+    List<String> primaryKey,
+    List<List<String>> uniqueKeys,
+    List<ForeignKey> foreignKeys,
+    List<String> checkConstraints,
+    List<String> triggerNames,
+    @Nullable String refusalReason,
+    @Nullable String missingPrivilege,
+    List<String> deniedPrivileges,
+    List<String> writingDefaultFunctions,
+    @Nullable ValidityCondition validityCondition,
+    @Nullable DefinitionVersion version,
+    ReadDefinition readDefinition) {
+  /** Returns the implicit calls of any write to the table, such as those of its constraints. */
+  public List<ImplicitCall> listImplicitCalls() {
+    if (validityCondition == null || validityCondition.getImplicitCalls().isEmpty()) {
+      return List.of();
+    }
+    ImplicitCall.Cause cause = new ImplicitCall.Write(name);
+    return validityCondition.getImplicitCalls().stream()
+        .filter(call -> call.cause().equals(cause))
+        .toList();
+  }
+}

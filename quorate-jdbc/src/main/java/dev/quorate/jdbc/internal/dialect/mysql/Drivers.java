@@ -1,0 +1,47 @@
+package dev.quorate.jdbc.internal.dialect.mysql;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.regex.Pattern;
+
+/** Inspects the configuration of the two drivers. */
+final class Drivers {
+  private static final Pattern SINGLE_HOST_URL =
+      Pattern.compile("jdbc:(mysql|mariadb)://[^,/?]*([/?].*)?");
+
+  private static final List<String> RECONNECT_PROPERTIES =
+      List.of("autoReconnect", "autoReconnectForPools", "dnsSrv");
+
+  private Drivers() {}
+
+  /**
+   * Returns whether the driver never replaces the server session of {@code connection}. Any other
+   * may do so silently between two statements, unless it was told of the open transaction.
+   */
+  static boolean keepsServerSession(Connection connection) throws SQLException {
+    if (!SINGLE_HOST_URL.matcher(String.valueOf(connection.getMetaData().getURL())).matches()) {
+      return false;
+    }
+    Connection driverConnection = connection.unwrap(Connection.class);
+    return switch (driverConnection.getClass().getName()) {
+      case "org.mariadb.jdbc.Connection" -> true;
+      case "com.mysql.cj.jdbc.ConnectionImpl" -> !mayReconnect(driverConnection);
+      default -> false;
+    };
+  }
+
+  /** JDBC does not expose the properties that were passed beside the URL. */
+  private static boolean mayReconnect(Connection driverConnection) {
+    try {
+      Object result =
+          driverConnection.getClass().getMethod("getProperties").invoke(driverConnection);
+      return !(result instanceof Properties properties)
+          || RECONNECT_PROPERTIES.stream()
+              .anyMatch(name -> !properties.getProperty(name, "false").equalsIgnoreCase("false"));
+    } catch (ReflectiveOperationException unknownVersion) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,411 @@
+package dev.quorate.jdbc.internal.dialect.mysql;
+
+import dev.quorate.jdbc.internal.dialect.Assertion;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.CycleStrategy;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.internal.dialect.SqlTemplate;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL fragments and session settings of MariaDB and MySQL. */
+final class MysqlDialect implements Dialect {
+  private static final int MAX_PARAMETER_COUNT = 65_535;
+
+  private static final Pattern INDEX_PREFIX = Pattern.compile("LEFT\\((`.+`), (\\d+)\\)");
+  private static final String ROW_COUNT_CHECK =
+      MysqlProbes.formatCheck(
+          "ROW_COUNT() <> 1 OR @@warning_count > 0",
+          "The write has warnings or did not count one row");
+
+  /** Space in a packet for the text of the undo insert. */
+  private static final int STATEMENT_OVERHEAD_BYTES = 1_024;
+
+  private final ServerSettings settings;
+  private final SqlSyntax syntax;
+  private final MysqlCatalog catalog;
+  private final StoredCode storedCode;
+  private final DefinitionProbes probes;
+  private final String insertUndoPrefix;
+  private volatile boolean acceptsScripts;
+
+  MysqlDialect(ServerSettings settings) {
+    this.settings = settings;
+    syntax = settings.getSyntax();
+    catalog = new MysqlCatalog(settings);
+    storedCode = new MysqlStoredCode(settings);
+    probes = new MysqlProbes(settings);
+    String branchId = new MysqlInspector(settings.product()).getExpiringValueSql();
+    insertUndoPrefix =
+        settings.isMariadb()
+            ? "INSERT INTO %s (transaction_id, branch_id, payload, sequence_number) VALUES (?, %s, ?, NEXTVAL(%s))"
+                .formatted(
+                    quoteHomeObject("quorate_undo"),
+                    branchId,
+                    quoteHomeObject("quorate_undo_sequence"))
+            : "CALL " + quoteHomeObject("quorate_insert_undo") + "(?, " + branchId + ", ?, ";
+  }
+
+  static String quoteName(String catalogName) {
+    return '`' + catalogName.replace("`", "``") + '`';
+  }
+
+  static String quoteTableName(TableName table) {
+    return quoteName(table.schema()) + "." + quoteName(table.name());
+  }
+
+  @Override
+  public SqlSyntax getSyntax() {
+    return syntax;
+  }
+
+  @Override
+  public String quoteIdentifier(String catalogName) {
+    return quoteName(catalogName);
+  }
+
+  @Override
+  public String foldIdentifier(Identifier identifier) {
+    return identifier.text().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public String readNamespace(Connection connection) throws SQLException {
+    return Queries.queryString(connection, "SELECT COALESCE(DATABASE(), '')");
+  }
+
+  @Override
+  public void restoreNamespace(Connection connection, String namespace) throws SQLException {
+    // The drivers track the current database, so USE alone would leave them inconsistent.
+    connection.setCatalog(namespace);
+    Queries.executeSql(connection, "USE " + quoteName(namespace));
+  }
+
+  @Override
+  public Optional<TableName> resolveTable(
+      Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException {
+    String schemaName = schema == null ? readNamespace(connection) : schema.text();
+    return catalog.resolveTable(connection, new TableName(schemaName, name.text()));
+  }
+
+  @Override
+  public Optional<TableMetadata> loadTable(Connection connection, TableName table)
+      throws SQLException {
+    return catalog.loadTable(connection, table);
+  }
+
+  @Override
+  public StoredCode getStoredCode() {
+    return storedCode;
+  }
+
+  @Override
+  public DefinitionProbes getDefinitionProbes() {
+    return probes;
+  }
+
+  /** MySQL keeps its catalog in InnoDB tables. */
+  @Override
+  public boolean hidesNewDefinitions(Connection connection, @Nullable Integer isolationLevel) {
+    return !settings.isMariadb()
+        && (isolationLevel == null || isolationLevel > Connection.TRANSACTION_READ_COMMITTED);
+  }
+
+  @Override
+  public CycleStrategy getCycleStrategy() {
+    return CycleStrategy.UNCHECKED_FOREIGN_KEYS;
+  }
+
+  /** Locks every joined table: any other would be read from the snapshot, unlike in the write. */
+  @Override
+  public String getLockingClause(@Nullable String tableReference) {
+    return " FOR UPDATE";
+  }
+
+  @Override
+  public String getSharedLockingClause() {
+    return " LOCK IN SHARE MODE";
+  }
+
+  /** An upsert counts an updated row twice, so its RETURNING rows do not give the update count. */
+  @Override
+  public boolean supportsReturning(WriteKind kind) {
+    return settings.isMariadb() && (kind == WriteKind.INSERT || kind == WriteKind.DELETE);
+  }
+
+  @Override
+  public boolean locksSubqueriesOfWrites() {
+    return true;
+  }
+
+  /** A wildcard in the value only widens the range. */
+  @Override
+  public @Nullable SqlTemplate findIndexFilter(String expression) {
+    Matcher prefix = INDEX_PREFIX.matcher(expression);
+    return prefix.matches()
+        ? new SqlTemplate(
+            prefix.replaceFirst(
+                "$1 LIKE CONCAT(REPLACE(RTRIM(LEFT({}, $2)), '!', '!!'), '%') ESCAPE '!'"))
+        : null;
+  }
+
+  /** MySQL shows a literal without quotes, and escapes an expression once more than SQL needs. */
+  @Override
+  public Map<String, String> readDefaults(Connection connection, TableName table)
+      throws SQLException {
+    String sql =
+        "SELECT column_name, column_default, extra LIKE '%DEFAULT_GENERATED%' FROM information_schema.columns"
+            + MysqlCatalog.TABLE_FILTER
+            + " AND column_default IS NOT NULL";
+    Queries.RowMapper<Map.Entry<String, String>> mapper =
+        row -> {
+          String text = row.getString(2);
+          if (!settings.isMariadb()) {
+            text =
+                row.getBoolean(3) ? text.replaceAll("\\\\(.)", "$1") : settings.quoteString(text);
+          }
+          return Map.entry(row.getString(1), text);
+        };
+    return Queries.queryRows(connection, sql, mapper, table.schema(), table.name()).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  @Override
+  public String getGeneratedKeyLabel(Column column) {
+    return settings.usesMariadbDriver() ? "insert_id" : "GENERATED_KEY";
+  }
+
+  @Override
+  public boolean hasDiagnosticsArea() {
+    return true;
+  }
+
+  @Override
+  public boolean canProcedureCommitCaller() {
+    return true;
+  }
+
+  @Override
+  public boolean acceptsScripts(Connection connection) throws SQLException {
+    if (!acceptsScripts && findError(connection, "DO 0; DO 0") == null) {
+      acceptsScripts = true;
+    }
+    return acceptsScripts;
+  }
+
+  @Override
+  public @Nullable SQLException findParseError(Connection connection, String sql)
+      throws SQLException {
+    SQLException error =
+        findError(connection, "PREPARE quorate_statement FROM " + settings.quoteString(sql));
+    return error != null && MysqlErrors.isParseError(error) ? error : null;
+  }
+
+  private @Nullable SQLException findError(Connection connection, String sql) throws SQLException {
+    try {
+      Queries.executeSql(connection, sql);
+      return null;
+    } catch (SQLException failure) {
+      FailureKind kind = classifyFailure(failure);
+      if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
+        throw failure;
+      }
+      return failure;
+    }
+  }
+
+  @Override
+  public String formatSingleRowDelete(String tableSql, String predicateSql) {
+    return "DELETE FROM %s WHERE %s LIMIT 1".formatted(tableSql, predicateSql);
+  }
+
+  @Override
+  public Assertion getAssertion() {
+    return Assertion.create("%s + IF({}, 0, 1)", Long.toUnsignedString(-1));
+  }
+
+  @Override
+  public int getMaxParameterCount() {
+    return MAX_PARAMETER_COUNT;
+  }
+
+  /** A driver that prepares on the client escapes a byte as up to two. */
+  @Override
+  public long getMaxUndoPayloadBytes() {
+    return (settings.maxPacketBytes() - STATEMENT_OVERHEAD_BYTES) / 2;
+  }
+
+  @Override
+  public String getHomeSchema() {
+    return settings.homeSchema();
+  }
+
+  @Override
+  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
+    if (!settings.isMariadb()) {
+      return insertUndoPrefix + MysqlProbes.computeMask(checks) + ", '" + commit + "')";
+    }
+    return formatCompoundUndoInsert("", checks, commit);
+  }
+
+  @Override
+  public boolean canWriteWithUndo() {
+    return settings.isMariadb();
+  }
+
+  @Override
+  public String getWritingInsertUndoSql(String writeSql, Checks checks, UndoCommit commit) {
+    return formatCompoundUndoInsert(writeSql + "; " + ROW_COUNT_CHECK + "; ", checks, commit);
+  }
+
+  private String formatCompoundUndoInsert(String writeSql, Checks checks, UndoCommit commit) {
+    return MysqlProbes.beginCompoundStatement(writeSql, checks)
+        .append(insertUndoPrefix)
+        .append(
+            switch (commit) {
+              case NONE -> "; END";
+              case COMMIT -> "; COMMIT; END";
+              case ENABLE_AUTOCOMMIT -> "; SET autocommit = 1; END";
+            })
+        .toString();
+  }
+
+  /** Connector/J commits again if it has begun the transaction, which is harmless. */
+  @Override
+  public boolean canCommitWithUndo() {
+    return true;
+  }
+
+  @Override
+  public String getInsertBarrierSql() {
+    return "INSERT INTO "
+        + quoteHomeObject("quorate_undo")
+        + " (transaction_id, branch_id, sequence_number) VALUES (?, ?, -1)"
+        + " ON DUPLICATE KEY UPDATE branch_id = branch_id";
+  }
+
+  @Override
+  public boolean isDeadlock(SQLException failure) {
+    return failure.getErrorCode() == 1213; // ER_LOCK_DEADLOCK
+  }
+
+  @Override
+  public SQLException createNowaitFailure(String message) {
+    // ER_LOCK_WAIT_TIMEOUT and ER_LOCK_NOWAIT
+    return new SQLException(message, "HY000", settings.isMariadb() ? 1205 : 3572);
+  }
+
+  @Override
+  public SQLTimeoutException createQueryTimeout(String message, @Nullable Throwable cause) {
+    return new SQLTimeoutException(message, "70100", cause);
+  }
+
+  @Override
+  public boolean wasRollbackIncomplete(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet warnings = statement.executeQuery("SHOW WARNINGS")) {
+      return warnings.next() && warnings.getInt("Code") == 1196; // ER_WARNING_NOT_COMPLETE_ROLLBACK
+    }
+  }
+
+  @Override
+  public boolean locksBeyondSnapshot() {
+    return true;
+  }
+
+  @Override
+  public boolean canReadUncommitted() {
+    return true;
+  }
+
+  @Override
+  public FailureKind classifyFailure(SQLException failure) {
+    FailureKind kind = MysqlErrors.classifyFailure(failure);
+    return kind == FailureKind.LOCK_TIMEOUT && settings.rollsBackOnLockTimeout()
+        ? FailureKind.TRANSACTION_ROLLBACK
+        : kind;
+  }
+
+  @Override
+  public Optional<String> findDurabilityRisk(Connection connection) throws SQLException {
+    String flushMode = readVariable(connection, "innodb_flush_log_at_trx_commit");
+    if (flushMode.equals("0") || flushMode.equals("2")) {
+      return Optional.of("innodb_flush_log_at_trx_commit is " + flushMode);
+    }
+    // Crash recovery rolls back a transaction that the binary log lacks.
+    String binaryLogSync =
+        Queries.queryString(connection, "SELECT IF(@@log_bin, @@sync_binlog, 1)");
+    return binaryLogSync.equals("1")
+        ? Optional.empty()
+        : Optional.of("log_bin is on and sync_binlog is " + binaryLogSync);
+  }
+
+  /**
+   * UTC has no repeated hour, so a TIMESTAMP is restored exactly. The SQL mode accepts every value
+   * that a column can already hold, such as a zero key or date, and never truncates one.
+   */
+  @Override
+  public SessionReset configurePhaseTwoSession(Connection connection, Duration lockTimeout)
+      throws SQLException {
+    int previousIsolation = connection.getTransactionIsolation();
+    String resetSql =
+        formatSessionSql(
+            readVariable(connection, "time_zone"),
+            readVariable(connection, "sql_mode"),
+            readVariable(connection, "innodb_lock_wait_timeout"),
+            readVariable(connection, "lock_wait_timeout"));
+    String sqlMode =
+        "STRICT_ALL_TABLES,ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO"
+            + (syntax.hasFeature(Feature.BACKSLASH_ESCAPES) ? "" : ",NO_BACKSLASH_ESCAPES");
+    String timeoutS = Long.toString(roundUpToSeconds(lockTimeout));
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    Queries.executeSql(connection, formatSessionSql("+00:00", sqlMode, timeoutS, timeoutS));
+    return () -> {
+      Queries.executeSql(connection, resetSql);
+      connection.setTransactionIsolation(previousIsolation);
+    };
+  }
+
+  private static String formatSessionSql(
+      String timeZone, String sqlMode, String rowLockTimeoutS, String metadataLockTimeoutS) {
+    return ("SET time_zone = '%s', sql_mode = '%s', innodb_lock_wait_timeout = %s,"
+            + " lock_wait_timeout = %s")
+        .formatted(timeZone, sqlMode, rowLockTimeoutS, metadataLockTimeoutS);
+  }
+
+  private static String readVariable(Connection connection, String name) throws SQLException {
+    return Queries.queryString(connection, "SELECT @@" + name);
+  }
+
+  static long roundUpToSeconds(Duration duration) {
+    return duration.plusSeconds(1).minusNanos(1).toSeconds();
+  }
+
+  private String quoteHomeObject(String name) {
+    return quoteTableName(new TableName(settings.homeSchema(), name));
+  }
+}

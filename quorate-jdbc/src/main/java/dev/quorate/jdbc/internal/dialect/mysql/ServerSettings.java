@@ -1,0 +1,107 @@
+package dev.quorate.jdbc.internal.dialect.mysql;
+
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The settings that the dialect reads once and assumes for every connection of a data source. */
+record ServerSettings(
+    ServerProduct product,
+    String version,
+    String homeSchema,
+    Set<String> sqlModes,
+    boolean hasCaseSensitiveTableNames,
+    long maxPacketBytes,
+    long waitTimeoutS,
+    boolean rollsBackOnLockTimeout,
+    boolean usesMariadbDriver,
+    boolean keepsServerSession) {
+
+  /** They change the grammar, or keep a stored value from matching itself. */
+  private static final List<String> UNSUPPORTED_SQL_MODES =
+      List.of("ORACLE", "MSSQL", "EMPTY_STRING_IS_NULL", "PAD_CHAR_TO_FULL_LENGTH");
+
+  static ServerSettings readSettings(ServerProduct product, Connection connection)
+      throws SQLException {
+    boolean usesMariadbDriver = connection.getMetaData().getDriverName().contains("MariaDB");
+    boolean keepsServerSession = Drivers.keepsServerSession(connection);
+    ServerSettings settings =
+        Queries.queryRows(
+                connection,
+                "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
+                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout",
+                row ->
+                    new ServerSettings(
+                        product,
+                        row.getString(6),
+                        row.getString(1),
+                        Set.of(row.getString(2).split(",", -1)),
+                        row.getInt(3) == 0,
+                        row.getLong(4),
+                        row.getLong(7),
+                        row.getBoolean(5),
+                        usesMariadbDriver,
+                        keepsServerSession))
+            .get(0);
+    if (settings.homeSchema.isEmpty()) {
+      throw new SQLException(
+          "The connection has no default database; name one in its URL", "3D000");
+    }
+    for (String mode : UNSUPPORTED_SQL_MODES) {
+      if (settings.sqlModes.contains(mode)) {
+        throw new SQLFeatureNotSupportedException("Quorate refuses sql_mode " + mode, "0A000");
+      }
+    }
+    return settings;
+  }
+
+  boolean isMariadb() {
+    return product == ServerProduct.MARIADB;
+  }
+
+  /** Observed in 10.11.19, and contrary to the manual, so it is not assumed of another series. */
+  boolean showsTriggersToWriters() {
+    String[] parts = version.split("\\D", -1);
+    return isMariadb() && version.startsWith("10.11.") && Integer.parseInt(parts[2]) >= 19;
+  }
+
+  boolean isSameTable(TableName first, TableName second) {
+    return hasCaseSensitiveTableNames
+        ? first.equals(second)
+        : first.schema().equalsIgnoreCase(second.schema())
+            && first.name().equalsIgnoreCase(second.name());
+  }
+
+  String quoteString(String text) {
+    String escaped = sqlModes.contains("NO_BACKSLASH_ESCAPES") ? text : text.replace("\\", "\\\\");
+    return "'" + escaped.replace("'", "''") + "'";
+  }
+
+  SqlSyntax getSyntax() {
+    Set<Feature> features =
+        EnumSet.of(
+            Feature.BACKTICK_IDENTIFIERS,
+            Feature.MYSQL_COMMENTS,
+            Feature.LEADING_DIGIT_IDENTIFIERS);
+    Map.of(
+            "NO_BACKSLASH_ESCAPES", Feature.BACKSLASH_ESCAPES,
+            "ANSI_QUOTES", Feature.DOUBLE_QUOTED_STRINGS,
+            "PIPES_AS_CONCAT", Feature.PIPES_AS_OR,
+            "NO_AUTO_VALUE_ON_ZERO", Feature.ZERO_GENERATES_KEY)
+        .forEach(
+            (disablingMode, feature) -> {
+              if (!sqlModes.contains(disablingMode)) {
+                features.add(feature);
+              }
+            });
+    return new SqlSyntax(features);
+  }
+}

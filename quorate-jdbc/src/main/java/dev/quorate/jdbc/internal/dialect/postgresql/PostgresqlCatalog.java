@@ -1,0 +1,368 @@
+package dev.quorate.jdbc.internal.dialect.postgresql;
+
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.Comparison;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.ReadDefinition;
+import dev.quorate.jdbc.internal.dialect.SqlTemplate;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.ValueCodec;
+import dev.quorate.jdbc.internal.dialect.support.CatalogRows;
+import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads table definitions from {@code pg_catalog}. */
+final class PostgresqlCatalog {
+  private static final String TABLE_SQL =
+      """
+      SELECT c.oid, CASE
+        WHEN c.relkind IN ('v', 'm') THEN 'it is a view'
+        WHEN c.relkind = 'f' THEN 'it is a foreign table'
+        WHEN c.relpersistence = 't' THEN 'it is a temporary table'
+        WHEN c.relpersistence = 'u' THEN 'it is an unlogged table'
+        WHEN c.relispartition THEN 'it is a partition; write to its partitioned table'
+        WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+          THEN 'other tables inherit from it'
+        WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'it has rewrite rules'
+        WHEN row_security_active(c.oid) THEN 'row-level security applies to it'
+        WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisexclusion)
+          THEN 'it has an exclusion constraint'
+        WHEN (SELECT NOT indimmediate FROM pg_index WHERE indrelid = c.oid AND indisunique
+            ORDER BY indisprimary DESC, indimmediate LIMIT 1)
+          THEN 'its key is deferrable, and so does not always identify a row'
+        END
+      FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+      WHERE n.nspname = ? AND c.relname = ? AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
+      """;
+
+  /** The attributes of a table or an index. The recursion descends from domains to base types. */
+  private static final String ATTRIBUTES_SQL =
+      """
+      WITH RECURSIVE resolved AS (
+        SELECT attnum, atttypid AS type_id, atttypmod AS modifier FROM pg_attribute
+        WHERE attrelid = CAST(? AS oid) AND attnum > 0 AND NOT attisdropped
+        UNION ALL
+        SELECT attnum, typbasetype, typtypmod
+        FROM resolved JOIN pg_type ON oid = type_id AND typtype = 'd')
+      SELECT a.attname, a.attnotnull, a.attgenerated <> '' AS is_generated,
+        a.atthasdef OR a.attidentity <> '' OR declared.typdefault IS NOT NULL AS has_default,
+        a.attidentity <> '' OR pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\\([^()]*\\)$'
+          AS is_auto_increment,
+        t.typname, format('%I.%I', n.nspname, t.typname) AS type_sql, t.typtype, r.modifier,
+        format_type(t.oid, r.modifier) AS modified_type_sql,
+        element.typname AS element_name, l.collisdeterministic IS NOT FALSE AS is_deterministic
+      FROM resolved r
+      JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
+      JOIN pg_namespace n ON n.oid = t.typnamespace
+      JOIN pg_attribute a ON a.attrelid = CAST(? AS oid) AND a.attnum = r.attnum
+      JOIN pg_type declared ON declared.oid = a.atttypid
+      LEFT JOIN pg_type element ON element.typarray = t.oid
+      LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+      LEFT JOIN pg_collation l ON l.oid = a.attcollation
+      ORDER BY a.attnum
+      """;
+
+  /** A part with its own nondeterministic collation counts as an expression. */
+  private static final String INDEX_PARTS_SQL =
+      """
+      SELECT i.indexrelid, i.indisprimary, pg_get_expr(i.indpred, i.indrelid) AS predicate,
+        to_jsonb(i) ->> 'indnullsnotdistinct' = 'true' AS has_equal_nulls,
+        CASE WHEN l.oid IS NULL THEN a.attname END AS column_name,
+        '(' || pg_get_indexdef(i.indexrelid, part + 1, false) || ')'
+          || coalesce(' COLLATE ' || CAST(CAST(l.oid AS regcollation) AS text), '') AS expression
+      FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) AS part
+      LEFT JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = i.indkey[part]
+      LEFT JOIN pg_collation l ON l.oid = i.indcollation[part] AND NOT l.collisdeterministic
+        AND l.oid IS DISTINCT FROM a.attcollation
+      WHERE i.indrelid = CAST(? AS oid) AND i.indisunique
+      ORDER BY i.indexrelid, part
+      """;
+
+  /** The plain columns of each index. */
+  private static final String INDEX_COLUMNS_SQL =
+      """
+      SELECT ARRAY(SELECT CAST(attname AS text) FROM generate_series(0, indnkeyatts - 1) AS part
+        JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[part] ORDER BY part)
+      FROM pg_index WHERE indrelid = CAST(? AS oid)
+      """;
+
+  private static final String FOREIGN_KEYS_SQL =
+      """
+      SELECT child_schema.nspname, child.relname,
+        ARRAY(SELECT CAST(attname AS text) FROM pg_attribute
+              WHERE attrelid = k.conrelid AND attnum = ANY (k.conkey)
+              ORDER BY array_position(k.conkey, attnum)),
+        parent_schema.nspname, parent.relname,
+        ARRAY(SELECT CAST(attname AS text) FROM pg_attribute
+              WHERE attrelid = k.confrelid AND attnum = ANY (k.confkey)
+              ORDER BY array_position(k.confkey, attnum)),
+        k.confdeltype, k.confupdtype, k.convalidated
+      FROM pg_constraint k
+      JOIN pg_class child ON child.oid = k.conrelid
+      JOIN pg_namespace child_schema ON child_schema.oid = child.relnamespace
+      JOIN pg_class parent ON parent.oid = k.confrelid
+      JOIN pg_namespace parent_schema ON parent_schema.oid = parent.relnamespace
+      WHERE k.contype = 'f' AND k.conparentid = 0 AND CAST(? AS oid) IN (k.conrelid, k.confrelid)
+      ORDER BY k.oid
+      """;
+
+  private static final String CHECKS_SQL =
+      """
+      SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint
+      WHERE conrelid = CAST(? AS oid) AND contype = 'c' ORDER BY oid
+      """;
+
+  private static final String UNVALIDATED_CHECKS_SQL =
+      CHECKS_SQL.replace("ORDER BY", "AND NOT convalidated ORDER BY");
+
+  /** A write to a partitioned table also fires the triggers of its partitions. */
+  private static final String TRIGGERS_SQL =
+      """
+      SELECT DISTINCT tgname FROM pg_trigger
+      WHERE NOT tgisinternal AND tgenabled <> 'D' AND (tgrelid = CAST(? AS oid)
+        OR tgrelid IN (SELECT relid FROM pg_partition_tree(CAST(? AS oid))))
+      ORDER BY tgname
+      """;
+
+  /** The undo of a delete inserts every stored column. A row lock needs UPDATE on any column. */
+  private static final String DENIED_PRIVILEGES_SQL =
+      """
+      SELECT privilege FROM CAST(? AS oid) AS id, LATERAL (VALUES
+          ('INSERT', (SELECT bool_and(has_column_privilege(id, attnum, 'INSERT')) FROM pg_attribute
+            WHERE attrelid = id AND attnum > 0 AND attgenerated = '')),
+          ('UPDATE', has_any_column_privilege(id, 'UPDATE')),
+          ('DELETE', has_table_privilege(id, 'DELETE'))) AS account (privilege, is_granted)
+      WHERE NOT is_granted
+      """;
+
+  private static final ValueCodec PREDICATE_CODEC =
+      IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE);
+
+  private record Relation(String oid, @Nullable String refusalReason) {}
+
+  private record Attribute(Column column, @Nullable Comparison comparison) {}
+
+  private record IndexPart(
+      String indexOid,
+      boolean isPrimary,
+      @Nullable String predicate,
+      boolean hasEqualNulls,
+      @Nullable String columnName,
+      String expression) {}
+
+  private final PostgresqlCodecs codecs;
+  private final PostgresqlStoredCode storedCode;
+
+  PostgresqlCatalog(PostgresqlStoredCode storedCode, PostgresqlCodecs codecs) {
+    this.codecs = codecs;
+    this.storedCode = storedCode;
+  }
+
+  /**
+   * Resolves {@code tableSql}, a quoted name, through the session's search path. For a schema that
+   * the role may not use, {@code to_regclass} would abort the transaction.
+   */
+  static Optional<TableName> resolveTable(Connection connection, String tableSql)
+      throws SQLException {
+    return Queries.queryRows(
+            connection,
+            """
+            SELECT n.nspname, c.relname FROM pg_class c
+            JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = (
+              SELECT CASE WHEN cardinality(part) = 1 OR part[1] = 'pg_temp'
+                OR has_schema_privilege(to_regnamespace(quote_ident(part[1])), 'USAGE')
+                THEN to_regclass(spelling) END
+              FROM CAST(? AS text) AS spelling, parse_ident(spelling) AS part)
+            """,
+            row -> new TableName(row.getString(1), row.getString(2)),
+            tableSql)
+        .stream()
+        .findFirst();
+  }
+
+  Optional<TableMetadata> loadTable(Connection connection, TableName table) throws SQLException {
+    List<Relation> relations =
+        Queries.queryRows(
+            connection,
+            TABLE_SQL,
+            row -> new Relation(row.getString(1), row.getString(2)),
+            table.schema(),
+            table.name());
+    if (relations.isEmpty()) {
+      return Optional.empty();
+    }
+    String oid = relations.get(0).oid();
+    // Read first, so that DDL during the other queries makes the condition false.
+    PostgresqlImplicitCalls implicitCalls = storedCode.readImplicitCalls(connection);
+    PostgresqlValidity validity = PostgresqlValidity.readCondition(connection, oid, implicitCalls);
+    Map<String, Column> columns = new LinkedHashMap<>();
+    Map<String, Comparison> comparisons = new HashMap<>();
+    for (Attribute attribute : readAttributes(connection, oid)) {
+      columns.put(attribute.column.name(), attribute.column);
+      if (attribute.comparison != null) {
+        comparisons.put(attribute.column.name(), attribute.comparison);
+      }
+    }
+    for (String check : Queries.queryStrings(connection, UNVALIDATED_CHECKS_SQL, oid)) {
+      Column violation = Column.createViolation(escapeQuestionMarks(check), PREDICATE_CODEC);
+      columns.put(violation.name(), violation);
+    }
+    List<String> primaryKey = List.of();
+    List<List<String>> uniqueKeys = new ArrayList<>();
+    for (List<IndexPart> parts : readUniqueIndexes(connection, oid)) {
+      List<String> key = addKeyColumns(connection, parts, columns);
+      if (parts.get(0).isPrimary()) {
+        primaryKey = key;
+      } else {
+        uniqueKeys.add(key);
+      }
+    }
+    return Optional.of(
+        new TableMetadata(
+            table,
+            List.copyOf(columns.values()),
+            primaryKey,
+            uniqueKeys,
+            Queries.queryRows(connection, FOREIGN_KEYS_SQL, PostgresqlCatalog::mapForeignKey, oid),
+            Queries.queryStrings(connection, CHECKS_SQL, oid),
+            Queries.queryStrings(connection, TRIGGERS_SQL, oid, oid),
+            relations.get(0).refusalReason(),
+            null,
+            Queries.queryStrings(connection, DENIED_PRIVILEGES_SQL, oid),
+            validity.writingDefaultFunctions(),
+            validity,
+            null,
+            new ReadDefinition(
+                Queries.queryRows(
+                    connection,
+                    INDEX_COLUMNS_SQL,
+                    row -> List.of((String[]) row.getArray(1).getArray()),
+                    oid),
+                comparisons,
+                PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
+                PostgresqlBodies.readTriggers(connection, oid),
+                PostgresqlBodies.readOtherWriteBodies(connection, oid))));
+  }
+
+  /** Returns the column names of one index, and adds its expressions to {@code columns}. */
+  private List<String> addKeyColumns(
+      Connection connection, List<IndexPart> parts, Map<String, Column> columns)
+      throws SQLException {
+    List<String> key = new ArrayList<>();
+    for (IndexPart part : parts) {
+      Column column = columns.get(Objects.requireNonNullElse(part.columnName(), part.expression()));
+      if (column == null) {
+        ValueCodec codec =
+            readAttributes(connection, part.indexOid()).get(key.size()).column.codec();
+        column = Column.createExpression(escapeQuestionMarks(part.expression()), codec);
+      }
+      columns.put(column.name(), part.hasEqualNulls() ? markEqualNulls(column) : column);
+      key.add(column.name());
+    }
+    String predicate = parts.get(0).predicate();
+    if (predicate != null) {
+      String expression = "CASE WHEN " + escapeQuestionMarks(predicate) + " THEN 1 END";
+      columns.put(expression, Column.createExpression(expression, PREDICATE_CODEC));
+      key.add(expression);
+    }
+    return key;
+  }
+
+  /** Doubles each question mark outside quotes, which the driver would take for a parameter. */
+  private static String escapeQuestionMarks(String expression) {
+    return Pattern.compile("('[^']*'|\"[^\"]*\")|(\\?)").matcher(expression).replaceAll("$1$2$2");
+  }
+
+  private static Column markEqualNulls(Column column) {
+    Set<Trait> traits = EnumSet.of(Trait.NULLS_NOT_DISTINCT);
+    traits.addAll(column.traits());
+    return new Column(
+        column.name(), column.codec(), traits, column.expression(), column.conversion());
+  }
+
+  private List<Attribute> readAttributes(Connection connection, String relationOid)
+      throws SQLException {
+    return Queries.queryRows(
+        connection, ATTRIBUTES_SQL, this::mapAttribute, relationOid, relationOid);
+  }
+
+  private Attribute mapAttribute(ResultSet row) throws SQLException {
+    PostgresqlType type =
+        new PostgresqlType(
+            row.getString("typname"),
+            row.getString("type_sql"),
+            row.getString("typtype").charAt(0),
+            row.getInt("modifier"),
+            row.getString("element_name"),
+            row.getBoolean("is_deterministic"));
+    ValueCodec codec = codecs.createCodec(type);
+    String castType = row.getString(row.getInt("modifier") < 0 ? "type_sql" : "modified_type_sql");
+    SqlTemplate conversion = new SqlTemplate("CAST({} AS " + castType + ")");
+    Map<Trait, Boolean> hasTrait =
+        Map.of(
+            Trait.NOT_NULL, row.getBoolean("attnotnull"),
+            Trait.HAS_DEFAULT, row.getBoolean("has_default"),
+            Trait.AUTO_INCREMENT, row.getBoolean("is_auto_increment"),
+            Trait.GENERATED, row.getBoolean("is_generated"),
+            Trait.TIMESTAMP, row.getString("typname").startsWith("timestamp"),
+            Trait.OBJECT_ID, row.getString("typname").equals("oid"),
+            Trait.EXACT_NUMERIC, PostgresqlCodecs.isExactNumeric(codec));
+    return new Attribute(
+        CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait),
+        PostgresqlCodecs.findComparison(type, codec));
+  }
+
+  private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)
+      throws SQLException {
+    List<IndexPart> parts =
+        Queries.queryRows(
+            connection,
+            INDEX_PARTS_SQL,
+            row ->
+                new IndexPart(
+                    row.getString("indexrelid"),
+                    row.getBoolean("indisprimary"),
+                    row.getString("predicate"),
+                    row.getBoolean("has_equal_nulls"),
+                    row.getString("column_name"),
+                    row.getString("expression")),
+            oid);
+    return CatalogRows.groupRows(parts, IndexPart::indexOid);
+  }
+
+  private static ForeignKey mapForeignKey(ResultSet row) throws SQLException {
+    return new ForeignKey(
+        new TableName(row.getString(1), row.getString(2)),
+        List.of((String[]) row.getArray(3).getArray()),
+        new TableName(row.getString(4), row.getString(5)),
+        List.of((String[]) row.getArray(6).getArray()),
+        parseAction(row.getString(7)),
+        parseAction(row.getString(8)),
+        row.getBoolean(9));
+  }
+
+  private static ForeignKey.Action parseAction(String code) {
+    return switch (code) {
+      case "a", "r" -> ForeignKey.Action.RESTRICT;
+      case "c" -> ForeignKey.Action.CASCADE;
+      default -> ForeignKey.Action.SET_VALUE;
+    };
+  }
+}

@@ -1,0 +1,349 @@
+package dev.quorate.jdbc.internal.dialect.postgresql;
+
+import dev.quorate.jdbc.internal.dialect.Assertion;
+import dev.quorate.jdbc.internal.dialect.CycleStrategy;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax.Feature;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.support.SqlStates;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL fragments and session settings of PostgreSQL. */
+final class PostgresqlDialect implements Dialect {
+  private static final int MAX_PARAMETER_COUNT = 65_535;
+
+  /** The server sends a value as hexadecimal text, in a message of at most 1 GiB. */
+  private static final long MAX_UNDO_PAYLOAD_BYTES = 256L << 20;
+
+  /** A syntax error, and an undefined schema, table or column. */
+  private static final Set<String> PARSE_ERROR_STATES = Set.of("42601", "3F000", "42P01", "42703");
+
+  /** No setting can contain it. */
+  private static final char NAMESPACE_SEPARATOR = '\0';
+
+  private final String homeSchema;
+  private final String undoTable;
+  private final boolean hasAutosave;
+  private final SqlSyntax syntax;
+  private final PostgresqlCatalog catalog;
+  private final PostgresqlStoredCode storedCode = new PostgresqlStoredCode(this);
+
+  PostgresqlDialect(String homeSchema, boolean hasBackslashEscapes, boolean hasAutosave) {
+    this.hasAutosave = hasAutosave;
+    this.homeSchema = homeSchema;
+    undoTable = quoteTable(new TableName(homeSchema, "quorate_undo"));
+    Set<Feature> features =
+        EnumSet.of(
+            Feature.ESCAPE_STRINGS,
+            Feature.DOLLAR_QUOTES,
+            Feature.NESTED_COMMENTS,
+            Feature.ESCAPED_QUESTION_MARKS);
+    if (hasBackslashEscapes) {
+      features.add(Feature.BACKSLASH_ESCAPES);
+    }
+    syntax = new SqlSyntax(features);
+    catalog =
+        new PostgresqlCatalog(
+            storedCode,
+            new PostgresqlCodecs(quoteTable(new TableName(homeSchema, "quorate_format_value"))));
+  }
+
+  @Override
+  public SqlSyntax getSyntax() {
+    return syntax;
+  }
+
+  @Override
+  public String quoteIdentifier(String catalogName) {
+    return '"' + catalogName.replace("\"", "\"\"") + '"';
+  }
+
+  /** The server folds only ASCII letters in a multibyte encoding. */
+  @Override
+  public String foldIdentifier(Identifier identifier) {
+    if (identifier.isQuoted()) {
+      return identifier.text();
+    }
+    char[] characters = identifier.text().toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
+
+  /** The role is a part of it, because it is what {@code $user} in the search path means. */
+  @Override
+  public String readNamespace(Connection connection) throws SQLException {
+    return Queries.queryRows(
+            connection,
+            "SELECT current_setting('role'), current_setting('search_path')",
+            row -> row.getString(1) + NAMESPACE_SEPARATOR + row.getString(2))
+        .get(0);
+  }
+
+  @Override
+  public void restoreNamespace(Connection connection, String namespace) throws SQLException {
+    int separatorIndex = namespace.indexOf(NAMESPACE_SEPARATOR);
+    writeSetting(connection, "role", namespace.substring(0, separatorIndex));
+    writeSetting(connection, "search_path", namespace.substring(separatorIndex + 1));
+  }
+
+  @Override
+  public Optional<TableName> resolveTable(
+      Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException {
+    String qualifier = schema == null ? "" : quoteIdentifier(foldIdentifier(schema)) + ".";
+    return PostgresqlCatalog.resolveTable(
+        connection, qualifier + quoteIdentifier(foldIdentifier(name)));
+  }
+
+  @Override
+  public Optional<TableMetadata> loadTable(Connection connection, TableName table)
+      throws SQLException {
+    return catalog.loadTable(connection, table);
+  }
+
+  @Override
+  public StoredCode getStoredCode() {
+    return storedCode;
+  }
+
+  @Override
+  public boolean hidesNewDefinitions(Connection connection, @Nullable Integer isolationLevel)
+      throws SQLException {
+    int level = isolationLevel != null ? isolationLevel : connection.getTransactionIsolation();
+    return level > Connection.TRANSACTION_READ_COMMITTED;
+  }
+
+  @Override
+  public CycleStrategy getCycleStrategy() {
+    return CycleStrategy.SINGLE_STATEMENT;
+  }
+
+  /**
+   * FOR UPDATE would also wait for the foreign-key checks of child rows, which an update does not.
+   */
+  @Override
+  public String getLockingClause(@Nullable String tableReference) {
+    return " FOR NO KEY UPDATE" + (tableReference == null ? "" : " OF " + tableReference);
+  }
+
+  @Override
+  public String getParentLockingClause() {
+    return " FOR UPDATE";
+  }
+
+  @Override
+  public String getSharedLockingClause() {
+    return " FOR SHARE";
+  }
+
+  @Override
+  public boolean supportsReturning(WriteKind kind) {
+    return true;
+  }
+
+  @Override
+  public boolean returnsAllColumnsAsGeneratedKeys() {
+    return true;
+  }
+
+  @Override
+  public String getIdentityOverrideClause() {
+    return " OVERRIDING SYSTEM VALUE";
+  }
+
+  /** A plain list of tuples becomes nested ORs, which overflow the server's stack. */
+  @Override
+  public String formatTuplePredicate(
+      List<String> columns, List<String> placeholders, int tupleCount) {
+    if (columns.size() == 1 || tupleCount == 1) {
+      return Dialect.super.formatTuplePredicate(columns, placeholders, tupleCount);
+    }
+    String tuple = "(" + String.join(", ", placeholders) + ")";
+    return "(%s) IN (VALUES %s)"
+        .formatted(
+            String.join(", ", columns), String.join(", ", Collections.nCopies(tupleCount, tuple)));
+  }
+
+  @Override
+  public boolean canUpsertRowTwice() {
+    return false;
+  }
+
+  @Override
+  public boolean acceptsScripts(Connection connection) {
+    return true;
+  }
+
+  @Override
+  public boolean runsScriptAtomically() {
+    return true;
+  }
+
+  @Override
+  public @Nullable SQLException findParseError(Connection connection, String sql)
+      throws SQLException {
+    // Parsing a literal can call the function of a domain's constraint, which may write.
+    boolean isAutoCommit = connection.getAutoCommit();
+    connection.setAutoCommit(false);
+    Savepoint savepoint = connection.setSavepoint();
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.getParameterMetaData();
+      return null;
+    } catch (SQLException failure) {
+
+      return PARSE_ERROR_STATES.contains(String.valueOf(failure.getSQLState())) ? failure : null;
+    } finally {
+      if (!isAutoCommit) {
+        connection.rollback(savepoint);
+      } else {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+  }
+
+  @Override
+  public String formatSingleRowDelete(String tableSql, String predicateSql) {
+    return "DELETE FROM %1$s WHERE (tableoid, ctid) = (SELECT tableoid, ctid FROM %1$s WHERE %2$s LIMIT 1)"
+        .formatted(tableSql, predicateSql);
+  }
+
+  @Override
+  public Assertion getAssertion() {
+    return Assertion.create(
+        "CAST(CASE WHEN {} THEN 'true' ELSE '%s' END AS boolean)", "quorate_assertion_failed");
+  }
+
+  @Override
+  public int getMaxParameterCount() {
+    return MAX_PARAMETER_COUNT;
+  }
+
+  @Override
+  public long getMaxUndoPayloadBytes() {
+    return MAX_UNDO_PAYLOAD_BYTES;
+  }
+
+  @Override
+  public String getHomeSchema() {
+    return homeSchema;
+  }
+
+  /**
+   * The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. If the
+   * session has turned {@code synchronous_commit} off, the transaction returns to the default,
+   * which the durability check has seen.
+   */
+  @Override
+  public String getInsertUndoSql(Checks checks, UndoCommit commit) {
+    return "INSERT INTO "
+        + undoTable
+        + " (transaction_id, branch_id, payload, sequence_number)"
+        + " VALUES (?, "
+        + new PostgresqlInspector().getExpiringValueSql()
+        + ", ?, CASE WHEN current_setting('synchronous_commit') <> 'off'"
+        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN pg_current_wal_insert_lsn() - '0/0' END)"
+        + (commit == UndoCommit.NONE ? "" : "; COMMIT");
+  }
+
+  /** With {@code autosave}, the driver would release its savepoint after the commit. */
+  @Override
+  public boolean canCommitWithUndo() {
+    return !hasAutosave;
+  }
+
+  @Override
+  public String getInsertBarrierSql() {
+    return "INSERT INTO "
+        + undoTable
+        + " (transaction_id, branch_id, sequence_number) VALUES (?, ?, 0) ON CONFLICT DO NOTHING";
+  }
+
+  @Override
+  public boolean isDeadlock(SQLException failure) {
+    return "40P01".equals(failure.getSQLState()); // deadlock_detected
+  }
+
+  @Override
+  public FailureKind classifyFailure(SQLException failure) {
+    String state = Objects.requireNonNullElse(failure.getSQLState(), "");
+    return switch (state) {
+      // The server ended the session: a timeout, a shutdown or a crash.
+      case "25P03", "25P04", "57P01", "57P02", "57P03", "57P04", "57P05" -> FailureKind.CONNECTION;
+      case "25P02" -> FailureKind.TRANSACTION_ROLLBACK; // An earlier statement failed.
+      case "55P03" -> FailureKind.LOCK_TIMEOUT;
+      case "23505" -> FailureKind.DUPLICATE_KEY;
+      case "42P01", "42703", "42704", "42804", "42883", "428C9" -> FailureKind.SCHEMA;
+      // A prepared statement's result type changed; other unsupported features share the state.
+      case "0A000" ->
+          String.valueOf(failure.getMessage()).contains("cached plan")
+              ? FailureKind.SCHEMA
+              : FailureKind.STATEMENT;
+      default -> SqlStates.classifyFailure(failure);
+    };
+  }
+
+  @Override
+  public Optional<String> findDurabilityRisk(Connection connection) throws SQLException {
+    for (String name : List.of("fsync", "synchronous_commit")) {
+      if (readSetting(connection, name).equals("off")) {
+        return Optional.of(name + " is off");
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public String getLocalIdleTimeoutSql() {
+    return "SET LOCAL idle_in_transaction_session_timeout = ";
+  }
+
+  /**
+   * Behind a pooler, each transaction may run in another session. The last three settings determine
+   * how the text of an image value is parsed.
+   */
+  @Override
+  public List<String> listPhaseTwoBeginStatements(Duration lockTimeout) {
+    return List.of(
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        """
+        SELECT pg_catalog.set_config('lock_timeout', '%d', true),
+          pg_catalog.set_config('lc_monetary', 'C', true),
+          pg_catalog.set_config('array_nulls', 'on', true),
+          pg_catalog.set_config('xmloption', 'content', true)\
+        """
+            .formatted(lockTimeout.toMillis()));
+  }
+
+  private static String readSetting(Connection connection, String name) throws SQLException {
+    return Queries.queryString(connection, "SELECT current_setting(?)", name);
+  }
+
+  private static void writeSetting(Connection connection, String name, String value)
+      throws SQLException {
+    Queries.queryString(connection, "SELECT set_config(?, ?, false)", name, value);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.quorate.jdbc.internal.dialect.postgresql;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.DialectProvider;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.ServerInspector;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.support.SqlStates;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.List;
+
+/** Provides the PostgreSQL dialect. */
+public final class PostgresqlDialectProvider implements DialectProvider {
+  private static final int MIN_MAJOR_VERSION = 14;
+
+  /** The function comes first, so that the existence of the tables implies its own. */
+  private static final List<String> SCHEMA_STATEMENTS =
+      List.of(
+          """
+          CREATE OR REPLACE FUNCTION quorate_format_value(value anyelement) RETURNS text
+            LANGUAGE plpgsql STABLE STRICT
+            SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601'
+            SET extra_float_digits = 3 SET bytea_output = 'hex' SET lc_monetary = 'C'
+            SET search_path = pg_catalog
+            AS 'BEGIN RETURN format(''%s'', value); END'\
+          """,
+          """
+          CREATE TABLE IF NOT EXISTS quorate_undo (
+            transaction_id bigint NOT NULL,
+            branch_id bigint NOT NULL,
+            sequence_number bigint NOT NULL,
+            payload bytea,
+            PRIMARY KEY (transaction_id, branch_id)
+          )\
+          """,
+          """
+          CREATE TABLE IF NOT EXISTS quorate_resource (
+            id integer PRIMARY KEY,
+            resource_name varchar(128) NOT NULL,
+            cluster_id varchar(128) NOT NULL,
+            term bigint NOT NULL
+          )\
+          """);
+
+  @Override
+  public List<String> getNames() {
+    return List.of("postgresql");
+  }
+
+  @Override
+  public boolean supportsDatabase(DatabaseMetaData database) throws SQLException {
+    return database.getDatabaseProductName().equals("PostgreSQL");
+  }
+
+  @Override
+  public List<String> getSchemaStatements() {
+    return SCHEMA_STATEMENTS;
+  }
+
+  @Override
+  public ServerInspector getServerInspector() {
+    return new PostgresqlInspector();
+  }
+
+  @Override
+  public Dialect createDialect(Connection connection) throws SQLException {
+    int majorVersion = connection.getMetaData().getDatabaseMajorVersion();
+    if (majorVersion < MIN_MAJOR_VERSION) {
+      throw new SQLFeatureNotSupportedException(
+          "Quorate needs PostgreSQL " + MIN_MAJOR_VERSION + " or later, not " + majorVersion,
+          "0A000");
+    }
+    checkLogPosition(connection);
+    // An existing undo table anywhere on the search path wins, so that services whose paths start
+    // with different schemas share one resource.
+    String homeSchema =
+        Queries.queryString(
+            connection,
+            """
+            SELECT coalesce((SELECT n.nspname FROM pg_class c
+                             JOIN pg_namespace n ON n.oid = c.relnamespace
+                             WHERE c.oid = to_regclass('quorate_undo')), current_schema(), '')
+            """);
+    if (homeSchema.isEmpty()) {
+      throw new SQLException("The connection's search_path names no existing schema", "3F000");
+    }
+    boolean hasBackslashEscapes =
+        Queries.queryString(connection, "SHOW standard_conforming_strings").equals("off");
+    return new PostgresqlDialect(homeSchema, hasBackslashEscapes, mayHaveAutosave(connection));
+  }
+
+  /**
+   * Some compatible servers lack the function that orders undo records, and a standby refuses it.
+   */
+  private static void checkLogPosition(Connection connection) throws SQLException {
+    try {
+      Queries.executeSql(
+          connection, "SELECT pg_current_wal_insert_lsn() WHERE NOT pg_is_in_recovery()");
+    } catch (SQLException failure) {
+      if (SqlStates.classifyFailure(failure) == FailureKind.CONNECTION) {
+        throw failure;
+      }
+      throw new SQLFeatureNotSupportedException(
+          "Quorate needs pg_current_wal_insert_lsn(), which failed: " + failure.getMessage(),
+          "0A000",
+          failure);
+    }
+  }
+
+  /** The wrapper does not depend on the driver, and JDBC does not expose its properties. */
+  private static boolean mayHaveAutosave(Connection connection) throws SQLException {
+    Connection driverConnection = connection.unwrap(Connection.class);
+    try {
+      return !String.valueOf(
+              driverConnection.getClass().getMethod("getAutosave").invoke(driverConnection))
+          .equals("NEVER");
+    } catch (ReflectiveOperationException otherDriver) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.quorate.jdbc.internal.dialect.postgresql;
+
+import dev.quorate.client.DatabaseIdentity.Role;
+import dev.quorate.jdbc.internal.dialect.ServerInspector;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+
+/** Identifies a PostgreSQL server by its start time, as a physical copy has everything else. */
+final class PostgresqlInspector implements ServerInspector {
+  @Override
+  public String describeServer(Connection connection) throws SQLException {
+    return Queries.queryString(
+        connection,
+        """
+        SELECT concat('PostgreSQL database ', current_database(), ' on port ',
+          current_setting('port'), ', started at ',
+          to_char(pg_postmaster_start_time() AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24:MI:SS.US"Z"'))
+        """);
+  }
+
+  @Override
+  public String getTimeSql() {
+    return "date_part('epoch', clock_timestamp())";
+  }
+
+  @Override
+  public Role readRole(Connection connection) throws SQLException {
+    return Role.valueOf(
+        Queries.queryString(
+            connection,
+            """
+            SELECT CASE
+              WHEN pg_is_in_recovery() THEN 'READ_ONLY'
+              WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid IN
+                  (to_regclass('quorate_undo'), to_regclass('quorate_tcc_branch')))
+                THEN 'WRITABLE_REPLICA'
+              ELSE 'PRIMARY' END
+            """));
+  }
+
+  /** A sender that is connected to a database serves logical decoding, and no standby. */
+  @Override
+  public Optional<String> findFailoverRisk(Connection connection) throws SQLException {
+    return Queries.queryStrings(
+            connection,
+            """
+            SELECT format('it has a standby, and %s is %L', name, setting)
+            FROM pg_settings
+            WHERE (name, setting) IN
+                (('synchronous_standby_names', ''), ('synchronous_commit', 'local'))
+              AND EXISTS (SELECT FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+                WHERE a.datid IS NULL
+                  AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))
+            """)
+        .stream()
+        .findFirst();
+  }
+}

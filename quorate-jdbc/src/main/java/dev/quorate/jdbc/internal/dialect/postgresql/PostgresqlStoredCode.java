@@ -1,0 +1,272 @@
+package dev.quorate.jdbc.internal.dialect.postgresql;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.ImplicitCall;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads stored functions and views from {@code pg_catalog}. */
+final class PostgresqlStoredCode implements StoredCode {
+  static final String WRITING_C_FUNCTIONS_SQL =
+      "('lo_unlink', 'lo_put', 'lowrite', 'lo_truncate', 'lo_truncate64', 'dblink_exec', 'pg_notify')";
+
+  /**
+   * A condition on {@code pg_proc routine}. Only a volatile function can write. Those in C are
+   * trusted, except for the listed ones.
+   */
+  static final String MAY_WRITE_SQL =
+      """
+      ((routine.provolatile = 'v' AND routine.pronamespace <> 'pg_catalog'::regnamespace
+          AND routine.prorettype <> 'trigger'::regtype AND routine.prolang NOT IN
+            (SELECT oid FROM pg_catalog.pg_language WHERE lanname IN ('c', 'internal')))
+        OR routine.proname IN %s)\
+      """
+          .formatted(WRITING_C_FUNCTIONS_SQL);
+
+  /** The grammar handles these words itself. Any other name can be overloaded. */
+  private static final Set<String> KEYWORD_FUNCTIONS =
+      Set.of(
+          """
+          any array cast char coalesce current_timestamp decimal extract greatest least nullif
+          numeric row some timestamp trim varchar\
+          """
+              .split("\\s"));
+
+  /** Without arguments, {@code pg_catalog} has the best match. */
+  private static final Set<String> NILADIC_FUNCTIONS =
+      Set.of("now", "count", "clock_timestamp", "gen_random_uuid", "lastval");
+
+  /**
+   * Listing the tables takes a quarter of the time of a scan of {@code pg_class}. A new one has a
+   * higher oid, and DDL counts as a write to {@code pg_class}. Table 2995 has a row per large
+   * object.
+   */
+  @SuppressWarnings("InlineFormatString")
+  private static final String WRITE_COUNT_SQL =
+      """
+      SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
+        + pg_stat_get_xact_tuples_deleted(id)), '0') + pg_stat_get_xact_tuples_deleted('2995')
+      FROM unnest(array_cat('%s', ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid > '%s' AND relkind = 'r'%s))) AS id
+      WHERE pg_stat_get_xact_blocks_fetched(id) + pg_stat_get_xact_tuples_inserted(id) > '0'\
+      """;
+
+  /** Only the locks reveal a table that is newer than the snapshot. */
+  private static final String HIDDEN_TABLES_SQL =
+      """
+       UNION ALL SELECT relation FROM pg_catalog.pg_locks
+      WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
+        AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation OFFSET 0)\
+      """;
+
+  private static final String COUNTED_TABLES_SQL =
+      """
+      SELECT CAST(ARRAY(SELECT oid FROM pg_catalog.pg_class
+          WHERE relkind = 'r' AND (oid >= 16384 OR oid = 'pg_catalog.pg_class'::regclass)
+            AND relpersistence <> 't' ORDER BY 1) AS text),
+        (SELECT max(oid) FROM pg_catalog.pg_class WHERE relpersistence <> 't')
+      """;
+
+  private static final String IS_READ_COMMITTED_SQL =
+      "(current_setting('transaction_isolation') = 'read committed')";
+
+  /** Such as {@code SELECT 1}, {@code SELECT now()} and {@code SET}. */
+  private static final Pattern WITHOUT_OPERATOR_OR_CAST =
+      Pattern.compile("(?is)\\s*((SET|RESET|SHOW)\\s.*|SELECT\\s+\\w+(\\(\\))?[\\s;]*)");
+
+  private final Dialect dialect;
+  private final Lock loadLock = new ReentrantLock();
+  private final AtomicReference<PostgresqlImplicitCalls> implicitCalls =
+      new AtomicReference<>(new PostgresqlImplicitCalls(List.of(), Set.of(), "false", false));
+
+  PostgresqlStoredCode(Dialect dialect) {
+    this.dialect = dialect;
+  }
+
+  @Override
+  public boolean isBuiltInFunction(String name, boolean hasArguments) {
+    return KEYWORD_FUNCTIONS.contains(name) || (!hasArguments && NILADIC_FUNCTIONS.contains(name));
+  }
+
+  @Override
+  public List<Function> findFunctions(Connection connection, List<String> names)
+      throws SQLException {
+    List<Function> functions =
+        runLookup(
+            connection,
+            """
+        SELECT proname, %s, concat(oid, ':', xmin), %s,
+          (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = pronamespace) AS schema_name
+        FROM pg_catalog.pg_proc routine
+        WHERE proname IN (CAST(? AS name)%s) AND (pronamespace <> 'pg_catalog'::regnamespace OR %1$s)
+        """
+                .formatted(
+                    MAY_WRITE_SQL,
+                    PostgresqlBodies.ROUTINE_BODY_SQL,
+                    ", CAST(? AS name)".repeat(names.size() - 1)),
+            row ->
+                new Function(
+                    row.getString("schema_name"),
+                    row.getString(1),
+                    row.getBoolean(2),
+                    row.getString(3),
+                    PostgresqlBodies.mapBody(row)),
+            names.toArray(String[]::new));
+    // The lookup has verified the call graph, which has read the bodies of these versions.
+    Set<String> readers = getCachedCalls().readerVersions();
+    return functions.stream()
+        .map(
+            found ->
+                new Function(
+                    found.schema(),
+                    found.name(),
+                    found.mayWrite() && !readers.contains(found.version()),
+                    found.version(),
+                    found.body()))
+        .toList();
+  }
+
+  /** An unqualified name matches in any schema, because the reader may have another search path. */
+  @Override
+  public List<Relation> findRelations(
+      Connection connection, String namespace, @Nullable Identifier schema, Identifier name)
+      throws SQLException {
+    List<Relation> relations =
+        runLookup(
+            connection,
+            """
+        SELECT CASE WHEN relkind = 'v' AND nspname NOT IN ('pg_catalog', 'information_schema')
+          THEN (SELECT %s FROM pg_catalog.pg_rewrite WHERE ev_class = c.oid AND ev_type = '1') END
+        FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+        WHERE relname = CAST(? AS name) AND CAST(? AS name) IN ('', 'pg_temp', nspname)
+        """
+                .formatted(ParseTrees.formatUsedNames("ev_action")),
+            row -> new Relation(row.getString(1)),
+            dialect.foldIdentifier(name),
+            schema == null ? "" : dialect.foldIdentifier(schema));
+    if (!getCachedCalls().recognizesParseTrees()
+        && relations.stream().anyMatch(relation -> relation.viewQuery() != null)) {
+      throw new SQLFeatureNotSupportedException(
+          "Quorate cannot inspect the view %s, because it does not recognize this server's parse tree format"
+              .formatted(name.text()),
+          "0A000");
+    }
+    return relations;
+  }
+
+  @Override
+  public List<ImplicitCall> getImplicitCalls() {
+    return getCachedCalls().calls();
+  }
+
+  @Override
+  public List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
+    return readImplicitCalls(connection).calls();
+  }
+
+  @Override
+  public boolean mayCallImplicitly(String sql) {
+    return !WITHOUT_OPERATOR_OR_CAST.matcher(sql).matches();
+  }
+
+  @Override
+  public boolean locksAllNames() {
+    return false;
+  }
+
+  @Override
+  public String readWriteCountSql(Connection connection, boolean keepsSnapshot)
+      throws SQLException {
+    return Queries.queryRows(
+            connection,
+            COUNTED_TABLES_SQL,
+            row ->
+                WRITE_COUNT_SQL.formatted(
+                    row.getString(1), row.getString(2), keepsSnapshot ? HIDDEN_TABLES_SQL : ""))
+        .get(0);
+  }
+
+  @Override
+  public boolean hidesObjects() {
+    return false;
+  }
+
+  /** Returns the calls that {@code connection} sees. An old snapshot does not change the cache. */
+  PostgresqlImplicitCalls readImplicitCalls(Connection connection) throws SQLException {
+    PostgresqlImplicitCalls cached = getCachedCalls();
+    return evaluateCondition(connection, cached.conditionSql())
+        ? cached
+        : replaceCalls(connection, cached);
+  }
+
+  /** Runs the query {@code sql}, and verifies the implicit calls in the same round trip. */
+  private <T> List<T> runLookup(
+      Connection connection, String sql, Queries.RowMapper<T> mapper, String... parameters)
+      throws SQLException {
+    PostgresqlImplicitCalls cached = getCachedCalls();
+    List<T> results = new ArrayList<>();
+    List<Boolean> validity =
+        Queries.queryRows(
+            connection,
+            """
+            SELECT lookup.*, is_valid FROM (SELECT %s) AS validity (is_valid)
+            LEFT JOIN (SELECT *, true AS is_found FROM (%s) AS found) AS lookup ON true
+            """
+                .formatted(cached.conditionSql(), sql),
+            row -> {
+              if (row.getBoolean("is_found")) {
+                results.add(mapper.mapRow(row));
+              }
+              return row.getBoolean("is_valid");
+            },
+            parameters);
+    if (!validity.get(0)) {
+      implicitCalls.compareAndSet(cached, replaceCalls(connection, cached));
+    }
+    return results;
+  }
+
+  /** One thread loads, and the others use its result. No query of a load waits for a lock. */
+  private PostgresqlImplicitCalls replaceCalls(Connection connection, PostgresqlImplicitCalls stale)
+      throws SQLException {
+    loadLock.lock();
+    try {
+      PostgresqlImplicitCalls cached = getCachedCalls();
+      if (!cached.equals(stale) && evaluateCondition(connection, cached.conditionSql())) {
+        return cached;
+      }
+      PostgresqlImplicitCalls loaded = PostgresqlImplicitCalls.loadCalls(connection);
+      if (!keepsSnapshot(connection)) {
+        implicitCalls.set(loaded);
+      }
+      return loaded;
+    } finally {
+      loadLock.unlock();
+    }
+  }
+
+  private static boolean keepsSnapshot(Connection connection) throws SQLException {
+    return !connection.getAutoCommit() && !evaluateCondition(connection, IS_READ_COMMITTED_SQL);
+  }
+
+  private PostgresqlImplicitCalls getCachedCalls() {
+    return Objects.requireNonNull(implicitCalls.get());
+  }
+
+  private static boolean evaluateCondition(Connection connection, String sql) throws SQLException {
+    return Queries.queryRows(connection, "SELECT " + sql, row -> row.getBoolean(1)).get(0);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.quorate.jdbc.internal.dialect.postgresql;
+
+import dev.quorate.jdbc.internal.dialect.support.DecimalCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The type of a column, with domains resolved to their base type.
+ *
+ * @param name the unqualified catalog name, such as {@code int4}
+ * @param sql the quoted and qualified name, which implies no length
+ * @param kind {@code pg_type.typtype}
+ * @param modifier {@code atttypmod}; negative if the type has no length or precision
+ * @param elementName the name of an array's element type
+ */
+record PostgresqlType(
+    String name,
+    String sql,
+    char kind,
+    int modifier,
+    @Nullable String elementName,
+    boolean hasDeterministicCollation) {
+  /** A modifier is offset by the header size of a variable-length value. */
+  private static final int MODIFIER_OFFSET = 4;
+
+  boolean isEnum() {
+    return kind == 'e';
+  }
+
+  /** Returns whether this is a composite, range or multirange type. */
+  boolean isContainer() {
+    return kind == 'c' || kind == 'r' || kind == 'm';
+  }
+
+  int getMaxLength() {
+    return modifier < 0 ? Integer.MAX_VALUE : modifier - MODIFIER_OFFSET;
+  }
+
+  /** Returns null for an unconstrained {@code numeric}, and for a negative scale. */
+  DecimalCodec.@Nullable Limits getDecimalLimits() {
+    int precision = (modifier - MODIFIER_OFFSET) >> Short.SIZE;
+    int scale = (modifier - MODIFIER_OFFSET) & 0xFFFF;
+    return modifier < 0 || scale > precision
+        ? null
+        : new DecimalCodec.Limits(precision, scale, false);
+  }
+}

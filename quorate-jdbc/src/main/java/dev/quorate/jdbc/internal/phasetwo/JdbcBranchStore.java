@@ -1,0 +1,207 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
+import dev.quorate.client.PhaseTwoBatch.Undo;
+import dev.quorate.client.PhaseTwoBatch.UndoMode;
+import dev.quorate.client.internal.participant.BranchStore;
+import dev.quorate.client.internal.participant.BranchStoreException;
+import dev.quorate.client.internal.participant.BranchStoreException.Kind;
+import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.session.DatabaseGuard;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSource;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.undo.ResourceTable;
+import dev.quorate.jdbc.internal.undo.UndoEncoding;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A database's tables for one batch. Every local transaction share-locks the term row. */
+final class JdbcBranchStore implements BranchStore<byte[]> {
+  static final Duration WRITER_TIMEOUT = Duration.ofSeconds(2);
+
+  @FunctionalInterface
+  private interface SqlCall<T> {
+    T runCall() throws SQLException;
+  }
+
+  @FunctionalInterface
+  private interface SqlAction {
+    void runAction() throws SQLException;
+  }
+
+  private final SessionSource sessions;
+  private final DatabaseGuard guard;
+  private final Session session;
+  private final Catalog catalog;
+  private final UndoTable undoTable;
+  private final ResourceTable resourceTable;
+
+  /** The transactions whose records become barriers with the commit, in one statement. */
+  private final List<Long> appliedIds = new ArrayList<>();
+
+  private boolean isLastAttempt;
+  private @Nullable OrderApplier applier;
+
+  JdbcBranchStore(
+      SessionSource sessions,
+      DatabaseGuard guard,
+      Session session,
+      Catalog catalog,
+      UndoTable undoTable,
+      ResourceTable resourceTable) {
+    this.sessions = sessions;
+    this.guard = guard;
+    this.session = session;
+    this.catalog = catalog;
+    this.undoTable = undoTable;
+    this.resourceTable = resourceTable;
+  }
+
+  @Override
+  public long beginTransaction(long term, boolean isLastAttempt) {
+    this.isLastAttempt = isLastAttempt;
+    applier = null;
+    appliedIds.clear();
+    if (isLastAttempt) {
+      catalog.invalidateSchema();
+    }
+    try {
+      return lockTerm(term);
+    } catch (SQLException failure) {
+      sessions.recordFailure(failure);
+      throw new BranchStoreException(
+          Kind.UNAVAILABLE, String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  @Override
+  public void commitTransaction() {
+    runAction(
+        () -> {
+          undoTable.replaceRecordsByBarriers(session, appliedIds);
+          session.getWrittenTables().verifyDefinitions(null, null);
+          session.commit();
+        });
+  }
+
+  @Override
+  public void rollBackTransaction() {
+    runAction(session::rollback);
+  }
+
+  @Override
+  public void insertBarrier(long transactionId, long branchId) {
+    runAction(() -> undoTable.insertBarrier(session, transactionId, branchId));
+  }
+
+  @Override
+  public List<StoredBranch<byte[]>> claimBranches(long transactionId) {
+    return runCall(() -> undoTable.claimBranches(session, transactionId));
+  }
+
+  @Override
+  public void undoRecords(Undo undo, List<byte[]> payloads) {
+    runAction(
+        () ->
+            getApplier()
+                .undoChanges(
+                    undo.transactionId(),
+                    decodeRecords(payloads),
+                    undo.mode() == UndoMode.RESTORE));
+    appliedIds.add(undo.transactionId());
+  }
+
+  @Override
+  public void confirmRecords(long transactionId, List<byte[]> payloads) {
+    runAction(() -> getApplier().applyCredits(decodeRecords(payloads)));
+    appliedIds.add(transactionId);
+  }
+
+  @Override
+  public List<Long> deleteRecords(List<Long> transactionIds) {
+    Set<Long> foundIds = runCall(() -> undoTable.deleteAndListRecords(session, transactionIds));
+    return transactionIds.stream().filter(id -> !foundIds.contains(id)).toList();
+  }
+
+  @Override
+  public void deleteBarriers(List<EndedBranch> branches) {
+    runAction(() -> undoTable.deleteBarriers(session, branches));
+  }
+
+  private long lockTerm(long term) throws SQLException {
+    session.beginWrite(WRITER_TIMEOUT);
+    long storedTerm = resourceTable.lockTerm(session);
+    if (storedTerm >= term) {
+      return storedTerm;
+    }
+    // Two holders of the shared lock would deadlock if both upgraded it.
+    session.rollback();
+    session.beginWrite(WRITER_TIMEOUT);
+    resourceTable.raiseTerm(session, term);
+    session.commit();
+    return lockTerm(term);
+  }
+
+  private OrderApplier getApplier() throws SQLException {
+    if (applier == null) {
+      applier =
+          new OrderApplier(session, catalog.getVerifiedSchema(session), undoTable, isLastAttempt);
+    }
+    return applier;
+  }
+
+  private void runAction(SqlAction action) {
+    runCall(
+        () -> {
+          action.runAction();
+          return true;
+        });
+  }
+
+  private <T> T runCall(SqlCall<T> call) {
+    try {
+      return call.runCall();
+    } catch (SQLException | RuntimeException failure) {
+      if (failure instanceof StaleSchemaException) {
+        catalog.invalidateSchema();
+      }
+      throw new BranchStoreException(
+          classifyFailure(failure), ConflictReport.describeFailure(failure), failure);
+    }
+  }
+
+  /** Only a failure that the data causes needs an operator; a full disk or a deadlock passes. */
+  private Kind classifyFailure(Exception failure) {
+    if (failure instanceof UndoConflictException || !(failure instanceof SQLException sqlFailure)) {
+      return Kind.CONFLICT;
+    } else if (guard.isReadOnlyFailure(sqlFailure)) {
+      return Kind.UNAVAILABLE;
+    }
+    return switch (sessions.recordFailure(sqlFailure)) {
+      case CONNECTION -> Kind.UNAVAILABLE;
+      case LOCK_TIMEOUT -> Kind.BLOCKED;
+      case CONSTRAINT, DUPLICATE_KEY -> Kind.CONFLICT;
+      default ->
+          failure instanceof SQLDataException || failure instanceof SQLFeatureNotSupportedException
+              ? Kind.CONFLICT
+              : Kind.RETRYABLE;
+    };
+  }
+
+  private static List<UndoRecord> decodeRecords(List<byte[]> payloads) throws SQLException {
+    List<UndoRecord> records = new ArrayList<>();
+    for (byte[] payload : payloads) {
+      records.add(UndoEncoding.decodeRecord(payload));
+    }
+    return records;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.internal.catalog.KeylessRows;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.Change.Layout;
+import dev.quorate.jdbc.internal.undo.Change.RowChange;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reverts the inserts and deletes of tables without a key, by counting equal rows. */
+final class KeylessPlan {
+  private record RowValue(Layout layout, Tuple values) {}
+
+  private final LayoutBindings bindings;
+  private final ConflictReport report;
+
+  /** As they are after the operations planned so far. */
+  private final Map<RowValue, Integer> rowCounts = new HashMap<>();
+
+  KeylessPlan(LayoutBindings bindings, ConflictReport report) {
+    this.bindings = bindings;
+    this.report = report;
+  }
+
+  static boolean isKeyless(Change change) {
+    return change.layout().keyColumnCount() == 0;
+  }
+
+  /** Locks and counts the rows that equal those that {@code changes} have inserted. */
+  void lockRows(Session session, List<RowChange> changes) throws SQLException {
+    Map<Layout, List<RowChange>> inserts =
+        changes.stream()
+            .filter(change -> isKeyless(change) && change.after() != null)
+            .collect(
+                Collectors.groupingBy(RowChange::layout, LinkedHashMap::new, Collectors.toList()));
+    for (List<RowChange> group : inserts.values()) {
+      LayoutBinding binding = bindings.getBinding(group.get(0));
+      List<Tuple> images =
+          group.stream()
+              .map(change -> createImage(binding, requireNonNull(change.after())))
+              .toList();
+      for (Tuple row : new KeylessRows(binding.table()).lockScope(session, images)) {
+        rowCounts.merge(
+            new RowValue(group.get(0).layout(), binding.selectLayout(row)), 1, Integer::sum);
+      }
+    }
+  }
+
+  Optional<RowOperation> revertRow(RowChange change) throws SQLException {
+    LayoutBinding binding = bindings.getBinding(change);
+    Tuple before = change.before();
+    if (before != null) {
+      rowCounts.merge(new RowValue(change.layout(), before), 1, Integer::sum);
+      return Optional.of(
+          new RowOperation.Insert(binding.table(), before, binding.selectWritableValues(before)));
+    }
+    RowValue row = new RowValue(change.layout(), requireNonNull(change.after()));
+    if (rowCounts.getOrDefault(row, 0) == 0) {
+      report.addChangedRow(change, null, List.of());
+      return Optional.empty();
+    }
+    rowCounts.merge(row, -1, Integer::sum);
+    return Optional.of(
+        new RowOperation.KeylessDelete(binding.table(), createImage(binding, row.values)));
+  }
+
+  private static Tuple createImage(LayoutBinding binding, Tuple recorded) {
+    @Nullable Object[] image = binding.table().createUnknownImage();
+    binding
+        .selectWritableValues(recorded)
+        .forEach((columnIndex, value) -> image[columnIndex] = value);
+    return new Tuple(image);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.LargeObjects;
+import dev.quorate.jdbc.internal.undo.References;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Applies the undo or the confirm of one transaction, in the session's open transaction. */
+final class OrderApplier {
+  private final Session session;
+  private final Schema schema;
+  private final UndoTable undoTable;
+  private final boolean reordersRows;
+
+  /**
+   * With {@code reordersRows}, a row that violates a constraint is retried after the other rows of
+   * its statement. That costs a savepoint per row, so it is for a second attempt.
+   */
+  OrderApplier(Session session, Schema schema, UndoTable undoTable, boolean reordersRows) {
+    this.session = session;
+    this.schema = schema;
+    this.undoTable = undoTable;
+    this.reordersRows = reordersRows;
+  }
+
+  /**
+   * With {@code restoresReportedRows}, overwrites the rows of the last report if they are
+   * unchanged.
+   */
+  void undoChanges(long transactionId, List<UndoRecord> records, boolean restoresReportedRows)
+      throws SQLException {
+    UndoRecord record = UndoRecord.combineRecords(records);
+    UndoPlanner.UndoPlan plan = UndoPlanner.planUndo(session, schema, record, restoresReportedRows);
+    if (!plan.report().isEmpty()) {
+      checkReport(transactionId, record, plan.report(), restoresReportedRows);
+    }
+    References references = plan.references();
+    if (reordersRows || references.hasOrphanedValues() || references.hasChildBeforeParent()) {
+      new UndoWriter(session, references).applyPlan(plan.statements());
+    } else {
+      applyOperations(plan.statements().stream().flatMap(List::stream).toList());
+    }
+    LargeObjects.deleteCreatedObjects(session, record);
+  }
+
+  void applyCredits(List<UndoRecord> records) throws SQLException {
+    List<CounterChange> credits = new ArrayList<>();
+    UndoRecord.sumPendingCredits(records)
+        .forEach(
+            (counter, amount) ->
+                credits.add(new CounterChange(counter.layout(), counter.key(), amount, true)));
+    List<Change> changes = new ArrayList<>(credits);
+    changes.addAll(UndoRecord.combineRecords(records).listCreditedVersions());
+    LayoutBindings bindings = new LayoutBindings(session, schema);
+    VersionPlan versions = new VersionPlan(bindings, changes);
+    for (CounterChange credit : credits) {
+      LayoutBinding binding = bindings.getCounterBinding(credit);
+      int versionIndex = versions.takeColumnIndex(new RowId(binding.table(), credit.key()));
+      new RowOperation.Addition(
+              binding.table(),
+              credit.key(),
+              binding.getCounterIndex(),
+              credit.amount(),
+              versionIndex)
+          .applyOperation(session);
+    }
+    applyOperations(versions.listRemainingIncrements());
+  }
+
+  /**
+   * Only a comparing undo stores its report's digest. If a restore did, its redelivery would
+   * overwrite rows that no operator has seen.
+   */
+  private void checkReport(
+      long transactionId, UndoRecord record, ConflictReport report, boolean isRestore)
+      throws SQLException {
+    String digest = report.computeDigest();
+    if (!isRestore) {
+      // In the last attempt the order is alone in its transaction, and has written nothing.
+      if (reordersRows && !Objects.equals(digest, record.conflictDigest())) {
+        undoTable.storeConflictDigest(session, transactionId, digest);
+        session.commit();
+      }
+      throw new UndoConflictException(report.formatSummary());
+    } else if (digest != null && !digest.equals(record.conflictDigest())) {
+      throw new UndoConflictException(
+          "Nothing was restored, because rows have changed since the conflict was reported; choose"
+              + " retry for a new report. "
+              + report.formatSummary());
+    }
+  }
+
+  private void applyOperations(List<RowOperation> operations) throws SQLException {
+    new BatchWriter(session).applyOperations(operations);
+  }
+}

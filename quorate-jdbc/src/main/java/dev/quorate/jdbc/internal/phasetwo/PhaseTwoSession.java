@@ -1,0 +1,194 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.quorate.jdbc.internal.dialect.Dialect.SessionReset;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSource;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connection of phase two, for one thread at a time. By default it is retained, so that
+ * application threads waiting for an undo can never keep that undo from getting a connection. No
+ * pool checks a borrowed connection, so this class validates it and limits its waits.
+ */
+public final class PhaseTwoSession implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoSession.class);
+  private static final Duration LOCK_TIMEOUT = Duration.ofMillis(250);
+
+  /** A connection that was idle for this long is validated, with this timeout. */
+  private static final int VALIDATION_SECONDS = 1;
+
+  private static final int MIN_NETWORK_TIMEOUT_MS = 5_000;
+
+  private record RetainedSession(Session session, SessionReset reset, int poolNetworkTimeoutMs) {}
+
+  @FunctionalInterface
+  interface SessionAction<T> {
+    T runAction(Session session) throws SQLException;
+  }
+
+  private final SessionSource sessions;
+  private final boolean retainsConnection;
+  private final Lock lock = new ReentrantLock(/* fair= */ true);
+  private @Nullable RetainedSession retained;
+  private boolean isClosed;
+  private long lastUseNanos = System.nanoTime();
+
+  /** Doubles while it keeps expiring, because a statement may be slow and not lost. */
+  private int networkTimeoutMs = MIN_NETWORK_TIMEOUT_MS;
+
+  private long lastTimeoutNanos = lastUseNanos;
+
+  /**
+   * With {@code retainsConnection}, borrows it now, before the application can exhaust the pool.
+   */
+  public PhaseTwoSession(SessionSource sessions, boolean retainsConnection) throws SQLException {
+    this.sessions = sessions;
+    this.retainsConnection = retainsConnection;
+    retained = retainsConnection ? retainSession() : null;
+  }
+
+  SessionSource getSessions() {
+    return sessions;
+  }
+
+  <T> T runAction(SessionAction<T> action) throws SQLException {
+    lock.lock();
+    try {
+      return useSession(action);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns empty if the connection is in use for all of {@code timeout}. */
+  <T> Optional<T> tryRunAction(SessionAction<T> action, Duration timeout)
+      throws SQLException, InterruptedException {
+    if (!lock.tryLock(timeout.toNanos(), NANOSECONDS)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(useSession(action));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Waits for the current action and returns the connection. */
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      isClosed = true;
+      releaseSession(/* closesConnection= */ false);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Ends the connection of the current action, so that the next one reaches the server that the
+   * address leads to now. Returning it would not do: the pool would lend it again.
+   */
+  void discardSession() {
+    long nowNanos = System.nanoTime();
+    if (retained != null && NANOSECONDS.toMillis(nowNanos - lastUseNanos) >= networkTimeoutMs) {
+      networkTimeoutMs = (int) Math.min(2L * networkTimeoutMs, Integer.MAX_VALUE);
+      lastTimeoutNanos = nowNanos;
+    }
+    releaseSession(/* closesConnection= */ sessions.getDialect().getSingleWriter().isEmpty());
+  }
+
+  private <T> T useSession(SessionAction<T> action) throws SQLException {
+    if (isClosed) {
+      throw new SQLException("The data source is closed", "08003");
+    }
+    try {
+      return action.runAction(prepareSession());
+    } catch (SQLException failure) {
+      if (sessions.recordFailure(failure) == FailureKind.CONNECTION) {
+        discardSession();
+      }
+      throw failure;
+    } finally {
+      lastUseNanos = System.nanoTime();
+      if (!retainsConnection) {
+        releaseSession(/* closesConnection= */ false);
+      }
+    }
+  }
+
+  private Session prepareSession() throws SQLException {
+    long nowNanos = System.nanoTime();
+    boolean wasIdle = NANOSECONDS.toSeconds(nowNanos - lastUseNanos) >= VALIDATION_SECONDS;
+    lastUseNanos = nowNanos;
+    if (NANOSECONDS.toMillis(nowNanos - lastTimeoutNanos) > networkTimeoutMs) {
+      networkTimeoutMs = MIN_NETWORK_TIMEOUT_MS;
+    }
+    if (retained != null && !isUsable(retained.session.getConnectionForSettings(), wasIdle)) {
+      discardSession();
+    }
+    if (retained == null) {
+      retained = retainSession();
+      lastUseNanos = System.nanoTime();
+    }
+    return retained.session;
+  }
+
+  private boolean isUsable(Connection connection, boolean wasIdle) {
+    try {
+      connection.setNetworkTimeout(Runnable::run, networkTimeoutMs);
+      return !wasIdle || connection.isValid(VALIDATION_SECONDS);
+    } catch (SQLException closed) {
+      return false;
+    }
+  }
+
+  private void releaseSession(boolean closesConnection) {
+    RetainedSession current = retained;
+    retained = null;
+    if (current == null) {
+      return;
+    }
+    try (Session session = current.session) {
+      Connection connection = session.getConnectionForSettings();
+      if (closesConnection) {
+        // The failure of the next call makes the pool evict the connection.
+        connection.unwrap(Connection.class).close();
+      }
+      session.rollback();
+      session.getConnection();
+      current.reset.resetSession();
+      connection.setNetworkTimeout(Runnable::run, current.poolNetworkTimeoutMs);
+    } catch (SQLException failure) {
+      LOGGER.debug("Returning the connection of phase two failed", failure);
+    }
+  }
+
+  private RetainedSession retainSession() throws SQLException {
+    Session session = sessions.openSession();
+    session.configureForPhaseTwo(LOCK_TIMEOUT);
+    try {
+      int poolNetworkTimeoutMs = session.getConnectionForSettings().getNetworkTimeout();
+      session.getConnectionForSettings().setNetworkTimeout(Runnable::run, networkTimeoutMs);
+      return new RetainedSession(
+          session,
+          session.getDialect().configurePhaseTwoSession(session.getConnection(), LOCK_TIMEOUT),
+          poolNetworkTimeoutMs);
+    } catch (SQLException | RuntimeException failure) {
+      try (session) {
+        throw failure;
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoHandler;
+import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.internal.participant.BatchExecution;
+import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.session.DatabaseGuard;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSource;
+import dev.quorate.jdbc.internal.undo.ResourceTable;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one database's batches, off the client's threads. */
+public final class PhaseTwoWorker implements PhaseTwoHandler {
+  private static final int THREAD_IDLE_SECONDS = 5;
+
+  /** A resource has one batch at a time, so there are at most as many threads as busy resources. */
+  static final Executor THREADS =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          THREAD_IDLE_SECONDS,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          PhaseTwoWorker::createThread);
+
+  private final PhaseTwoSession phaseTwoSession;
+  private final DatabaseGuard guard;
+  private final Catalog catalog;
+  private final UndoTable undoTable;
+  private final ResourceTable resourceTable;
+  private final Executor executor;
+
+  /** A null {@code executor} selects threads that all workers share. */
+  public PhaseTwoWorker(
+      PhaseTwoSession phaseTwoSession,
+      DatabaseGuard guard,
+      Catalog catalog,
+      UndoTable undoTable,
+      ResourceTable resourceTable,
+      @Nullable Executor executor) {
+    this.phaseTwoSession = phaseTwoSession;
+    this.guard = guard;
+    this.catalog = catalog;
+    this.undoTable = undoTable;
+    this.resourceTable = resourceTable;
+    this.executor = executor == null ? THREADS : executor;
+  }
+
+  @Override
+  public CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
+    return CompletableFuture.supplyAsync(() -> executeBatch(batch), executor);
+  }
+
+  private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
+    try {
+      return phaseTwoSession.runAction(session -> applyInSession(session, batch));
+    } catch (SQLException failure) {
+      return new PhaseTwoReport.Failed(
+          String.valueOf(failure.getMessage()), /* isUnapplied= */ true);
+    }
+  }
+
+  private PhaseTwoReport applyInSession(Session session, PhaseTwoBatch batch) throws SQLException {
+    SessionSource sessions = phaseTwoSession.getSessions();
+    boolean hasFailed = true;
+    try {
+      if (guard.isOnFormerServer(session.getConnectionForSettings())) {
+        throw new SQLTransientException(
+            "The connection reaches a former server of the database", "55000");
+      }
+      guard.verifySession(session);
+      if (!guard.isCurrent(batch.binding())) {
+        applyBinding(session, batch.binding());
+      }
+      PhaseTwoReport report =
+          BatchExecution.applyBatch(
+              new JdbcBranchStore(sessions, guard, session, catalog, undoTable, resourceTable),
+              batch,
+              System::nanoTime);
+      hasFailed = report instanceof PhaseTwoReport.Failed;
+      return report;
+    } finally {
+      if (hasFailed) {
+        phaseTwoSession.discardSession();
+      }
+    }
+  }
+
+  /** Autocommit keeps a paused instance from holding the row, but a single writer has to queue. */
+  private void applyBinding(Session session, PhaseTwoBatch.Binding binding) throws SQLException {
+    if (session.getDialect().getSingleWriter().isPresent()) {
+      session.beginWrite(JdbcBranchStore.WRITER_TIMEOUT);
+    }
+    guard.applyBinding(session.getConnection(), binding);
+    if (binding.isBacklogRecent()) {
+      undoTable.deleteBarriers(
+          session, guard.getBarrierExpiry().takeExpiredBarriers(session.getConnection()));
+    }
+    session.commit();
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task, "quorate-phase-two");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

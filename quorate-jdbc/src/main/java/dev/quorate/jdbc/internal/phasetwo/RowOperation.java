@@ -1,0 +1,136 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import dev.quorate.jdbc.internal.catalog.KeylessRows;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.ValueCodec;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.Versions;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** One write of phase two. Values are keyed by column index. */
+sealed interface RowOperation {
+  Table table();
+
+  Tuple key();
+
+  default RowId getRowId() {
+    return new RowId(table(), key());
+  }
+
+  void applyOperation(Session session) throws SQLException;
+
+  /** An operation that is one SQL statement. */
+  sealed interface Write extends RowOperation {
+    SqlBuilder appendSql(SqlBuilder sql, Dialect dialect);
+
+    @Override
+    default void applyOperation(Session session) throws SQLException {
+      session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect()));
+    }
+  }
+
+  record Insert(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
+    @Override
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      sql.appendText("INSERT INTO " + table.getSqlName());
+      StringJoiner columns = new StringJoiner(", ", " (", ")");
+      StringJoiner placeholders = new StringJoiner(", ", " VALUES (", ")");
+      values.forEach(
+          (columnIndex, value) -> {
+            ValueCodec codec = table.getColumn(columnIndex).codec();
+            columns.add(table.getImageFormat().getColumnSql(columnIndex));
+            placeholders.add(codec.formatPlaceholder(value));
+            sql.addImageValue(codec, value);
+          });
+      return sql.appendText(columns + dialect.getIdentityOverrideClause() + placeholders);
+    }
+  }
+
+  record Update(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
+    boolean hasAssignments() {
+      return values.keySet().stream().anyMatch(index -> !table.getKey().contains(index));
+    }
+
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      if (hasAssignments()
+          && session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect())) == 0
+          && table.lockRows(session, List.of(key)).isEmpty()) {
+        throw new UndoConflictException(
+            "The undo would cascade to a row of " + table + " that it must restore");
+      }
+    }
+
+    @Override
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      sql.appendText("UPDATE " + table.getSqlName() + " SET ");
+      StringJoiner assignments = new StringJoiner(", ");
+      values.forEach(
+          (columnIndex, value) -> {
+            if (!table.getKey().contains(columnIndex)) {
+              ValueCodec codec = table.getColumn(columnIndex).codec();
+              assignments.add(
+                  table.getImageFormat().getColumnSql(columnIndex)
+                      + " = "
+                      + codec.formatPlaceholder(value));
+              sql.addImageValue(codec, value);
+            }
+          });
+      sql.appendText(assignments + " WHERE " + table.getKeyPredicate());
+      return table.getKey().bindValues(sql, key);
+    }
+  }
+
+  /** Deletes one of the rows of a table without a key that equal the image {@code key}. */
+  record KeylessDelete(Table table, Tuple key) implements Write {
+    @Override
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      return sql.appendSql(new KeylessRows(table).composeDelete(key, dialect));
+    }
+
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      if (session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect())) != 1) {
+        throw new UndoConflictException("A row of " + table + " is not found by its own values");
+      }
+    }
+  }
+
+  record Delete(Table table, Tuple key) implements Write {
+    @Override
+    public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
+      sql.appendText("DELETE FROM " + table.getSqlName() + " WHERE " + table.getKeyPredicate());
+      return table.getKey().bindValues(sql, key);
+    }
+  }
+
+  /** Also increments the column with {@code versionIndex}, unless that is -1. */
+  record Addition(Table table, Tuple key, int columnIndex, BigDecimal amount, int versionIndex)
+      implements RowOperation {
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      if (!Counters.addAmount(session, table, columnIndex, key, amount, versionIndex)) {
+        throw new UndoConflictException(
+            String.format(
+                "A row of %s does not exist, so an amount cannot be added to its %s",
+                table, table.getColumn(columnIndex).name()));
+      }
+    }
+  }
+
+  record VersionIncrement(Table table, Tuple key, int columnIndex) implements RowOperation {
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      Versions.incrementVersion(session, table, columnIndex, key);
+    }
+  }
+}

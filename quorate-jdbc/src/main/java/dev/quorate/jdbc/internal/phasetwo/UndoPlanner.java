@@ -1,0 +1,235 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.Change.RowChange;
+import dev.quorate.jdbc.internal.undo.Change.VersionChange;
+import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.References;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the changes of a transaction into the writes that undo them. It locks all their rows and
+ * reverts the changes in memory first, so a conflict is found before anything is written, and the
+ * triggers and cascades that the undo itself fires cannot look like one.
+ */
+final class UndoPlanner {
+  /**
+   * An undo that overwrites the rows in {@code report}.
+   *
+   * @param statements the operations for each statement, last statement first
+   */
+  record UndoPlan(
+      List<List<RowOperation>> statements, References references, ConflictReport report) {}
+
+  private final Session session;
+  private final boolean skipsMissingCounters;
+  private final LayoutBindings bindings;
+  private final VersionPlan versions;
+  private final KeylessPlan keylessRows;
+  private final ConflictReport report = new ConflictReport();
+
+  /** The existing rows of each table by key, as they are after the operations planned so far. */
+  private final Map<Table, Map<Tuple, Tuple>> rows = new HashMap<>();
+
+  private UndoPlanner(
+      Session session, Schema schema, List<Change> changes, boolean skipsMissingCounters)
+      throws SQLException {
+    this.session = session;
+    this.skipsMissingCounters = skipsMissingCounters;
+    bindings = new LayoutBindings(session, schema);
+    versions = new VersionPlan(bindings, changes);
+    keylessRows = new KeylessPlan(bindings, report);
+  }
+
+  /**
+   * Plans the undo of {@code record}, which has the changes of all branches.
+   *
+   * @param skipsMissingCounters whether to look up the rows of reservations, instead of letting the
+   *     operation on a deleted one fail
+   */
+  static UndoPlan planUndo(
+      Session session, Schema schema, UndoRecord record, boolean skipsMissingCounters)
+      throws SQLException {
+    List<Change> changes = record.listChanges(Change.class);
+    changes.removeIf(
+        change ->
+            !(change instanceof RowChange
+                || change instanceof VersionChange
+                || isAppliedAmount(change)));
+    UndoPlanner planner = new UndoPlanner(session, schema, changes, skipsMissingCounters);
+    planner.lockRows(changes);
+    List<RowChange> rowChanges = record.listChanges(RowChange.class);
+    planner.keylessRows.lockRows(session, rowChanges);
+    References references = References.analyzeRecord(session, schema, record);
+    CascadeCheck cascades =
+        new CascadeCheck(session, schema, rowChanges, references, planner.report);
+    for (Map.Entry<Table, List<Tuple>> inserted : planner.findInsertedRows(rowChanges).entrySet()) {
+      cascades.reportChildren(inserted.getKey(), inserted.getValue());
+    }
+    List<List<RowOperation>> statements = new ArrayList<>();
+    for (int index = record.statements().size() - 1; index >= 0; index--) {
+      statements.add(planner.revertStatement(record.statements().get(index)));
+    }
+    statements.add(planner.versions.listRemainingIncrements());
+    planner.bindings.getDroppedColumns().forEach(planner.report::addProblem);
+    return new UndoPlan(statements, references, planner.report);
+  }
+
+  private static boolean isAppliedAmount(Change change) {
+    return change instanceof CounterChange counter && !counter.isDeferred();
+  }
+
+  private void lockRows(List<Change> changes) throws SQLException {
+    Map<Table, Set<Tuple>> keys = new LinkedHashMap<>();
+    for (Change change : changes) {
+      if ((change instanceof RowChange || skipsMissingCounters) && !KeylessPlan.isKeyless(change)) {
+        keys.computeIfAbsent(bindings.getBinding(change).table(), table -> new LinkedHashSet<>())
+            .add(change.getKey());
+      }
+    }
+    for (Map.Entry<Table, Set<Tuple>> entry : keys.entrySet()) {
+      Table table = entry.getKey();
+      rows.put(table, table.indexImages(table.lockRows(session, List.copyOf(entry.getValue()))));
+    }
+  }
+
+  private Map<Table, List<Tuple>> findInsertedRows(List<RowChange> changes) throws SQLException {
+    Map<Table, List<Tuple>> insertedRows = new LinkedHashMap<>();
+    for (RowChange change : changes) {
+      Table table = bindings.getBinding(change).table();
+      Tuple current = change.before() == null ? getRows(table).get(change.getKey()) : null;
+      if (current != null) {
+        insertedRows.computeIfAbsent(table, absent -> new ArrayList<>()).add(current);
+      }
+    }
+    return insertedRows;
+  }
+
+  private List<RowOperation> revertStatement(List<Change> changes) throws SQLException {
+    List<RowOperation> operations = new ArrayList<>();
+    for (int index = changes.size() - 1; index >= 0; index--) {
+      if (changes.get(index) instanceof RowChange change) {
+        (KeylessPlan.isKeyless(change) ? keylessRows.revertRow(change) : revertRow(change))
+            .ifPresent(operations::add);
+      } else if (changes.get(index) instanceof CounterChange change && !change.isDeferred()) {
+        revertCounter(change).ifPresent(operations::add);
+      }
+    }
+    return operations;
+  }
+
+  private Optional<RowOperation> revertRow(RowChange change) throws SQLException {
+    LayoutBinding binding = bindings.getBinding(change);
+    Table table = binding.table();
+    Tuple key = change.getKey();
+    RowId row = new RowId(table, key);
+    Tuple current = getRows(table).get(key);
+    Tuple before = change.before();
+    reportDifferences(change, binding, current);
+    if (before == null) {
+      versions.computeUnusedVersion(row, current);
+      getRows(table).remove(key);
+      return Optional.of(new RowOperation.Delete(table, key));
+    } else if (current == null && change.after() != null) {
+      // An update's images omit the unchanged columns, so they cannot recreate a deleted row.
+      return Optional.empty();
+    }
+    Map<Integer, @Nullable Object> values = binding.selectWritableValues(before);
+    versions.putUnusedVersion(row, current, values);
+    @Nullable Object[] restored =
+        current == null ? table.createUnknownImage() : current.copyValues();
+    values.forEach((columnIndex, value) -> restored[columnIndex] = value);
+    getRows(table).put(key, new Tuple(restored));
+    return Optional.of(
+        current == null
+            ? new RowOperation.Insert(table, key, values)
+            : new RowOperation.Update(table, key, values));
+  }
+
+  private Optional<RowOperation> revertCounter(CounterChange change) throws SQLException {
+    LayoutBinding binding = bindings.getCounterBinding(change);
+    Table table = binding.table();
+    int columnIndex = binding.getCounterIndex();
+    BigDecimal amount = change.amount().negate();
+    Tuple current = getRows(table).get(change.key());
+    if (current != null) {
+      @Nullable Object[] restored = current.copyValues();
+      restored[columnIndex] =
+          Counters.computeSum(table, columnIndex, restored[columnIndex], amount);
+      getRows(table).put(change.key(), new Tuple(restored));
+    } else if (skipsMissingCounters) {
+      return Optional.empty();
+    }
+    int versionIndex = versions.takeColumnIndex(new RowId(table, change.key()));
+    return Optional.of(
+        new RowOperation.Addition(table, change.key(), columnIndex, amount, versionIndex));
+  }
+
+  private void reportDifferences(RowChange change, LayoutBinding binding, @Nullable Tuple current) {
+    Table table = binding.table();
+    Tuple after = change.after();
+    List<String> columns = new ArrayList<>(0);
+    if (current != null && after != null) {
+      int versionIndex = versions.findColumnIndex(new RowId(table, change.getKey()));
+      for (Map.Entry<Integer, @Nullable Object> value :
+          binding.selectWritableValues(after).entrySet()) {
+        Column column = table.getColumn(value.getKey());
+        if (!column.codec().matchesRecordedValue(current.getValue(value.getKey()), value.getValue())
+            && !mayChangeUnrecorded(table, value.getKey(), versionIndex)
+            && !isUnreadTime(change, column)) {
+          columns.add(column.name());
+        }
+      }
+    }
+    if (!columns.isEmpty() || (current == null) != (after == null)) {
+      report.addChangedRow(change, current == null ? null : binding.selectLayout(current), columns);
+    }
+  }
+
+  /** Reservations, and the undo of a secondary row, write a row without recording its images. */
+  private static boolean mayChangeUnrecorded(Table table, int columnIndex, int versionIndex) {
+    Column column = table.getColumn(columnIndex);
+    boolean isSetByTrigger = table.getPolicy().triggerColumns().contains(columnIndex);
+    if (columnIndex == versionIndex) {
+      return true;
+    } else if (!table.getPolicy().lowerBounds().isEmpty()) {
+      return isSetByTrigger || column.isModificationTime();
+    }
+    return versionIndex >= 0
+        && isSetByTrigger
+        && (column.hasTrait(Trait.TIMESTAMP) || column.hasTrait(Trait.EXACT_NUMERIC));
+  }
+
+  private Map<Tuple, Tuple> getRows(Table table) {
+    return rows.computeIfAbsent(table, absent -> new HashMap<>());
+  }
+
+  /** A branch reads a row's {@code ON UPDATE} time only after its last update of that row. */
+  private static boolean isUnreadTime(RowChange change, Column column) {
+    Tuple before = change.before();
+    return column.hasTrait(Column.Trait.AUTO_UPDATED)
+        && before != null
+        && before.hasSameValue(
+            requireNonNull(change.after()), change.layout().columns().indexOf(column.name()));
+  }
+}

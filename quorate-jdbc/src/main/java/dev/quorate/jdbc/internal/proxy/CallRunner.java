@@ -1,0 +1,99 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.Diagnostics;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.Scripts;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of one call, each with the diagnostics of the one before it. */
+record CallRunner(StatementRouter router, Connection connectionProxy) {
+  /** What one statement or batch produced. */
+  record Result(Execution execution, @Nullable SQLWarning warnings) {}
+
+  /** Adds a result for each statement of {@code command} that succeeds. */
+  void runCommand(Command command, Collection<Result> results) throws SQLException {
+    Dialect dialect = router.connection().getParticipant().sessions().getDialect();
+    List<SqlFragment> statements = Scripts.splitStatements(command.sql(), dialect.getSyntax());
+    if (statements.isEmpty()
+        || !dialect.acceptsScripts(router.connection().getHolder().getSession().getConnection())) {
+      results.add(runStatement(command));
+    } else if (dialect.runsScriptAtomically() && router.connection().isAutoCommit()) {
+      runInTransaction(statements, command.parameters(), results);
+    } else {
+      runStatements(statements, command.parameters(), results);
+    }
+  }
+
+  Result runCommands(List<Command> commands, boolean isBatch) throws SQLException {
+    Execution execution;
+    try {
+      execution = router.executeCommands(commands, isBatch);
+    } catch (SQLException failure) {
+      findDiagnostics().ifPresent(Diagnostics::recordFailure);
+      throw failure;
+    }
+    Diagnostics diagnostics = findDiagnostics().orElse(null);
+    if (diagnostics == null) {
+      return new Result(execution, null);
+    }
+    long lastCount = execution.updateCounts().get(execution.updateCounts().size() - 1);
+    diagnostics.recordRowCount(execution.returnedRows() == null ? lastCount : -1);
+    return new Result(execution, diagnostics.takeWarnings());
+  }
+
+  private void runInTransaction(
+      List<SqlFragment> statements, Parameters parameters, Collection<Result> results)
+      throws SQLException {
+    connectionProxy.setAutoCommit(false);
+    try {
+      runStatements(statements, parameters, results);
+      connectionProxy.commit();
+    } finally {
+      try {
+        connectionProxy.rollback();
+      } finally {
+        connectionProxy.setAutoCommit(true);
+      }
+    }
+  }
+
+  private void runStatements(
+      List<SqlFragment> statements, Parameters parameters, Collection<Result> results)
+      throws SQLException {
+    for (SqlFragment statement : statements) {
+      results.add(
+          runStatement(new Command(statement.text(), parameters.selectArguments(statement))));
+    }
+  }
+
+  private Result runStatement(Command command) throws SQLException {
+    Diagnostics diagnostics = findDiagnostics().orElse(null);
+    if (diagnostics == null) {
+      return runCommands(List.of(command), false);
+    }
+    BufferedRows warningRows = diagnostics.findResult(command.sql());
+    if (warningRows != null) {
+      return new Result(new Execution(List.of(-1L), warningRows, null, null), null);
+    }
+    return runCommands(
+        List.of(new Command(diagnostics.substituteValues(command.sql()), command.parameters())),
+        false);
+  }
+
+  private Optional<Diagnostics> findDiagnostics() {
+    return Optional.ofNullable(router.connection().getHolder().findSession())
+        .map(Session::getDiagnostics);
+  }
+}

@@ -1,0 +1,304 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.LockingReadPlan;
+import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
+import dev.quorate.jdbc.internal.catalog.UsedNames;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
+import dev.quorate.jdbc.internal.proxy.ValidatedStep.Comparison;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.sql.CommitScanner;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.internal.sql.SessionUse;
+import dev.quorate.jdbc.internal.sql.TransactionControl;
+import dev.quorate.jdbc.internal.transaction.LocalTransaction;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.Step.Access;
+import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of one call that reach the database as written. */
+record DirectRunner(
+    StatementRouter router, List<Command> commands, List<UsedNames> usedNames, boolean isBatch) {
+  /** PostgreSQL's error for a statement that cannot run in a transaction block. */
+  private static final String ACTIVE_TRANSACTION_STATE = "25001";
+
+  /** PostgreSQL's error for a CALL or a DO that tries to end a transaction block. */
+  private static final String INVALID_TERMINATION_STATE = "2D000";
+
+  /** No isolation level makes the time, a random value or a sequence's next value repeatable. */
+  private static final Pattern UNREPEATABLE_VALUE =
+      Pattern.compile(
+          "(?i)\\b(?:nextval|next\\s+value|now|\\w*(?:timestamp|uuid)\\w*|rand|random)\\b");
+
+  Execution runStatement(PlannedStatement planned) throws SQLException {
+    try {
+      if (planned.plan() instanceof LockingReadPlan lockingRead) {
+        return runLockingRead(lockingRead);
+      } else if (planned.statement() instanceof Direct direct) {
+        return switch (direct.kind()) {
+          case READ -> runQuery(planned, direct);
+          case SESSION -> runSessionStatement(planned, direct);
+          case ADMINISTRATION -> runAdministration();
+        };
+      } else if (!(planned.statement() instanceof Unsupported)) {
+        return runWrite(router.planReads(commands.get(0)));
+      } else if (!TransactionControl.mayCommit(commands.get(0).sql(), getDialect().getSyntax())) {
+        return runUncapturedWrite();
+      }
+      if (CommitScanner.isAnonymousBlock(commands.get(0).sql(), getDialect().getSyntax())) {
+        checkCannotCommit();
+      }
+      Execution execution = runOpaqueWrite(planUncapturedWrite(), /* changesSchema= */ false);
+      getHolder().markSessionModified();
+      return execution;
+    } catch (SQLException failure) {
+      getConnection().getParticipant().sessions().recordFailure(failure);
+      throw failure;
+    }
+  }
+
+  /** Runs a local write that cannot be captured although its table can. */
+  Execution runUncapturedWrite() throws SQLException {
+    return runWrite(planUncapturedWrite());
+  }
+
+  Execution runCommand(Direct.Kind kind) throws SQLException {
+    boolean isAdministration = kind == Direct.Kind.ADMINISTRATION;
+    DirectStep step = createStep(isAdministration ? Access.WRITE : Access.READ, isInTransaction());
+    if (!isInTransaction()) {
+      step.runStatement();
+    } else {
+      if (isAdministration) {
+        getConnection().getTransaction().recordSchemaChange();
+      }
+      router.runStep(step, usedNames);
+    }
+    if (isAdministration) {
+      getConnection().getParticipant().catalog().invalidateSchema();
+    }
+    // DDL can create a temporary table.
+    getHolder().recordSessionStatement(commands.get(0).sql());
+    return createExecution(step);
+  }
+
+  private Execution runLockingRead(LockingReadPlan plan) throws SQLException {
+    Command command = commands.get(0);
+    DirectStep step = createStep(Access.LOCK, true);
+    router.runStep(
+        new LockingReadStep(
+            getConnection().getParticipant().planner(),
+            getHolder().getNamespace(),
+            command,
+            plan.getStatement().waitPolicy(),
+            new ValidatedStep(
+                getConnection(), step, router.planReads(command), Comparison.CONCLUSIVE)),
+        usedNames);
+    return createExecution(step);
+  }
+
+  private Execution runQuery(PlannedStatement planned, Direct query) throws SQLException {
+    LogicalConnection connection = getConnection();
+    ReadPlan plan = router.planReads(commands.get(0));
+    boolean isCall = query.construct().equals("CALL");
+    boolean isLocalCall = isCall && TransactionContext.getCurrent() == null;
+    if (isLocalCall) {
+      checkCannotCommit();
+    }
+    if (plan.hasUncapturedWrites()) {
+      return isLocalCall ? runOpaqueWrite(plan, /* changesSchema= */ false) : runWrite(plan);
+    }
+    boolean needsTransaction =
+        isInTransaction() || (!plan.isEmpty() && TransactionContext.getCurrent() != null);
+    DirectStep step = createStep(Access.READ, needsTransaction);
+    if (isCall) {
+      step.expectFurtherResults();
+    }
+    if (!needsTransaction) {
+      step.runStatement();
+      return createExecution(step);
+    }
+    if (!plan.isEmpty() && getHolder().mayReadUncommitted()) {
+      try {
+        connection.getTransaction().getReads().recordUncommittedRead();
+      } catch (SQLException refusal) {
+        throw connection.recordRefusal(refusal);
+      }
+    }
+    router.runStep(
+        new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan)),
+        usedNames);
+    return createExecution(step);
+  }
+
+  private Comparison chooseComparison(PlannedStatement planned, Direct query, ReadPlan plan) {
+    if (query.kind() == Direct.Kind.SESSION
+        || planned.calls().sessionUse() == SessionUse.CHANGES_STATE) {
+      return Comparison.INCONCLUSIVE;
+    }
+    // Any query may return a variable, whose value a replay can change.
+    if (getHolder().isSessionModified() || planned.calls().sessionUse() != SessionUse.NONE) {
+      return Comparison.CONCLUSIVE;
+    }
+    if (plan.isEmpty() && planned.calls().relations().isEmpty()) {
+      return UNREPEATABLE_VALUE.matcher(commands.get(0).sql()).find()
+          ? Comparison.OPTIONAL
+          : Comparison.CONCLUSIVE;
+    }
+    LogicalConnection connection = getConnection();
+    if (!connection.getTransaction().isReadOnly()) {
+      return Comparison.CONCLUSIVE;
+    } else if (connection.isReadCommitted()) {
+      return Comparison.OPTIONAL;
+    }
+    return getDialect().locksBeyondSnapshot()
+            && getHolder().getIsolationLevel() == Connection.TRANSACTION_REPEATABLE_READ
+        ? Comparison.OPTIONAL_IF_SUPERSEDED
+        : Comparison.CONCLUSIVE;
+  }
+
+  /** CREATE TABLE ... AS SELECT is a write that reads rows. */
+  private Execution runAdministration() throws SQLException {
+    ReadPlan plan = router.planReads(commands.get(0));
+    if (plan.isEmpty()) {
+      return runCommand(Direct.Kind.ADMINISTRATION);
+    }
+    Execution execution = runOpaqueWrite(plan, /* changesSchema= */ true);
+    getConnection().getParticipant().catalog().invalidateSchema();
+    getHolder().markSessionModified();
+    return execution;
+  }
+
+  /** MySQL's SET can assign the result of a query to a variable. */
+  private Execution runSessionStatement(PlannedStatement planned, Direct statement)
+      throws SQLException {
+    if (planned.calls().relations().isEmpty() && planned.calls().calls().isEmpty()) {
+      return runCommand(Direct.Kind.SESSION);
+    }
+    Execution execution = runQuery(planned, statement);
+    getHolder().recordSessionStatement(commands.get(0).sql());
+    return execution;
+  }
+
+  private Execution runWrite(ReadPlan plan) throws SQLException {
+    boolean needsTransaction = isInTransaction() || plan.hasUncapturedWrites() || !plan.isEmpty();
+    DirectStep step = createStep(Access.WRITE, needsTransaction);
+    if (needsTransaction) {
+      router.runStep(
+          new ValidatedStep(getConnection(), step, plan, Comparison.INCONCLUSIVE), usedNames);
+    } else {
+      step.runStatement();
+    }
+    return createExecution(step);
+  }
+
+  private Execution runOpaqueWrite(ReadPlan plan, boolean changesSchema) throws SQLException {
+    LogicalConnection connection = getConnection();
+    DirectStep step = createStep(Access.WRITE, true);
+    OpaqueStep write =
+        new OpaqueStep(
+            new ValidatedStep(connection, step, plan, Comparison.INCONCLUSIVE),
+            connection.getTransaction().getLog());
+    connection.runUncommittedStep(write.createWait(), /* precedesCommit= */ true);
+    if (changesSchema) {
+      connection.getTransaction().recordSchemaChange();
+    }
+    try {
+      connection.runStep(write);
+    } catch (SQLException failure) {
+      if (INVALID_TERMINATION_STATE.equals(failure.getSQLState())) {
+        throw createCommitRefusal("it has reached a COMMIT or a ROLLBACK", failure);
+      }
+      if (!connection.isAutoCommit() || !ACTIVE_TRANSACTION_STATE.equals(failure.getSQLState())) {
+        throw failure;
+      }
+      step = createStep(Access.WRITE, false);
+      step.runStatement();
+    }
+    step.expectFurtherResults();
+    return createExecution(step);
+  }
+
+  /** A commit inside the statement would precede the validation of its reads and writes. */
+  private void checkCannotCommit() throws SQLException {
+    String cause =
+        getConnection()
+            .getParticipant()
+            .readAnalyzer()
+            .findCommitCause(getHolder(), getHolder().getNamespace(), commands.get(0).sql());
+    if (cause != null) {
+      throw createCommitRefusal(cause, null);
+    }
+  }
+
+  private static SQLException createCommitRefusal(String cause, @Nullable SQLException failure) {
+    return new SQLFeatureNotSupportedException(
+        "Quorate refuses a procedure or an anonymous block that may commit by itself: "
+            + cause
+            + ". Let the caller commit, or name the procedure in declareFunctionSafe if it uses no"
+            + " table that global transactions write.",
+        "0A000",
+        failure);
+  }
+
+  private ReadPlan planUncapturedWrite() throws SQLException {
+    return getConnection()
+        .getParticipant()
+        .readAnalyzer()
+        .planUncapturedWrite(getHolder(), getHolder().getNamespace(), commands.get(0).sql());
+  }
+
+  private boolean isInTransaction() {
+    return !usedNames.isEmpty() || !getConnection().isAutoCommit();
+  }
+
+  private DirectStep createStep(Access access, boolean needsTransaction) {
+    LogicalConnection connection = getConnection();
+    LocalTransaction transaction = connection.getTransaction();
+    if (!needsTransaction) {
+      // The statement is its own transaction, which the driver commits.
+      transaction = new LocalTransaction(connection.getParticipant(), getHolder());
+      transaction.getLog().discardSteps("it has ended");
+    }
+    return new DirectStep(
+        getHolder(),
+        new DirectStep.Request(
+            commands.get(0).sql(),
+            router.isPrepared() ? commands.stream().map(Command::parameters).toList() : List.of(),
+            isBatch && access != Access.LOCK,
+            needsTransaction && connection.isAutoCommit(),
+            router.options(),
+            router.keyRequest()),
+        access,
+        transaction.getLog(),
+        new RecordedResultSet(router.statement(), transaction));
+  }
+
+  private static Execution createExecution(DirectStep step) {
+    return new Execution(
+        Arrays.stream(step.getUpdateCounts()).boxed().toList(),
+        null,
+        step.getGeneratedKeys(),
+        step);
+  }
+
+  private LogicalConnection getConnection() {
+    return router.connection();
+  }
+
+  private SessionHolder getHolder() {
+    return getConnection().getHolder();
+  }
+
+  private Dialect getDialect() {
+    return getConnection().getParticipant().sessions().getDialect();
+  }
+}

@@ -1,0 +1,269 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.KeyRequest;
+import dev.quorate.jdbc.internal.capture.WriteResult;
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.LeadingStatements;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Parameters.Argument;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.transaction.ReplayLog;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.transaction.Step.Access;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that the driver runs as written. Its result set stays the driver's own. */
+final class DirectStep implements Step, SessionHolder.Cursor {
+  /**
+   * What to send.
+   *
+   * @param parameterSets empty for a plain statement; otherwise one per entry of the batch
+   * @param fetchesAllRows whether a commit follows at once, which a cursor would not survive
+   */
+  record Request(
+      String sql,
+      List<Parameters> parameterSets,
+      boolean isBatch,
+      boolean fetchesAllRows,
+      StatementOptions options,
+      KeyRequest keyRequest) {}
+
+  private final SessionHolder holder;
+  private Request request;
+  private final Access access;
+  private final ReplayLog log;
+  private final RecordedResultSet results;
+  private final boolean isReusable;
+  private @Nullable Statement statement;
+  private boolean mayHaveFurtherResults;
+  private boolean hasUnrecordedResult;
+  private long[] updateCounts = {};
+  private @Nullable BufferedRows generatedKeys;
+
+  DirectStep(
+      SessionHolder holder,
+      Request request,
+      Access access,
+      ReplayLog log,
+      RecordedResultSet results) {
+    this.holder = holder;
+    this.request = request;
+    this.access = access;
+    this.log = log;
+    this.results = results;
+    isReusable =
+        !request.parameterSets.isEmpty()
+            && !request.keyRequest.isRequested()
+            && request.options.equals(StatementOptions.DEFAULTS);
+  }
+
+  /** Returns a step that compares with the same closed result on another connection. */
+  DirectStep copyForHolder(SessionHolder other) {
+    DirectStep copy = new DirectStep(other, request, access, log, results);
+    copy.updateCounts = updateCounts;
+    return copy;
+  }
+
+  /** Makes further runs send {@code query} instead of the application's statement. */
+  void replaceQuery(SqlFragment query, Parameters parameters) throws SQLException {
+    closeCursor();
+    List<@Nullable Argument> arguments = new ArrayList<>();
+    for (int parameterIndex : query.parameterIndexes()) {
+      arguments.add(parameters.getArgument(parameterIndex));
+    }
+    request =
+        new Request(
+            query.text(),
+            List.of(new Parameters(arguments)),
+            false,
+            request.fetchesAllRows,
+            request.options,
+            request.keyRequest);
+  }
+
+  Request getRequest() {
+    return request;
+  }
+
+  RecordedResultSet getResults() {
+    return results;
+  }
+
+  /** Returns one count per entry; it is -1 for a result set. */
+  long[] getUpdateCounts() {
+    return updateCounts;
+  }
+
+  @Nullable BufferedRows getGeneratedKeys() {
+    return generatedKeys;
+  }
+
+  /** Notes that the driver's statement may hold more than its first result. */
+  void expectFurtherResults() {
+    mayHaveFurtherResults = true;
+  }
+
+  boolean mayHaveFurtherResults() {
+    return mayHaveFurtherResults;
+  }
+
+  /** Follows a further result or an output parameter, which a replay would not compare. */
+  void markUnrecordedResult() {
+    hasUnrecordedResult = true;
+    log.discardSteps("it read an output parameter or a second result of one statement");
+  }
+
+  boolean isRepeatable() {
+    return !hasUnrecordedResult && results.isRepeatable();
+  }
+
+  @Nullable Statement findStatement() {
+    return statement;
+  }
+
+  @Override
+  public Access getAccess() {
+    return access;
+  }
+
+  @Override
+  public void execute(Capture capture) throws SQLException {
+    runStatement();
+  }
+
+  @Override
+  public boolean replay(Capture capture) throws SQLException {
+    return repeatStatement();
+  }
+
+  /** Returns whether a new run gives everything that the application has received. */
+  boolean repeatStatement() throws SQLException {
+    long[] expectedCounts = updateCounts;
+    WriteResult expectedKeys = new WriteResult(0, generatedKeys);
+    runStatement();
+    boolean isSame =
+        Arrays.equals(expectedCounts, updateCounts)
+            && expectedKeys.hasSameValues(new WriteResult(0, generatedKeys))
+            && results.replayCalls();
+    if (results.isClosed() || (!results.hasRows() && !mayHaveFurtherResults)) {
+      closeCursor();
+    }
+    return isSame;
+  }
+
+  @Override
+  public boolean isStreaming() throws SQLException {
+    return statement != null && statement.getFetchSize() != 0;
+  }
+
+  @Override
+  public boolean pinsSession() {
+    return (results.isReadable() || mayHaveFurtherResults) && !log.isRecording();
+  }
+
+  @Override
+  public void prepareReplay() {
+    if (log.isRecording()) {
+      results.recordUnreadRows();
+    }
+  }
+
+  @Override
+  public void closeCursor() throws SQLException {
+    Statement closing = statement;
+    Session session = holder.findSession();
+    statement = null;
+    holder.removeCursor(this);
+    if (closing != null) {
+      results.detachDelegate();
+      if (isReusable && !results.hasFailed() && session != null) {
+        session.releaseStatement(request.sql, (PreparedStatement) closing);
+      } else {
+        closing.close();
+      }
+    }
+  }
+
+  void runStatement() throws SQLException {
+    closeCursor();
+    Session session = holder.getSession();
+    if (request.isBatch || request.keyRequest.isRequested() || request.options.isCallable()) {
+      session.getConnection(); // Sends the leading statements, which the driver would misread.
+    }
+    LeadingStatements leading = session.takeLeadingStatements();
+    String sql = leading.prependTo(new SqlBuilder(request.sql)).getText();
+    Statement opened = openStatement(session, sql);
+    try {
+      request.options.applySettings(opened);
+      if (request.fetchesAllRows) {
+        opened.setFetchSize(0);
+      }
+      session.setActiveStatement(opened);
+      ResultSet rows = sendRequest(opened, sql, leading);
+      generatedKeys =
+          request.keyRequest.isRequested() && access == Access.WRITE
+              ? BufferedRows.readAll(opened.getGeneratedKeys())
+              : null;
+      if (opened.getFetchSize() == 0) {
+        session.getDiagnostics().recordStatement(opened, request.sql, rows != null);
+      }
+      results.attachDelegate(rows);
+    } catch (SQLException | RuntimeException failure) {
+      try (opened) {
+        if (failure instanceof SQLException rejection) {
+          throw leading.translateFailure(rejection);
+        }
+        throw failure;
+      }
+    } finally {
+      session.setActiveStatement(null);
+    }
+    statement = opened;
+    holder.addCursor(this);
+  }
+
+  private Statement openStatement(Session session, String sql) throws SQLException {
+    if (isReusable) {
+      return session.prepareStatement(sql);
+    }
+    return request.parameterSets.isEmpty()
+        ? request.options.createStatement(session.getConnection())
+        : request.options.prepareStatement(session.getConnection(), sql, request.keyRequest);
+  }
+
+  private @Nullable ResultSet sendRequest(Statement opened, String sql, LeadingStatements leading)
+      throws SQLException {
+    boolean hasRows;
+    if (request.parameterSets.isEmpty()) {
+      hasRows =
+          request.keyRequest.isRequested()
+              ? opened.execute(sql, Statement.RETURN_GENERATED_KEYS)
+              : opened.execute(sql);
+    } else if (request.isBatch) {
+      PreparedStatement prepared = (PreparedStatement) opened;
+      for (Parameters parameters : request.parameterSets) {
+        request.options.bindParameters(prepared, parameters);
+        prepared.addBatch();
+      }
+      updateCounts = Arrays.stream(prepared.executeBatch()).asLongStream().toArray();
+      return null;
+    } else {
+      request.options.bindParameters((PreparedStatement) opened, request.parameterSets.get(0));
+      hasRows = ((PreparedStatement) opened).execute();
+    }
+    hasRows = leading.readResults(opened, hasRows);
+    updateCounts = new long[] {hasRows ? -1 : opened.getUpdateCount()};
+    return hasRows ? opened.getResultSet() : null;
+  }
+}

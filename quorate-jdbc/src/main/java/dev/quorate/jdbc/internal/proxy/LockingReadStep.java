@@ -1,0 +1,125 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.LockingReadPlan;
+import dev.quorate.jdbc.internal.capture.Planner;
+import dev.quorate.jdbc.internal.capture.SkipLockedQuery;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.transaction.RecordedRead;
+import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.transaction.WaitLimit;
+import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A query that returns only once its rows' global locks are held, so none of them is undone. */
+final class LockingReadStep implements Step {
+  private final Planner planner;
+  private final String namespace;
+  private final Command command;
+  private final WaitPolicy waitPolicy;
+  private final ValidatedStep query;
+  private final @Nullable SkipLockedQuery skipLockedQuery;
+  private @Nullable Set<LockKey> lockedKeys;
+
+  LockingReadStep(
+      Planner planner,
+      String namespace,
+      Command command,
+      WaitPolicy waitPolicy,
+      ValidatedStep query) {
+    this.planner = planner;
+    this.namespace = namespace;
+    this.command = command;
+    this.waitPolicy = waitPolicy;
+    this.query = query;
+    skipLockedQuery =
+        waitPolicy == WaitPolicy.SKIP_LOCKED ? new SkipLockedQuery(command.parameters()) : null;
+  }
+
+  @Override
+  public Access getAccess() {
+    return Access.LOCK;
+  }
+
+  @Override
+  public RecordedRead getRead() {
+    return query.getRead();
+  }
+
+  @Override
+  public WaitLimit getWaitLimit() {
+    return new WaitLimit(waitPolicy, query.getWaitLimit().queryTimeoutSeconds());
+  }
+
+  @Override
+  public boolean skipRows(Set<LockKey> keys) {
+    return skipLockedQuery != null && skipLockedQuery.skipRows(keys);
+  }
+
+  @Override
+  public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
+    if (waitPolicy == WaitPolicy.WAIT) {
+      getPlan(capture).predictLocks(capture, command.parameters(), mayRead);
+      query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
+    }
+  }
+
+  @Override
+  public void execute(Capture capture) throws SQLException {
+    runQuery(capture, false);
+  }
+
+  @Override
+  public boolean replay(Capture capture) throws SQLException {
+    return runQuery(capture, true);
+  }
+
+  @Override
+  public boolean isStreaming() throws SQLException {
+    return query.isStreaming();
+  }
+
+  private boolean runQuery(Capture capture, boolean isReplay) throws SQLException {
+    LockingReadPlan plan = getPlan(capture);
+    Parameters parameters = command.parameters();
+    Set<LockKey> previousKeys = lockedKeys;
+    lockedKeys = null;
+    plan.applyPendingCredits(capture, parameters);
+    SkipLockedQuery confined = plan.selectsRows() ? skipLockedQuery : null;
+    SqlFragment replacement =
+        confined == null
+            ? plan.getReplacementQuery().orElse(null)
+            : confined.lockRows(capture, plan);
+    if (replacement != null) {
+      query
+          .getStatement()
+          .replaceQuery(replacement, confined == null ? parameters : confined.getParameters());
+    }
+    boolean isSame = true;
+    if (isReplay) {
+      isSame = query.replay(capture);
+    } else {
+      query.execute(capture);
+    }
+    int rowCount = confined == null ? plan.collectLocks(capture, parameters) : -1;
+    if (rowCount >= 0) {
+      getRead().recordLockedRows(rowCount);
+      lockedKeys = capture.getLocks().getWriteKeys();
+      if (query.getPlan().readsOnlyLockedRows() && lockedKeys.equals(previousKeys)) {
+        getRead().keepValidation();
+      }
+    }
+    query.getTracker().recordLockingRead(capture.getLocks().getWriteKeys());
+    return isSame;
+  }
+
+  private LockingReadPlan getPlan(Capture capture) throws SQLException {
+    return (LockingReadPlan)
+        planner.planStatement(capture, capture.getSchema(), namespace, command.sql()).plan();
+  }
+}

@@ -1,0 +1,345 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.RowKey;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.StatementParser;
+import dev.quorate.jdbc.internal.sql.TransactionControl;
+import dev.quorate.jdbc.internal.transaction.DeclarationStep;
+import dev.quorate.jdbc.internal.transaction.LocalTransaction;
+import dev.quorate.jdbc.internal.transaction.OwnCredits;
+import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.SavepointStep;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.Step;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.SQLException;
+import java.sql.Wrapper;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connection that an application holds. It borrows a physical one only when it must. */
+public final class LogicalConnection extends JdbcProxy {
+  private final Participant participant;
+  private final SessionHolder holder;
+  private @Nullable LocalTransaction transaction;
+  private boolean isAutoCommit;
+
+  /** Whether BEGIN has suspended autocommit mode for one transaction. */
+  private boolean resumesAutoCommit;
+
+  private boolean isReadOnly;
+  private int savepointCount;
+  private volatile boolean isClosed;
+
+  private LogicalConnection(Participant participant) {
+    this.participant = participant;
+    holder = new SessionHolder(participant);
+    isAutoCommit = participant.poolDefaults().isAutoCommit();
+    isReadOnly = participant.poolDefaults().isReadOnly();
+  }
+
+  public static QuorateConnection openConnection(Participant participant) {
+    return new LogicalConnection(participant).createProxy(QuorateConnection.class);
+  }
+
+  Participant getParticipant() {
+    return participant;
+  }
+
+  SessionHolder getHolder() {
+    return holder;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean isAutoCommit() {
+    return isAutoCommit;
+  }
+
+  /** Returns whether each statement sees its own snapshot, so earlier reads promise nothing. */
+  boolean isReadCommitted() {
+    return holder.getIsolationLevel() <= Connection.TRANSACTION_READ_COMMITTED;
+  }
+
+  LocalTransaction getTransaction() {
+    if (transaction == null) {
+      transaction = new LocalTransaction(participant, holder);
+    }
+    return transaction;
+  }
+
+  /** Runs {@code step} in the open transaction, or in one of its own in autocommit mode. */
+  void runStep(Step step) throws SQLException {
+    runUncommittedStep(step, isAutoCommit);
+    if (isAutoCommit) {
+      commit();
+    }
+  }
+
+  void runUncommittedStep(Step step, boolean precedesCommit) throws SQLException {
+    try {
+      getTransaction().runStep(step, precedesCommit);
+    } catch (SQLException | RuntimeException failure) {
+      endAutoCommitAfterFailure(failure);
+      throw failure;
+    }
+  }
+
+  /** Does what a statement of {@code kind} would do. */
+  void applyControl(TransactionControl.Kind kind) throws SQLException {
+    switch (kind) {
+      case BEGIN -> {
+        resumesAutoCommit |= isAutoCommit;
+        isAutoCommit = false;
+      }
+      case COMMIT -> commit();
+      case ROLLBACK -> rollback();
+      case ENABLE_AUTOCOMMIT -> setAutoCommit(true);
+      case DISABLE_AUTOCOMMIT -> setAutoCommit(false);
+      case SAVEPOINT, OTHER -> throw new IllegalArgumentException("kind is " + kind);
+    }
+  }
+
+  /** Precedes a statement with {@code reads}, so that it sees the credits of {@code context}. */
+  void applyOwnCredits(TransactionContext context, ReadPlan reads) throws SQLException {
+    OwnCredits credits =
+        new OwnCredits(participant, holder, getTransaction(), context.getTransactionId());
+    if (isReadOnly) {
+      credits.applySeparately(reads, isAutoCommit || isReadCommitted());
+      return;
+    }
+    Step step = credits.findStep(reads);
+    if (step != null) {
+      runStep(step);
+    }
+  }
+
+  /** Accounts for a statement that failed before it could run, and returns {@code refusal}. */
+  SQLException recordRefusal(SQLException refusal) {
+    try {
+      participant.sessions().recordFailure(refusal);
+      getTransaction().recordRefusedWrite();
+    } catch (SQLException contextFailure) {
+      refusal.addSuppressed(contextFailure);
+    }
+    endAutoCommitAfterFailure(refusal);
+    return refusal;
+  }
+
+  @Override
+  Wrapper findDelegate() throws SQLException {
+    checkOpen();
+    holder.markSessionModified();
+    return beginPhysicalUse();
+  }
+
+  @Override
+  @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
+      throws SQLException {
+    switch (method.getName()) {
+      case "close" -> close();
+      case "abort" -> abort(method, arguments);
+      case "isClosed" -> {
+        return isClosed;
+      }
+      case "isValid" -> {
+        return !isClosed && isValid(arguments.getInt(0));
+      }
+      default -> {
+        checkOpen();
+        return handleOpenCall((Connection) proxy, method, arguments);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Object handleOpenCall(Connection proxy, Method method, Arguments arguments)
+      throws SQLException {
+    return switch (method.getName()) {
+      case "prepareStatement", "prepareCall", "createStatement" ->
+          LogicalStatement.createStatement(this, proxy, method, arguments);
+      case "getAutoCommit" -> isAutoCommit || resumesAutoCommit;
+      case "isReadOnly" -> isReadOnly;
+      case "getTransactionIsolation" -> holder.getIsolationLevel();
+      case "setSavepoint" ->
+          getManualTransaction("setSavepoint")
+              .setSavepoint(
+                  ++savepointCount, arguments.size() == 0 ? null : (String) arguments.getValue(0));
+      case "getMetaData" -> new MetadataProxy(holder, proxy).createProxy(DatabaseMetaData.class);
+      case "getWarnings", "clearWarnings", "beginRequest", "endRequest" -> {
+        Session session = holder.findSession();
+        yield session == null
+            ? null
+            : callDelegate(session.getConnectionForSettings(), method, arguments);
+      }
+      default -> {
+        if (method.getReturnType() != void.class) {
+          yield callDelegate(holder.getSession().getConnection(), method, arguments);
+        }
+        handleCommand(method, arguments);
+        Session session = holder.findSession();
+        if (session != null
+            && (method.getName().equals("commit") || method.getName().equals("rollback"))) {
+          session.getDiagnostics().recordRowCount(0);
+        }
+        yield null;
+      }
+    };
+  }
+
+  private void handleCommand(Method method, Arguments arguments) throws SQLException {
+    switch (method.getName()) {
+      case "setAutoCommit" -> setAutoCommit(arguments.getRequired(0, Boolean.class));
+      case "commit" -> {
+        getManualTransaction("commit");
+        commit();
+      }
+      case "rollback" -> {
+        LocalTransaction current = getManualTransaction("rollback");
+        if (arguments.size() == 0) {
+          rollback();
+        } else {
+          current.rollBackToSavepoint(arguments.getRequired(0, SavepointStep.class));
+        }
+      }
+      case "releaseSavepoint" ->
+          getManualTransaction("releaseSavepoint")
+              .releaseSavepoint(arguments.getRequired(0, SavepointStep.class));
+      case "lockRows" -> lockRows(arguments.getRequired(0, Collection.class));
+      case "setSchema", "setCatalog" -> {
+        callDelegate(holder.getSession().getConnection(), method, arguments);
+        holder.markSessionModified();
+        if (transaction != null && holder.getSession().isInTransaction()) {
+          transaction.getLog().discardSteps("it changed the default schema");
+        }
+      }
+      default -> applySetting(method, arguments);
+    }
+  }
+
+  private void applySetting(Method method, Arguments arguments) throws SQLException {
+    String name = method.getName();
+    holder.applySetting(
+        arguments.size() > 1 ? name + arguments.getValue(0) : name,
+        connection -> callDelegate(connection, method, arguments));
+    if (name.equals("setReadOnly")) {
+      isReadOnly = arguments.getRequired(0, Boolean.class);
+    } else if (name.equals("setTransactionIsolation")) {
+      holder.recordIsolationLevel(arguments.getInt(0));
+    }
+  }
+
+  private void lockRows(Collection<?> rowKeys) throws SQLException {
+    if (TransactionContext.getCurrent() == null) {
+      return;
+    }
+    List<DeclarationStep.Row> rows = new ArrayList<>(rowKeys.size());
+    for (Object element : rowKeys) {
+      RowKey rowKey = (RowKey) element;
+      rows.add(
+          new DeclarationStep.Row(
+              StatementParser.parseTableName(
+                  rowKey.table(), participant.sessions().getDialect().getSyntax()),
+              rowKey.keyValues()));
+    }
+    runStep(new DeclarationStep(holder.getNamespace(), rows));
+  }
+
+  /** Returns the physical connection for calls that the wrapper cannot see, and so not replay. */
+  private Connection beginPhysicalUse() throws SQLException {
+    Session session = holder.getSession();
+    if (!isAutoCommit) {
+      session.beginRead();
+      getTransaction().getLog().discardSteps("its connection was unwrapped");
+    }
+    return session.getConnection();
+  }
+
+  private LocalTransaction getManualTransaction(String methodName) throws SQLException {
+    if (isAutoCommit) {
+      throw new SQLException(methodName + " is not possible in autocommit mode", "25000");
+    }
+    return getTransaction();
+  }
+
+  private void setAutoCommit(boolean isEnabled) throws SQLException {
+    if (isEnabled) {
+      commit();
+    }
+    isAutoCommit = isEnabled;
+    resumesAutoCommit = false;
+  }
+
+  private @Nullable LocalTransaction detachTransaction() {
+    LocalTransaction ending = transaction;
+    transaction = null;
+    isAutoCommit |= resumesAutoCommit;
+    resumesAutoCommit = false;
+    return ending;
+  }
+
+  private void commit() throws SQLException {
+    LocalTransaction ending = detachTransaction();
+    if (ending != null) {
+      ending.commit();
+    }
+  }
+
+  private void rollback() throws SQLException {
+    LocalTransaction ending = detachTransaction();
+    if (ending != null) {
+      ending.rollback();
+    }
+  }
+
+  private void endAutoCommitAfterFailure(Exception failure) {
+    try {
+      if (isAutoCommit) {
+        rollback();
+      }
+    } catch (SQLException rollbackFailure) {
+      failure.addSuppressed(rollbackFailure);
+    }
+  }
+
+  private boolean isValid(int timeoutSeconds) {
+    try {
+      return holder.getSession().getConnectionForSettings().isValid(timeoutSeconds);
+    } catch (SQLException unreachable) {
+      return false;
+    }
+  }
+
+  /** Called by another thread. The owner's next call fails, and its close ends the branch. */
+  private void abort(Method method, Arguments arguments) throws SQLException {
+    isClosed = true;
+    Session session = holder.findSession();
+    if (session != null) {
+      callDelegate(session.getConnectionForSettings(), method, arguments);
+    }
+  }
+
+  private void close() throws SQLException {
+    isClosed = true;
+    try {
+      rollback();
+    } finally {
+      holder.releaseSession();
+    }
+  }
+
+  private void checkOpen() throws SQLException {
+    if (isClosed) {
+      throw createClosedError("connection");
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** Database metadata through which the physical connection is not reachable. */
+final class MetadataProxy extends JdbcProxy {
+  private final SessionHolder holder;
+  private final Connection connection;
+
+  MetadataProxy(SessionHolder holder, Connection connection) {
+    this.holder = holder;
+    this.connection = connection;
+  }
+
+  @Override
+  @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
+      throws SQLException {
+    if (method.getName().equals("getConnection")) {
+      return connection;
+    } else if (connection.isClosed() && method.getExceptionTypes().length > 0) {
+      throw createClosedError("connection");
+    }
+    Object result;
+    try {
+      result = callDelegate(holder.getSession().getConnection().getMetaData(), method, arguments);
+    } finally {
+      if (connection.isClosed()) {
+        holder.releaseSession();
+      }
+    }
+    return result instanceof ResultSet rows
+        ? new DetachedResultSet(rows).createProxy(ResultSet.class)
+        : result;
+  }
+
+  /** A result set that has no statement, as JDBC permits for metadata. */
+  private static final class DetachedResultSet extends JdbcProxy {
+    private final ResultSet delegate;
+
+    DetachedResultSet(ResultSet delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
+        throws SQLException {
+      return method.getName().equals("getStatement")
+          ? null
+          : callDelegate(delegate, method, arguments);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.transaction.RecordedRead;
+import dev.quorate.jdbc.internal.transaction.ReplayLog;
+import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.transaction.WaitLimit;
+import java.sql.SQLException;
+
+/**
+ * A write outside a global transaction that may commit by itself, such as DDL or MySQL's TRUNCATE.
+ * No rollback reverts that, so it first waits for the writers that it may meet. If it has not ended
+ * the transaction, it is then validated like any other write.
+ */
+record OpaqueStep(ValidatedStep write, ReplayLog log) implements Step {
+  private static final String SAVEPOINT_SQL = "SAVEPOINT quorate_opaque";
+
+  /** Returns the step that must precede this one, and confirm all conditions of a commit. */
+  Step createWait() {
+    return new Wait(write);
+  }
+
+  @Override
+  public Access getAccess() {
+    return Access.WRITE;
+  }
+
+  @Override
+  public RecordedRead getRead() {
+    return write.getRead();
+  }
+
+  @Override
+  public WaitLimit getWaitLimit() {
+    return write.getWaitLimit();
+  }
+
+  @Override
+  public void execute(Capture capture) throws SQLException {
+    Session session = capture.getSession();
+    session.executeSql(SAVEPOINT_SQL);
+    try {
+      write.execute(capture);
+    } catch (SQLException failure) {
+      log.discardSteps("a statement that may have committed has failed");
+      throw failure;
+    }
+    try {
+      session.executeSql("RELEASE " + SAVEPOINT_SQL);
+    } catch (SQLException missingSavepoint) {
+      if (session.getDialect().classifyFailure(missingSavepoint) == FailureKind.CONNECTION) {
+        throw missingSavepoint;
+      }
+      log.discardSteps("one of its statements has committed");
+      getRead().discardKeys();
+      if ("3B001".equals(missingSavepoint.getSQLState())) {
+        session.rollback(); // The error has aborted PostgreSQL's new, empty transaction.
+      }
+    }
+  }
+
+  /** Whether it would commit this time is unknown. */
+  @Override
+  public boolean replay(Capture capture) {
+    return false;
+  }
+
+  private record Wait(ValidatedStep write) implements Step {
+    @Override
+    public Access getAccess() {
+      return Access.WRITE;
+    }
+
+    @Override
+    public RecordedRead getRead() {
+      return write.getRead();
+    }
+
+    @Override
+    public WaitLimit getWaitLimit() {
+      return write.getWaitLimit();
+    }
+
+    @Override
+    public void execute(Capture capture) {
+      write.beginRun();
+      getRead().keepValidation();
+    }
+
+    @Override
+    public boolean replay(Capture capture) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.proxy.JdbcProxy.Arguments;
+import dev.quorate.jdbc.internal.session.Binding;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Parameters.Argument;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.lang.reflect.Array;
+import java.lang.reflect.Method;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Records the setter calls of a prepared statement, so that each can be repeated at any index. */
+final class ParameterRecorder {
+  private static final int MAX_PARAMETER_INDEX = 1_000_000;
+
+  private final List<@Nullable Argument> arguments = new ArrayList<>();
+
+  Parameters copyParameters() {
+    return new Parameters(new ArrayList<>(arguments));
+  }
+
+  void clearParameters() {
+    arguments.clear();
+  }
+
+  void recordSetter(Method setter, Arguments call) throws SQLException {
+    int parameterIndex = call.getInt(0);
+    if (parameterIndex < 1 || parameterIndex > MAX_PARAMETER_INDEX) {
+      throw new SQLException("Parameter index " + parameterIndex + " is out of range", "07009");
+    }
+    while (arguments.size() < parameterIndex) {
+      arguments.add(null);
+    }
+    arguments.set(parameterIndex - 1, createArgument(setter, call));
+  }
+
+  private static Argument createArgument(Method setter, Arguments call) throws SQLException {
+    Object value = call.getValue(1);
+    if (value instanceof Long number && setter.getName().equals("setLong")) {
+      return new Argument(number, (statement, index) -> statement.setLong(index, number));
+    } else if (value instanceof InputStream || value instanceof Reader) {
+      Supplier<Object> copies = bufferStream(value, call);
+      return new Argument(Parameters.UNKNOWN_VALUE, createBinding(setter, call, copies));
+    }
+    // The application may reuse a mutable value before a batch or a replay binds it.
+    Object copy = copyValue(value);
+    Arguments copiedCall =
+        call.size() == 3 ? call.replaceValue(2, copyValue(call.getValue(2))) : call;
+    Object knownValue =
+        setter.getName().equals("setNull") || copy == null
+            ? null
+            : isSentUnchanged(call, copy)
+                ? Parameters.normalizeValue(copy)
+                : Parameters.UNKNOWN_VALUE;
+    return new Argument(knownValue, createBinding(setter, copiedCall, () -> copy));
+  }
+
+  @SuppressWarnings("JavaUtilDate") // The temporal classes of JDBC extend it.
+  private static @Nullable Object copyValue(@Nullable Object value) {
+    if (value != null && value.getClass().isArray()) {
+      int length = Array.getLength(value);
+      Object copy = Array.newInstance(value.getClass().getComponentType(), length);
+      System.arraycopy(value, 0, copy, 0, length);
+      return copy;
+    } else if (value instanceof Calendar calendar) {
+      return calendar.clone();
+    }
+    return value instanceof Date date ? date.clone() : value;
+  }
+
+  private static Binding createBinding(
+      Method setter, Arguments call, Supplier<? extends @Nullable Object> values) {
+    return (statement, index) ->
+        JdbcProxy.callDelegate(
+            statement, setter, call.replaceValue(0, index).replaceValue(1, values.get()));
+  }
+
+  /** A target type, a scale or a calendar makes the driver convert the value. */
+  private static boolean isSentUnchanged(Arguments call, Object value) {
+    if (call.size() == 2) {
+      return true;
+    }
+    if (call.size() > 3 || !(call.getValue(2) instanceof Integer targetType)) {
+      return false;
+    }
+    return switch (targetType) {
+      case Types.BIGINT -> value instanceof Long || value instanceof Integer;
+      case Types.INTEGER -> value instanceof Integer;
+      case Types.VARCHAR -> value instanceof String;
+      case Types.OTHER -> !(value instanceof Number);
+      case Types.DECIMAL, Types.NUMERIC ->
+          value instanceof BigDecimal number && number.scale() == 0;
+      default -> false;
+    };
+  }
+
+  private static Supplier<Object> bufferStream(Object stream, Arguments call) throws SQLException {
+    try {
+      if (stream instanceof InputStream input) {
+        byte[] bytes =
+            call.size() == 3 && call.getValue(2) instanceof Number length && length.longValue() >= 0
+                ? input.readNBytes((int) Math.min(length.longValue(), Integer.MAX_VALUE))
+                : input.readAllBytes();
+        return () -> new ByteArrayInputStream(bytes);
+      }
+      StringWriter text = new StringWriter();
+      ((Reader) stream).transferTo(text);
+      return () -> new StringReader(text.toString());
+    } catch (IOException failure) {
+      throw new SQLException(
+          "Reading the stream of parameter " + call.getInt(0) + " failed", failure);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.Plan;
+import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
+import dev.quorate.jdbc.internal.catalog.CallInspector;
+import dev.quorate.jdbc.internal.catalog.UsedNames;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.FunctionCalls;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
+import dev.quorate.jdbc.internal.sql.SessionUse;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.sql.TransactionControl;
+import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLSyntaxErrorException;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a statement may run in the calling thread's transaction context. */
+final class StatementAdmission {
+  /**
+   * An admitted statement.
+   *
+   * @param names null unless the statement could call a function that writes
+   * @param control what the connection must do instead of running the statement
+   */
+  record Admission(
+      PlannedStatement planned, @Nullable UsedNames names, @Nullable TransactionControl control) {}
+
+  /** The server's parser knows neither JDBC escapes nor scripts, and SQLite's applies a PRAGMA. */
+  private static final Pattern PARSABLE_STATEMENT =
+      Pattern.compile("(?i)(?!\\s*PRAGMA)[^{;]*+[;\\s]*");
+
+  private StatementAdmission() {}
+
+  /** Plans {@code sql}, or refuses it and accounts for that in the connection's transaction. */
+  static Admission admitStatement(LogicalConnection connection, String sql) throws SQLException {
+    Participant participant = connection.getParticipant();
+    SessionHolder holder = connection.getHolder();
+    try {
+      if (TransactionContext.getCurrent() == null) {
+        return admitLocalStatement(participant, holder, sql);
+      }
+      PlannedStatement planned =
+          participant.planner().planStatement(holder, holder.getNamespace(), sql);
+      if (planned.statement() instanceof Direct direct
+          && direct.kind() != Direct.Kind.READ
+          && direct.kind() != Direct.Kind.SESSION) {
+        throw SqlErrors.createRefusal(direct.construct() + " in a global transaction");
+      } else if (planned.findTableRefusal() != null) {
+        // The reason for the refusal, such as a trigger, may have been removed.
+        participant.catalog().invalidateSchema();
+        planned = participant.planner().planStatement(holder, holder.getNamespace(), sql);
+        String construct = planned.findTableRefusal();
+        if (construct != null) {
+          throw SqlErrors.createRefusal(construct);
+        }
+      }
+      connection.getTransaction().getAdmittedStatements().addStatement(sql);
+      CallInspector inspector = participant.catalog().getSchema().getCallInspector();
+      return new Admission(
+          planned,
+          inspector.findUsedNames(
+              holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()),
+          null);
+    } catch (SQLException refusal) {
+      throw connection.recordRefusal(preferParseError(holder, sql, refusal));
+    }
+  }
+
+  /** Frameworks recognize a mistyped statement by the database's own error codes. */
+  private static SQLException preferParseError(
+      SessionHolder holder, String sql, SQLException refusal) {
+    if (!(refusal instanceof SQLFeatureNotSupportedException
+            || refusal instanceof SQLSyntaxErrorException)
+        || String.valueOf(refusal.getMessage()).contains("a call of the function")
+        || !PARSABLE_STATEMENT.matcher(sql).matches()) {
+      return refusal;
+    }
+    try {
+      Session session = holder.getSession();
+      return Objects.requireNonNullElse(
+          session.getDialect().findParseError(session.getConnection(), sql), refusal);
+    } catch (SQLException failure) {
+      return failure;
+    }
+  }
+
+  /** A statement that cannot be captured runs as written. */
+  private static Admission admitLocalStatement(
+      Participant participant, SessionHolder holder, String sql) throws SQLException {
+    PlannedStatement planned;
+    TransactionControl control = null;
+    participant.catalog().refreshIfDue(holder);
+    try {
+      // A refusal must not discard the cached definitions here: it recurs with every execution.
+      planned =
+          participant
+              .planner()
+              .planStatement(holder, participant.catalog().getSchema(), holder.getNamespace(), sql);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      control =
+          TransactionControl.parseControl(sql, participant.sessions().getDialect().getSyntax());
+      if (control != null && control.kind() == TransactionControl.Kind.OTHER) {
+        throw refusal;
+      }
+      String construct = String.valueOf(refusal.getMessage());
+      planned =
+          new PlannedStatement(
+              new Unsupported(construct, List.of()),
+              new FunctionCalls(List.of(), List.of(), false, SessionUse.NONE, SessionEffects.NONE),
+              holder.getNamespace(),
+              participant.catalog().getSchema(),
+              new Plan.Uncaptured(construct, false),
+              null);
+    }
+    if (control == null) {
+      checkLocalStatement(planned.plan(), participant.isStrict());
+    }
+    return new Admission(planned, null, control);
+  }
+
+  private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {
+    if (isStrict
+        && (plan instanceof Plan.Write
+            || (plan instanceof Plan.Uncaptured uncaptured && !uncaptured.isExcluded()))) {
+      throw SqlErrors.createRefusal("a write outside a global transaction, in strict mode");
+    }
+  }
+}

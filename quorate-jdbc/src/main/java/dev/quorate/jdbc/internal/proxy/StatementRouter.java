@@ -1,0 +1,249 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.KeyRequest;
+import dev.quorate.jdbc.internal.capture.Plan;
+import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
+import dev.quorate.jdbc.internal.capture.WriteResult;
+import dev.quorate.jdbc.internal.catalog.UsedNames;
+import dev.quorate.jdbc.internal.proxy.StatementAdmission.Admission;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
+import dev.quorate.jdbc.internal.sql.SessionUse;
+import dev.quorate.jdbc.internal.sql.TransactionControl;
+import dev.quorate.jdbc.internal.transaction.CallCheckingStep;
+import dev.quorate.jdbc.internal.transaction.ContextReads;
+import dev.quorate.jdbc.internal.transaction.ReceivedColumns;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.transaction.WriteStep;
+import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import java.sql.BatchUpdateException;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how one call of {@code execute} or {@code executeBatch} runs, or refuses it. */
+record StatementRouter(
+    LogicalConnection connection,
+    Statement statement,
+    boolean isPrepared,
+    StatementOptions options,
+    KeyRequest keyRequest) {
+
+  /**
+   * What a call produced.
+   *
+   * @param updateCounts one per command; -1 for a result set
+   * @param directStep the owner of the driver's statement and result set, if they are exposed
+   */
+  record Execution(
+      List<Long> updateCounts,
+      @Nullable BufferedRows returnedRows,
+      @Nullable BufferedRows generatedKeys,
+      @Nullable DirectStep directStep,
+      ReceivedColumns receivedKeys) {
+    Execution(
+        List<Long> updateCounts,
+        @Nullable BufferedRows returnedRows,
+        @Nullable BufferedRows generatedKeys,
+        @Nullable DirectStep directStep) {
+      this(updateCounts, returnedRows, generatedKeys, directStep, new ReceivedColumns());
+    }
+  }
+
+  Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
+    ContextReads.awaitUndoOfThread(connection.getParticipant(), connection.getHolder());
+    List<PlannedStatement> statements = new ArrayList<>(1);
+    List<UsedNames> usedNames = new ArrayList<>(0);
+    boolean areAllCaptured = true;
+    boolean runsSeparately = false;
+    for (Command command : isPrepared ? commands.subList(0, 1) : commands) {
+      Admission admission = StatementAdmission.admitStatement(connection, command.sql());
+      TransactionControl control = admission.control();
+      if (control != null && commands.size() == 1) {
+        return executeControl(control, command);
+      }
+      PlannedStatement planned = admission.planned();
+      runsSeparately |= control != null;
+      UsedNames names = admission.names();
+      if (names != null) {
+        usedNames.add(names);
+      }
+      statements.add(planned);
+      // Each statement of a batch that uses the session must see the effect of the one before it.
+      areAllCaptured &=
+          planned.plan() instanceof Plan.Write
+              && (planned.calls().sessionUse() == SessionUse.NONE
+                  || isPrepared
+                  || commands.size() == 1);
+    }
+    if (runsSeparately || (!areAllCaptured && statements.size() > 1)) {
+      return executeSeparately(commands);
+    }
+    SessionHolder holder = connection.getHolder();
+    PlannedStatement first = statements.get(0);
+    for (int index = 0; index < statements.size(); index++) {
+      applyOwnCredits(statements.get(index), commands.get(index));
+      recordSessionEffects(statements.get(index));
+    }
+    try {
+      holder.prepareStatementUse(first.calls().sessionUse());
+    } catch (SQLException failure) {
+      throw connection.recordRefusal(failure);
+    }
+    if (holder.readsUnrepeatableKey(!(first.plan() instanceof Plan.Unmodified))) {
+      connection
+          .getTransaction()
+          .getLog()
+          .discardSteps("it reads the session's last generated key");
+    }
+    if (first.calls().takesTransactionLock()) {
+      connection.getTransaction().getReads().recordAdvisoryLock();
+    }
+    Execution execution =
+        areAllCaptured
+            ? executeWrites(commands, usedNames, isBatch)
+            : createDirectRunner(commands, usedNames, isBatch).runStatement(first);
+    for (PlannedStatement planned : statements) {
+      boolean advancesSequence =
+          planned.plan() instanceof Plan.Unmodified && planned.calls().advancesSequence();
+      holder.recordStatementUse(
+          planned.calls().sessionUse(),
+          planned.statement() instanceof Insert || advancesSequence,
+          advancesSequence || execution.generatedKeys != null || execution.returnedRows != null);
+    }
+    return execution;
+  }
+
+  private void recordSessionEffects(PlannedStatement planned) {
+    SessionEffects effects = planned.calls().sessionEffects();
+    // A query in autocommit mode may run without a transaction, which would then not end.
+    if (!connection.isAutoCommit() || !(planned.plan() instanceof Plan.Unmodified)) {
+      connection.getTransaction().getLog().recordSessionEffects(effects);
+    }
+  }
+
+  /** The plan of a write applies the credits of its own rows. */
+  private void applyOwnCredits(PlannedStatement planned, Command command) throws SQLException {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context != null && connection.getParticipant().catalog().hasReservableColumns()) {
+      ReadPlan reads = planReads(command);
+      if (reads.readsBeyondTarget() || !(planned.plan() instanceof Plan.Write)) {
+        connection.applyOwnCredits(context, reads);
+      }
+    }
+  }
+
+  private Execution executeSeparately(List<Command> commands) throws SQLException {
+    List<Long> updateCounts = new ArrayList<>();
+    for (Command command : commands) {
+      try {
+        Execution part = executeCommands(List.of(command), true);
+        updateCounts.addAll(part.updateCounts);
+        if (part.directStep != null) {
+          part.directStep.closeCursor();
+        }
+      } catch (SQLException failure) {
+        throw createBatchFailure(failure, updateCounts);
+      }
+    }
+    return new Execution(updateCounts, null, null, null);
+  }
+
+  /** {@code updateCounts} are those of the entries that stay applied. */
+  static SQLException createBatchFailure(SQLException failure, List<Long> updateCounts) {
+    if (failure instanceof BatchUpdateException) {
+      return failure;
+    }
+    SQLException batchFailure =
+        new BatchUpdateException(
+            failure.getMessage(),
+            failure.getSQLState(),
+            failure.getErrorCode(),
+            updateCounts.stream().mapToLong(Long::longValue).toArray(),
+            failure);
+    batchFailure.setNextException(failure);
+    return batchFailure;
+  }
+
+  private Execution executeWrites(
+      List<Command> commands, List<UsedNames> usedNames, boolean isBatch) throws SQLException {
+    WriteStep step =
+        new WriteStep(
+            connection.getParticipant(),
+            connection.getHolder(),
+            connection.getTransaction().getReads(),
+            commands,
+            keyRequest,
+            options.getQueryTimeoutSeconds());
+    if (connection.isAutoCommit()
+        && usedNames.isEmpty()
+        && connection.getTransaction().getLog().isRecording()) {
+      step.markAutoCommit();
+    }
+    try {
+      runStep(step, usedNames);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      if (TransactionContext.getCurrent() != null || !step.isRefused()) {
+        throw refusal;
+      }
+      return isPrepared || commands.size() == 1
+          ? createDirectRunner(commands, usedNames, isBatch).runUncapturedWrite()
+          : executeSeparately(commands);
+    }
+    if (isBatch && !connection.isAutoCommit()) {
+      connection.getTransaction().getLog().countEntries(commands.size());
+    }
+    List<Long> updateCounts = new ArrayList<>(commands.size());
+    step.getResults().forEach(result -> updateCounts.add(result.updateCount()));
+    BufferedRows rows = WriteResult.combineResults(step.getResults()).rows();
+    return keyRequest.isRequested()
+        ? new Execution(updateCounts, null, rows, null, step.getReceivedKeys())
+        : new Execution(updateCounts, isBatch ? null : rows, null, null);
+  }
+
+  private DirectRunner createDirectRunner(
+      List<Command> commands, List<UsedNames> usedNames, boolean isBatch) {
+    return new DirectRunner(this, commands, usedNames, isBatch);
+  }
+
+  private Execution executeControl(TransactionControl control, Command command)
+      throws SQLException {
+    if (control.kind() == TransactionControl.Kind.SAVEPOINT) {
+      return createDirectRunner(List.of(command), List.of(), false).runCommand(Direct.Kind.SESSION);
+    }
+    connection.applyControl(control.kind());
+    return control.modes().isEmpty()
+        ? new Execution(List.of(0L), null, null, null)
+        : executeCommands(
+            List.of(new Command("SET TRANSACTION " + control.modes(), Parameters.NONE)), false);
+  }
+
+  ReadPlan planReads(Command command) throws SQLException {
+    SessionHolder holder = connection.getHolder();
+    return connection
+        .getParticipant()
+        .readAnalyzer()
+        .planReads(holder, holder.getNamespace(), command.sql());
+  }
+
+  void runStep(Step step, List<UsedNames> usedNames) throws SQLException {
+    connection.runStep(
+        usedNames.isEmpty()
+            ? step
+            : new CallCheckingStep(
+                connection.getTransaction(),
+                connection.getHolder(),
+                step,
+                usedNames,
+                options.getQueryTimeoutSeconds()));
+  }
+}

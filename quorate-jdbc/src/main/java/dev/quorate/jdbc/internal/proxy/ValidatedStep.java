@@ -1,0 +1,158 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
+import dev.quorate.jdbc.internal.transaction.ReadTracker;
+import dev.quorate.jdbc.internal.transaction.RecordedRead;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.transaction.WaitLimit;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * A statement that runs as written, and whose reads are validated: a query or an uncaptured write.
+ */
+final class ValidatedStep implements Step, RecordedRead.Repetition {
+  /** What a replay learns from comparing the statement's result. */
+  enum Comparison {
+    /** A valid result that is closed may have changed. */
+    OPTIONAL,
+    /** Like OPTIONAL if the transaction has locked its rows since, and otherwise CONCLUSIVE. */
+    OPTIONAL_IF_SUPERSEDED,
+    /** An equal result is as valid as the earlier one. */
+    CONCLUSIVE,
+    /** The statement stores what it reads in rows or variables, so every run is a new read. */
+    INCONCLUSIVE
+  }
+
+  private final SessionHolder holder;
+  private final String namespace;
+  private final ReadTracker tracker;
+  private final DirectStep statement;
+  private final ReadPlan plan;
+  private final List<Parameters> parameterSets;
+  private final Comparison comparison;
+  private final RecordedRead read = new RecordedRead();
+
+  ValidatedStep(
+      LogicalConnection connection, DirectStep statement, ReadPlan plan, Comparison comparison) {
+    this.statement = statement;
+    this.plan = plan;
+    this.comparison = comparison;
+    parameterSets = statement.getRequest().parameterSets();
+    holder = connection.getHolder();
+    namespace = holder.getNamespace();
+    tracker = connection.getTransaction().getReads();
+    statement.getResults().setRead(read);
+    if (statement.getAccess() == Access.READ
+        && comparison != Comparison.INCONCLUSIVE
+        && !holder.isSessionModified()) {
+      read.setRepetition(this);
+    }
+  }
+
+  ReadPlan getPlan() {
+    return plan;
+  }
+
+  ReadTracker getTracker() {
+    return tracker;
+  }
+
+  DirectStep getStatement() {
+    return statement;
+  }
+
+  @Override
+  public Access getAccess() {
+    return statement.getAccess();
+  }
+
+  @Override
+  public RecordedRead getRead() {
+    return read;
+  }
+
+  @Override
+  public WaitLimit getWaitLimit() {
+    return new WaitLimit(
+        WaitPolicy.WAIT, statement.getRequest().options().getQueryTimeoutSeconds());
+  }
+
+  @Override
+  public void execute(Capture capture) throws SQLException {
+    beginRun();
+    statement.runStatement();
+    expectUnreadRows();
+  }
+
+  @Override
+  public boolean replay(Capture capture) throws SQLException {
+    RecordedResultSet results = statement.getResults();
+    boolean isOptional =
+        comparison == Comparison.OPTIONAL
+            || (comparison == Comparison.OPTIONAL_IF_SUPERSEDED && tracker.isSuperseded(read));
+    if (isOptional && results.isClosed() && tracker.mayChangeInReplay(read)) {
+      // It runs for the effects of its functions only.
+      statement.runStatement();
+      statement.closeCursor();
+      return true;
+    }
+    beginRun();
+    boolean isSame = statement.repeatStatement();
+    if (results.isFinished() && isResultConclusive()) {
+      read.keepValidation();
+    }
+    expectUnreadRows();
+    return isSame;
+  }
+
+  @Override
+  public boolean isStreaming() throws SQLException {
+    return statement.isStreaming();
+  }
+
+  @Override
+  public void limitMemory() {
+    statement.getResults().discardExcessCalls();
+  }
+
+  @Override
+  public boolean hasSameResult(SessionHolder other) throws SQLException {
+    if (!statement.isRepeatable() || !other.getNamespace().equals(namespace)) {
+      return false;
+    }
+    beginRun(other);
+    return statement.copyForHolder(other).repeatStatement();
+  }
+
+  /** The first result of a call does not show what else it returns. */
+  private boolean isResultConclusive() {
+    return comparison != Comparison.INCONCLUSIVE
+        && (!statement.mayHaveFurtherResults() || statement.getResults().isClosed());
+  }
+
+  private void expectUnreadRows() throws SQLException {
+    if (isResultConclusive()) {
+      statement.getResults().expectUnreadRows();
+    }
+  }
+
+  void beginRun() {
+    beginRun(holder);
+  }
+
+  private void beginRun(SessionHolder current) {
+    read.beginRun(current);
+    for (Parameters parameters :
+        parameterSets.isEmpty() ? List.of(Parameters.NONE) : parameterSets) {
+      read.addStatement(plan, parameters);
+    }
+    if (statement.getRequest().options().limitsRows()) {
+      read.skipRows();
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.quorate.jdbc.internal.reads;
+
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A set of table reads, which is filled while a statement is planned. */
+final class Dependencies {
+  private final Set<TableRead> reads = new LinkedHashSet<>();
+  private @Nullable String unknownCause;
+
+  Collection<TableRead> getReads() {
+    return reads;
+  }
+
+  /** Returns null, or the name of what may use any table. */
+  @Nullable String getUnknownCause() {
+    return unknownCause;
+  }
+
+  /** Refuses a table whose undecided writers no key of this resource can match. */
+  void checkResource() throws SQLException {
+    for (TableRead read : reads) {
+      if (read.table().getPolicy().belongsToOtherResource()) {
+        throw read.table().createResourceRefusal();
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return reads.isEmpty() && unknownCause == null;
+  }
+
+  /** Ignores a table that no global transaction writes. */
+  void addRead(TableRead read) {
+    if (!read.table().getPolicy().isExcluded()) {
+      reads.add(read);
+    }
+  }
+
+  void addUnknownReads(String cause) {
+    unknownCause = cause;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.quorate.jdbc.internal.reads;
+
+import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The keys that match the transactions whose writes some reads may have seen. */
+public final class ReadKeys {
+  /** Beyond it, one key for every writer bounds the size of a request. */
+  private static final int MAX_KEY_COUNT = 20_000;
+
+  private final Set<ReadKey> keys = new LinkedHashSet<>();
+  private final Map<TableName, Set<ReadKey>> debitKeys = new HashMap<>();
+  private @Nullable String remedy;
+
+  public Set<ReadKey> getKeys() {
+    return keys;
+  }
+
+  /** Returns, by table, the keys that match debits under a reservation. */
+  public Map<TableName, Set<ReadKey>> getDebitKeys() {
+    return debitKeys;
+  }
+
+  /** Returns null, or why the keys match writers of other rows, and what the user can do. */
+  public @Nullable String getRemedy() {
+    return remedy;
+  }
+
+  public boolean isEmpty() {
+    return keys.isEmpty() && debitKeys.isEmpty();
+  }
+
+  public void addAll(ReadKeys other) {
+    other.keys.forEach(this::addKey);
+    other.debitKeys.forEach(
+        (table, tableKeys) -> tableKeys.forEach(key -> addDebitKey(table, key)));
+    if (remedy == null) {
+      remedy = other.remedy;
+    }
+  }
+
+  void addKey(ReadKey key) {
+    keys.add(keys.size() < MAX_KEY_COUNT ? key : ReadKey.EVERY_WRITER);
+  }
+
+  void addDebitKey(TableName table, ReadKey key) {
+    debitKeys.computeIfAbsent(table, absent -> new LinkedHashSet<>()).add(key);
+  }
+
+  void addTable(Table table) {
+    addKey(table.getMarkFormat().getTableKey());
+    if (!table.getPolicy().lowerBounds().isEmpty()) {
+      table.getMarkFormat().getDebitKeys().forEach(key -> addDebitKey(table.getName(), key));
+    }
+    if (remedy == null) {
+      remedy =
+          "it depends on every undecided writer of "
+              + table
+              + "; compare a key, a foreign key or the leading columns of an index of that table"
+              + " with = or IN and values of the column's type, outside views and functions";
+    }
+  }
+
+  /** {@code cause} names what has unknown reads. */
+  void addEveryWriter(String cause) {
+    keys.add(ReadKey.EVERY_WRITER);
+    remedy =
+        "it depends on every undecided writer of the database, because the tables that "
+            + cause
+            + " uses are unknown; avoid dynamic SQL, and let the account see the definition";
+  }
+}

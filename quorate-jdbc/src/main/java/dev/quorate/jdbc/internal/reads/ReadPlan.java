@@ -1,0 +1,153 @@
+package dev.quorate.jdbc.internal.reads;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a statement reads in one generation of the schema. Thread-safe. */
+public final class ReadPlan {
+  /**
+   * The reads of a statement, by their cause.
+   *
+   * @param target the read of the one table whose matching rows the statement locks
+   * @param others its other reads
+   * @param constraints what a constraint error, or a skipped row of an insert, depends on
+   * @param uncapturedWrites whose undo its writes could obstruct without taking their locks
+   * @param skippableRowCount the number of rows that it inserts unless a constraint prevents that
+   */
+  record Reads(
+      @Nullable TableRead target,
+      Dependencies others,
+      Dependencies constraints,
+      Dependencies uncapturedWrites,
+      long skippableRowCount,
+      boolean readsOnlyLockedRows,
+      Set<TableName> assignedCounterTables) {}
+
+  private final Reads reads;
+  private final Consumer<String> remedyLogger;
+  private final AtomicBoolean isRemedyLogged = new AtomicBoolean();
+  private final List<ResultColumn> resultColumns;
+
+  ReadPlan(Reads reads, Consumer<String> remedyLogger) {
+    this.reads = reads;
+    this.remedyLogger = remedyLogger;
+    resultColumns =
+        Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
+            .flatMap(read -> read.alternatives().stream())
+            .flatMap(List::stream)
+            .flatMap(lookup -> lookup.values().stream())
+            .flatMap(ReadPlan::streamResultColumns)
+            .distinct()
+            .toList();
+  }
+
+  /** Returns whether a successful execution has no read keys. */
+  public boolean isEmpty() {
+    return reads.target == null && reads.others.isEmpty() && reads.skippableRowCount == 0;
+  }
+
+  /** Returns whether the rows whose global locks the statement takes determine its effect. */
+  public boolean readsOnlyLockedRows() {
+    return reads.readsOnlyLockedRows;
+  }
+
+  /** Returns whether {@link #computeUncapturedWriteKeys} can have keys. */
+  public boolean hasUncapturedWrites() {
+    return !reads.uncapturedWrites.isEmpty();
+  }
+
+  /** Returns the tables in which it assigns a reservable column, other than by adding to it. */
+  public Set<TableName> getAssignedCounterTables() {
+    return reads.assignedCounterTables;
+  }
+
+  /** Returns whether it may read a table with a reservable column. */
+  public boolean mayReadCounters() {
+    return mayRead(table -> !table.getPolicy().lowerBounds().isEmpty());
+  }
+
+  public boolean mayReadTable(TableName name) {
+    return mayRead(table -> table.getName().equals(name));
+  }
+
+  /** Returns whether it reads anything but the rows that it selects to write or to lock. */
+  public boolean readsBeyondTarget() {
+    return !reads.others.isEmpty();
+  }
+
+  private boolean mayRead(Predicate<Table> isMatch) {
+    return reads.others.getUnknownCause() != null
+        || (reads.target != null && isMatch.test(reads.target.table()))
+        || reads.others.getReads().stream().map(TableRead::table).anyMatch(isMatch);
+  }
+
+  /** Starts an execution, without computing anything. */
+  public StatementRead beginRead(Parameters parameters) {
+    return new StatementRead(
+        this, parameters, resultColumns.isEmpty() ? null : new ReturnedValues(resultColumns));
+  }
+
+  /** Returns the keys that an execution has read in addition if it has violated a constraint. */
+  public ReadKeys computeConstraintKeys(SessionSupplier sessions, Parameters parameters)
+      throws SQLException {
+    KeyComputation computation = new KeyComputation(sessions, parameters, null);
+    computation.addReads(reads.constraints);
+    return computation.getKeys();
+  }
+
+  /** Returns keys, debits included, for the writers whose undo an execution could obstruct. */
+  public ReadKeys computeUncapturedWriteKeys(SessionSupplier sessions, Parameters parameters)
+      throws SQLException {
+    KeyComputation computation = new KeyComputation(sessions, parameters, null);
+    reads.uncapturedWrites.checkResource();
+    computation.addReads(reads.uncapturedWrites);
+    ReadKeys keys = computation.getKeys();
+    keys.getDebitKeys().values().forEach(debitKeys -> debitKeys.forEach(keys::addKey));
+    keys.getDebitKeys().clear();
+    return keys;
+  }
+
+  /** Logs the statement, without its literals, when {@code keys} first delay it needlessly. */
+  public void logRemedyOnce(ReadKeys keys) {
+    String remedy = keys.getRemedy();
+    if (remedy != null && isRemedyLogged.compareAndSet(false, true)) {
+      remedyLogger.accept(remedy);
+    }
+  }
+
+  ReadKeys computeKeys(KeyComputation computation, long updateCount) throws SQLException {
+    reads.others.checkResource();
+    computation.addReads(reads.others);
+    // If every row that can match is locked, no undecided write has hidden one.
+    if (reads.target != null
+        && (updateCount <= 0 || !computation.isLimitedTo(reads.target, updateCount))) {
+      computation.addRead(reads.target);
+    }
+    if (Math.max(updateCount, 0) < reads.skippableRowCount) {
+      computation.addReads(reads.constraints);
+    }
+    return computation.getKeys();
+  }
+
+  private static Stream<ResultColumn> streamResultColumns(ValueSource source) {
+    if (source instanceof ValueSource.SingleResultValue single) {
+      return Stream.concat(
+          Stream.of(single.column()),
+          single.anchor().values().stream().flatMap(ReadPlan::streamResultColumns));
+    }
+    return source instanceof ValueSource.ResultValues values
+        ? Stream.of(values.column())
+        : Stream.empty();
+  }
+}

@@ -1,0 +1,304 @@
+package dev.quorate.jdbc.internal.reads;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.reads.QueryBinder.SourceRead;
+import dev.quorate.jdbc.internal.reads.ReadPlan.Reads;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.ParsedStatement;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.LockingRead;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
+import dev.quorate.jdbc.internal.sql.QueryStructure;
+import dev.quorate.jdbc.internal.sql.SqlEffects;
+import dev.quorate.jdbc.internal.sql.StatementParser;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the reads of one statement. What it does not understand may read any table. */
+final class StatementAnalysis {
+  private final NameResolver resolver;
+  private final String sql;
+  private final boolean isUncaptured;
+  private final Dependencies others = new Dependencies();
+  private final Dependencies constraints = new Dependencies();
+  private final Dependencies uncapturedWrites = new Dependencies();
+  private final IndirectAccess indirectAccess;
+
+  /**
+   * Collects everything that a foreign-key action or an unanalyzed write makes the server check.
+   */
+  private final IndirectAccess constraintAccess;
+
+  private final Set<TableName> assignedCounterTables = new HashSet<>();
+  private @Nullable TableRead target;
+  private long skippableRowCount;
+  private boolean readsOnlyLockedRows;
+  private boolean isCacheable = true;
+
+  StatementAnalysis(NameResolver resolver, String sql, boolean isUncaptured) {
+    this.isUncaptured = isUncaptured;
+    this.resolver = resolver;
+    this.sql = sql;
+    indirectAccess = new IndirectAccess(resolver, others, uncapturedWrites);
+    constraintAccess = new IndirectAccess(resolver, constraints, constraints);
+  }
+
+  boolean isCacheable() {
+    return isCacheable;
+  }
+
+  Reads findReads() throws SQLException {
+    SqlSyntax syntax = resolver.dialect().getSyntax();
+    boolean mayWrite = true;
+    try {
+      ParsedStatement statement =
+          isUncaptured
+              ? new Unsupported(sql, List.of())
+              : StatementParser.parseStatement(sql, syntax);
+      mayWrite = !(statement instanceof Direct || statement instanceof LockingRead);
+      if (!(statement instanceof Direct direct && direct.kind() == Direct.Kind.ADMINISTRATION)
+          || QueryStructure.createsTableFromQuery(sql, syntax)) {
+        analyzeStatement(statement, syntax);
+      }
+      if (QueryStructure.hasComment(sql, syntax, ReadAnalyzer.OPT_OUT_COMMENT)) {
+        // The keys of its writes protect other transactions, so they remain.
+        Dependencies none = new Dependencies();
+        return new Reads(null, none, none, uncapturedWrites, 0, true, assignedCounterTables);
+      }
+    } catch (SQLFeatureNotSupportedException refusal) {
+      indirectAccess.addUnknownAccess("the statement", mayWrite);
+      readsOnlyLockedRows = false;
+    }
+    return new Reads(
+        target,
+        others,
+        constraints,
+        uncapturedWrites,
+        skippableRowCount,
+        readsOnlyLockedRows,
+        assignedCounterTables);
+  }
+
+  private void analyzeStatement(ParsedStatement statement, SqlSyntax syntax) throws SQLException {
+    SqlEffects effects = SqlEffects.findEffects(sql, syntax);
+    QueryStructure structure = QueryStructure.parseStructure(sql, syntax);
+    QueryBinder binder =
+        new QueryBinder(
+            resolver,
+            structure,
+            indirectAccess,
+            statement instanceof Direct || statement instanceof LockingRead);
+    isCacheable = !binder.hasMissingTable();
+    indirectAccess.addCalls(effects, List.of(), true);
+    boolean isUnsupported = statement instanceof Unsupported;
+    if (effects.isDynamic() || (isUnsupported && !SqlEffects.hasOnlyKnownVerbs(sql, syntax))) {
+      indirectAccess.addUnknownAccess("the statement", isUnsupported);
+    }
+    List<SourceRead> lockedSources = List.of();
+    if (statement instanceof Insert insert) {
+      analyzeInsert(insert);
+    } else if (statement instanceof Modification modification) {
+      lockedSources = analyzeModification(modification, binder);
+      skippableRowCount = structure.ignoresViolations() ? Long.MAX_VALUE : 0;
+    } else if (statement instanceof LockingRead read && !read.selection().tables().isEmpty()) {
+      lockedSources =
+          binder.getReads().stream()
+              .filter(source -> source.isOutermost() && isCaptured(source.read().table()))
+              .toList();
+    } else {
+      for (RelationName name : effects.writtenRelations()) {
+        for (Table table : resolver.resolveTables(name, List.of())) {
+          analyzeOtherWrite(table, isUnsupported || !isCaptured(table));
+        }
+      }
+    }
+    addSourceReads(binder.getReads(), lockedSources, statement instanceof Modification);
+  }
+
+  private void addSourceReads(
+      List<SourceRead> sources, List<SourceRead> lockedSources, boolean isWrite) {
+    List<SourceRead> remaining = new ArrayList<>(sources);
+    // SKIP LOCKED asks for any rows that are free. Its subquery chooses those of a write.
+    for (SourceRead source : sources) {
+      if (!source.scope().getBlock().skipsLockedRows()) {
+        continue;
+      }
+      if (lockedSources.contains(source)) {
+        remaining.remove(source);
+      } else if (isWrite
+          && lockedSources.size() == 1
+          && lockedSources.get(0).read().table().equals(source.read().table())) {
+        remaining.remove(source);
+        remaining.removeAll(lockedSources);
+      }
+    }
+    readsOnlyLockedRows =
+        others.isEmpty() && skippableRowCount == 0 && lockedSources.containsAll(remaining);
+    for (SourceRead source : remaining) {
+      if (lockedSources.contains(source) && source.scope().getSourceCount() == 1) {
+        target = source.read();
+      } else {
+        others.addRead(source.read());
+      }
+    }
+  }
+
+  private void analyzeInsert(Insert insert) throws SQLException {
+    Table table = resolveTarget(insert.table());
+    if (table == null) {
+      return;
+    }
+    ConstraintReads constraintReads = new ConstraintReads(resolver, table, constraints);
+    constraintReads.addInsert(insert);
+    if (insert.conflictAction() == ConflictAction.SKIP) {
+      skippableRowCount = insert.rows().isEmpty() ? Long.MAX_VALUE : insert.rows().size();
+    } else if (insert.conflictAction() == ConflictAction.UPDATE) {
+      constraintReads.addUpdate(insert.conflictAssignments(), index -> null, constraintAccess);
+      findAssignedCounters(table, insert.conflictAssignments());
+    } else if (insert.conflictAction() == ConflictAction.REPLACE) {
+      constraintReads.addDelete(index -> null, constraintAccess);
+      findDeletedCounters(table, new HashSet<>());
+    }
+    finishWrite(table);
+  }
+
+  /** Returns the sources whose matching rows get global locks. */
+  private List<SourceRead> analyzeModification(Modification modification, QueryBinder binder)
+      throws SQLException {
+    List<SourceRead> lockedSources = new ArrayList<>();
+    for (TableReference reference : modification.targets()) {
+      Table table = resolveTarget(reference);
+      if (table == null) {
+        continue;
+      }
+      List<Assignment> assignments =
+          modification.assignments().stream()
+              .filter(
+                  assignment ->
+                      modification.targets().size() == 1
+                          || (assignment.column().qualifier() == null
+                              ? table.findColumn(assignment.column().name()) >= 0
+                              : resolver.isSameName(
+                                  reference.getLabel(), assignment.column().qualifier())))
+              .toList();
+      if (assignments.isEmpty() && modification.kind() == WriteKind.UPDATE) {
+        continue;
+      }
+      SourceRead source = findSource(binder, reference);
+      IntFunction<@Nullable ValueSource> oldValues =
+          index -> source == null ? null : binder.findConstants(source, index);
+      ConstraintReads constraintReads = new ConstraintReads(resolver, table, constraints);
+      if (modification.kind() == WriteKind.DELETE) {
+        constraintReads.addDelete(oldValues, constraintAccess);
+        findDeletedCounters(table, new HashSet<>());
+      } else {
+        constraintReads.addUpdate(assignments, oldValues, constraintAccess);
+        findAssignedCounters(table, assignments);
+      }
+      finishWrite(table);
+      if (source != null && isCaptured(table)) {
+        lockedSources.add(source);
+      }
+    }
+    return lockedSources;
+  }
+
+  private static @Nullable SourceRead findSource(QueryBinder binder, TableReference reference) {
+    return binder.getReads().stream()
+        .filter(
+            source ->
+                source.isOutermost()
+                    && Arrays.equals(
+                        source.scope().findSources(reference.getLabel()),
+                        new int[] {source.sourceIndex()}))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Follows the analysis of the constraints of a write to {@code table}. */
+  private void finishWrite(Table table) throws SQLException {
+    if (!table.getMetadata().readDefinition().sources().isEmpty()) {
+      analyzeOtherWrite(table, true);
+      return;
+    }
+    indirectAccess.addWriteBodies(table, !isCaptured(table));
+    if (!isCaptured(table)) {
+      // No global transaction writes the table itself, but one may write its parents or children.
+      constraints.getReads().stream()
+          .filter(read -> !read.table().equals(table))
+          .forEach(uncapturedWrites::addRead);
+      String cause = constraints.getUnknownCause();
+      if (cause != null) {
+        uncapturedWrites.addUnknownReads(cause);
+      }
+    }
+  }
+
+  /** Adds a write of any kind to any row of {@code table}. */
+  private void analyzeOtherWrite(Table table, boolean takesNoLocks) throws SQLException {
+    assignedCounterTables.add(table.getName());
+    constraintAccess.addWrite(table);
+    indirectAccess.addWriteBodies(table, takesNoLocks);
+    if (takesNoLocks) {
+      indirectAccess.addWrite(table);
+    }
+  }
+
+  /** A delete discards the counters of its rows, and of those that it cascades to. */
+  private void findDeletedCounters(Table table, Set<TableName> visitedTables) throws SQLException {
+    if (!table.getPolicy().lowerBounds().isEmpty()) {
+      assignedCounterTables.add(table.getName());
+    }
+    for (ForeignKey key : table.getChildKeys()) {
+      if (key.deleteAction() == ForeignKey.Action.CASCADE && visitedTables.add(key.childTable())) {
+        Table child = resolver.findTable(key.childTable()).orElse(null);
+        if (child != null) {
+          findDeletedCounters(child, visitedTables);
+        }
+      }
+    }
+  }
+
+  private void findAssignedCounters(Table table, List<Assignment> assignments) {
+    for (Assignment assignment : assignments) {
+      int columnIndex = table.findColumn(assignment.column().name());
+      // A reservation may also add to a number that is not declared reservable.
+      if (!table.getPolicy().lowerBounds().isEmpty()
+          && columnIndex >= 0
+          && table.getColumn(columnIndex).hasTrait(Column.Trait.EXACT_NUMERIC)
+          && !(assignment.value() instanceof Operand.Delta delta
+              && table.findColumn(delta.column().name()) == columnIndex)) {
+        assignedCounterTables.add(table.getName());
+      }
+    }
+  }
+
+  private @Nullable Table resolveTarget(TableReference reference) throws SQLException {
+    Table table =
+        resolver.resolveTable(new RelationName(reference.schema(), reference.name())).orElse(null);
+    isCacheable &= table != null;
+    return table;
+  }
+
+  private static boolean isCaptured(Table table) {
+    return table.getPolicy().refusalReason() == null;
+  }
+}

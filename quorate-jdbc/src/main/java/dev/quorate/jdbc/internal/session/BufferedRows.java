@@ -1,0 +1,89 @@
+package dev.quorate.jdbc.internal.session;
+
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of RETURNING or the generated keys of a write. They are read in full, because the
+ * local commit may precede the application's reads, and a replay must compare them.
+ */
+public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> rows) {
+  public static final BufferedRows EMPTY = new BufferedRows(List.of(), List.of());
+
+  /** The result-set metadata of one column. */
+  public record ColumnDescription(
+      String label, int jdbcType, String typeName, int precision, int scale) {}
+
+  /** One value as the driver's {@code getObject} and {@code getString} return it. */
+  public record Cell(@Nullable Object value, @Nullable String text) {}
+
+  /** Returns an empty buffer for the columns of {@code source} from {@code firstIndex} on. */
+  public static BufferedRows describeColumns(ResultSet source, int firstIndex) throws SQLException {
+    ResultSetMetaData metadata = source.getMetaData();
+    List<ColumnDescription> columns = new ArrayList<>();
+    for (int index = firstIndex; index <= metadata.getColumnCount(); index++) {
+      columns.add(
+          new ColumnDescription(
+              metadata.getColumnLabel(index),
+              metadata.getColumnType(index),
+              metadata.getColumnTypeName(index),
+              metadata.getPrecision(index),
+              metadata.getScale(index)));
+    }
+    return new BufferedRows(columns, new ArrayList<>());
+  }
+
+  public static BufferedRows readAll(ResultSet source) throws SQLException {
+    BufferedRows buffer = describeColumns(source, 1);
+    while (source.next()) {
+      buffer.addCurrentRow(source, 1);
+    }
+    return buffer;
+  }
+
+  /** Returns the rows of all {@code parts}, which have the same columns unless they are empty. */
+  public static BufferedRows concatenate(List<BufferedRows> parts) {
+    List<ColumnDescription> columns = List.of();
+    List<List<Cell>> rows = new ArrayList<>();
+    for (BufferedRows part : parts) {
+      columns = columns.isEmpty() ? part.columns : columns;
+      rows.addAll(part.rows);
+    }
+    return new BufferedRows(columns, rows);
+  }
+
+  public void addCurrentRow(ResultSet source, int firstIndex) throws SQLException {
+    List<Cell> cells = new ArrayList<>(columns.size());
+    for (int index = firstIndex; index < firstIndex + columns.size(); index++) {
+      Object value = source.getObject(index);
+      cells.add(new Cell(value, source.getString(index)));
+    }
+    rows.add(cells);
+  }
+
+  /** Compares by text, and binary values by content, since drivers' own classes lack equality. */
+  public boolean hasSameValues(BufferedRows other) {
+    if (rows.size() != other.rows.size() || columns.size() != other.columns.size()) {
+      return false;
+    }
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+        Cell left = rows.get(rowIndex).get(columnIndex);
+        Cell right = other.rows.get(rowIndex).get(columnIndex);
+        boolean isEqual =
+            left.value instanceof byte[]
+                ? Objects.deepEquals(left.value, right.value)
+                : Objects.equals(left.text, right.text);
+        if (!isEqual) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,15 @@
+package dev.quorate.jdbc.internal.session;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Provides a connection whose catalog queries see all committed DDL. */
+public interface CatalogReader {
+  /** Queries of the catalog, which take no row locks. */
+  @FunctionalInterface
+  interface CatalogQuery<T> {
+    T runQuery(Connection connection) throws SQLException;
+  }
+
+  <T> T readCatalog(CatalogQuery<T> query) throws SQLException;
+}

@@ -1,0 +1,167 @@
+package dev.quorate.jdbc.internal.session;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.client.DatabaseIdentity;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.ServerInspector;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.protocol.ResourceName;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
+import java.sql.SQLTransientException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets an instance write only to the database that its resource is bound to. A pool's connections
+ * can reach different servers, so each is identified before its first write. Thread-safe.
+ */
+public final class DatabaseGuard {
+  /** A claim is refused if a checkpoint is stored and logged while it is in transit. */
+  private static final int MAX_CLAIM_ATTEMPT_COUNT = 3;
+
+  private final QuorateClient client;
+  private final ResourceName resourceName;
+  private final String contentName;
+  private final String endpoint;
+  private final ServerInspector inspector;
+  private final CheckpointTable checkpoints;
+  private final BarrierExpiry barrierExpiry;
+  private final Cache<Connection, String> serversByDriverConnection =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+  private volatile @Nullable String acceptedServer;
+  private volatile long verifiedCheckpoint;
+
+  /** {@code tableName} holds the resource's branches, and so tells two kinds of resource apart. */
+  public DatabaseGuard(
+      QuorateClient client,
+      ResourceName resourceName,
+      String tableName,
+      Dialect dialect,
+      DatabaseMetaData database,
+      String barrierPredicate)
+      throws SQLException {
+    this.client = client;
+    this.resourceName = resourceName;
+    contentName = dialect.getHomeSchema() + "." + tableName + " in ";
+    endpoint = contentName + String.valueOf(database.getURL()).replaceFirst("\\?.*", "");
+    inspector = Dialects.findProvider(database).getServerInspector();
+    String sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), tableName));
+    barrierExpiry =
+        new BarrierExpiry(
+            inspector,
+            "SELECT transaction_id, branch_id FROM " + sqlName + " WHERE " + barrierPredicate,
+            System::nanoTime);
+    checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
+  }
+
+  /** Returns whether {@code connection} is known to reach the bound database. It runs no SQL. */
+  private boolean isAccepted(Connection connection) throws SQLException {
+    String server = findServer(connection);
+    return server != null && server.equals(acceptedServer);
+  }
+
+  /** Returns whether {@code connection} was identified, and another server is accepted now. */
+  public boolean isOnFormerServer(Connection connection) throws SQLException {
+    return acceptedServer != null && findServer(connection) != null && !isAccepted(connection);
+  }
+
+  /** Like {@link #verifyConnection}, before a write of {@code session}. */
+  public void verifySession(Session session) throws SQLException {
+    if (!isAccepted(session.getConnectionForSettings())) {
+      verifyConnection(session.getConnection());
+    }
+  }
+
+  /** Fails unless {@code connection} reaches the bound database, or one that may take over. */
+  public void verifyConnection(Connection connection) throws SQLException {
+    if (!isAccepted(connection) && !readServer(connection).equals(acceptedServer)) {
+      claimDatabase(connection);
+    }
+  }
+
+  /** Returns whether {@link #applyBinding} has nothing to do. It runs no SQL. */
+  public boolean isCurrent(PhaseTwoBatch.Binding binding) {
+    String server = acceptedServer;
+    return binding.equals(PhaseTwoBatch.Binding.NONE)
+        || (binding.newCheckpoint() == 0
+            && binding.minCheckpoint() <= verifiedCheckpoint
+            && server != null
+            && DatabaseIdentity.computeId(server) == binding.serverId());
+  }
+
+  /** Verifies the database against a batch, and stores its checkpoint, in autocommit mode. */
+  public void applyBinding(Connection connection, PhaseTwoBatch.Binding binding)
+      throws SQLException {
+    // A proxy can move a connection to another server, and a running server can be restored.
+    long serverId = DatabaseIdentity.computeId(readServer(connection));
+    long checkpoint = checkpoints.readCheckpoint(connection);
+    if (serverId != binding.serverId()
+        || checkpoint < binding.minCheckpoint()
+        || !isAccepted(connection)) {
+      claimDatabase(connection);
+    }
+    if (binding.newCheckpoint() > checkpoint) {
+      checkpoints.raiseCheckpoint(connection, checkpoint, binding.newCheckpoint());
+    }
+    verifiedCheckpoint = Math.max(checkpoint, binding.newCheckpoint());
+  }
+
+  public BarrierExpiry getBarrierExpiry() {
+    return barrierExpiry;
+  }
+
+  /** Makes the next write on each connection read its server and that server's clock again. */
+  public void invalidateConnections() {
+    serversByDriverConnection.invalidateAll();
+  }
+
+  public boolean isReadOnlyFailure(SQLException failure) {
+    return inspector.isReadOnlyFailure(failure);
+  }
+
+  private @Nullable String findServer(Connection connection) throws SQLException {
+    return serversByDriverConnection.getIfPresent(connection.unwrap(Connection.class));
+  }
+
+  private String readServer(Connection connection) throws SQLException {
+    String server = "[" + contentName + inspector.describeServer(connection) + "]";
+    barrierExpiry.readTimeS(connection);
+    serversByDriverConnection.put(connection.unwrap(Connection.class), server);
+    return server;
+  }
+
+  private void claimDatabase(Connection connection) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      DatabaseIdentity identity =
+          new DatabaseIdentity(
+              readServer(connection),
+              endpoint,
+              checkpoints.readCheckpoint(connection),
+              inspector.readRole(connection));
+      try {
+        client.claimDatabase(resourceName, identity);
+        acceptedServer = identity.server();
+        return;
+      } catch (QuorateException failure) {
+        if (failure.getCode() != ErrorCode.WRONG_DATABASE) {
+          throw new SQLTransientException(failure.getMessage(), "55000", failure);
+        }
+        if (attemptCount == MAX_CLAIM_ATTEMPT_COUNT
+            || checkpoints.readCheckpoint(connection) == identity.checkpoint()) {
+          if (identity.server().equals(acceptedServer)) {
+            acceptedServer = null;
+          }
+          throw new SQLNonTransientException(failure.getMessage(), "55000", failure);
+        }
+      }
+    }
+  }
+}

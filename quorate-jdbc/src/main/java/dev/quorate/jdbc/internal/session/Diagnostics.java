@@ -1,0 +1,118 @@
+package dev.quorate.jdbc.internal.session;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the server reported about the application's last statement. The wrapper's own statements
+ * overwrite the server's copy, so the application's questions are answered from this one.
+ */
+public final class Diagnostics {
+  private static final Pattern SHOW_WARNINGS =
+      Pattern.compile("(?i)\\s*SHOW\\s+WARNINGS(?:\\s+LIMIT\\s+(\\d{1,9}))?[\\s;]*");
+  private static final Pattern SHOW_WARNING_COUNT =
+      Pattern.compile("(?i)\\s*SHOW\\s+COUNT[\\s(*)]+WARNINGS[\\s;]*");
+
+  private final Dialect dialect;
+  private @Nullable SQLWarning warnings;
+  private @Nullable BufferedRows warningRows;
+  private @Nullable Long rowCount;
+  private @Nullable Long foundRowCount;
+  private boolean hasGeneratedKey;
+
+  Diagnostics(Dialect dialect) {
+    this.dialect = dialect;
+  }
+
+  /** Directly follows the execution of {@code sql}, whose result must be fully fetched. */
+  public void recordStatement(Statement statement, String sql, boolean isQuery)
+      throws SQLException {
+    warnings = statement.getWarnings();
+    if (!dialect.hasDiagnosticsArea()) {
+      return;
+    }
+    warningRows = null;
+    if (warnings != null) {
+      try (Statement query = statement.getConnection().createStatement()) {
+        warningRows = BufferedRows.readAll(query.executeQuery("SHOW WARNINGS"));
+      }
+    }
+    if (isQuery) {
+      foundRowCount =
+          DiagnosticCalls.mayContain(sql, "sql_calc_found_rows")
+              ? Long.valueOf(Queries.queryString(statement.getConnection(), "SELECT FOUND_ROWS()"))
+              : null;
+    }
+  }
+
+  public void recordGeneratedKey() {
+    hasGeneratedKey = true;
+  }
+
+  /** Returns whether the open transaction has set the session's last generated key. */
+  public boolean hasGeneratedKey() {
+    return hasGeneratedKey;
+  }
+
+  void endTransaction() {
+    hasGeneratedKey = false;
+  }
+
+  /** {@code count} is -1 after a query or an error. */
+  public void recordRowCount(long count) {
+    rowCount = count;
+  }
+
+  /** Follows a failed statement, whose error and warnings the server still has. */
+  public void recordFailure() {
+    rowCount = -1L;
+    warnings = null;
+    warningRows = null;
+  }
+
+  /** Returns the warnings of the last statement, once. */
+  public @Nullable SQLWarning takeWarnings() {
+    SQLWarning taken = warnings;
+    warnings = null;
+    return taken;
+  }
+
+  /** Returns the result of {@code sql} if it is SHOW WARNINGS and there are any. */
+  public @Nullable BufferedRows findResult(String sql) {
+    if (warningRows == null) {
+      return null;
+    }
+    Matcher matcher = SHOW_WARNINGS.matcher(sql);
+    if (!matcher.matches()) {
+      return null;
+    }
+    long limit = matcher.group(1) == null ? Long.MAX_VALUE : Long.parseLong(matcher.group(1));
+    return new BufferedRows(
+        warningRows.columns(), warningRows.rows().stream().limit(limit).toList());
+  }
+
+  /** Returns {@code sql} with the values of {@code ROW_COUNT()} and the like in their place. */
+  public String substituteValues(String sql) throws SQLException {
+    String text = sql;
+    if (warningRows != null) {
+      text = SHOW_WARNING_COUNT.matcher(sql).matches() ? "SELECT @@session.warning_count" : sql;
+      text = substituteValue(text, DiagnosticCalls.WARNING_COUNT, (long) warningRows.rows().size());
+    }
+    text = substituteValue(text, DiagnosticCalls.FOUND_ROWS, foundRowCount);
+    return substituteValue(text, DiagnosticCalls.ROW_COUNT, rowCount);
+  }
+
+  private String substituteValue(String sql, String name, @Nullable Long value)
+      throws SQLException {
+    return value == null || !dialect.hasDiagnosticsArea()
+        ? sql
+        : DiagnosticCalls.substituteValue(sql, dialect.getSyntax(), name, value);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.quorate.jdbc.internal.session;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.protocol.ResourceName;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Refuses a database that can lose what it has committed. */
+public final class DurabilityCheck {
+  private DurabilityCheck() {}
+
+  public static void checkDatabase(Connection connection, Dialect dialect, ResourceName name)
+      throws SQLException {
+    List<String> risks = listRisks(connection, dialect);
+    if (!risks.isEmpty()) {
+      throw new SQLNonTransientException(
+          String.format(
+              "Database %s can lose a committed branch in %s. Change the setting, or"
+                  + " accept the risk with DataSourceOptions.Builder.skipDurabilityCheck().",
+              name, String.join(", and in ", risks)),
+          "55000");
+    }
+  }
+
+  /** Describes each event that can lose a commit, with the setting that allows it. */
+  public static List<String> listRisks(Connection connection, Dialect dialect) throws SQLException {
+    List<String> risks = new ArrayList<>();
+    dialect.findDurabilityRisk(connection).ifPresent(risk -> risks.add("a power loss: " + risk));
+    Dialects.findProvider(connection.getMetaData())
+        .getServerInspector()
+        .findFailoverRisk(connection)
+        .ifPresent(risk -> risks.add("a failover: " + risk));
+    return risks;
+  }
+}

@@ -1,0 +1,456 @@
+package dev.quorate.jdbc.internal.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.SingleWriter;
+import dev.quorate.jdbc.internal.dialect.SqlExecutor;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One borrowed connection and its database transaction. One thread at a time uses it. */
+public final class Session implements SqlExecutor, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+
+  private enum State {
+    IDLE,
+    READING,
+    WRITING
+  }
+
+  /** Reads a whole result. */
+  @FunctionalInterface
+  public interface ResultReader<T extends @Nullable Object> {
+    T readResult(ResultSet rows) throws SQLException;
+  }
+
+  /** Reads the results of an executed statement, and closes those that it opens. */
+  @FunctionalInterface
+  public interface StatementReader<T extends @Nullable Object> {
+    T readResults(Statement statement, int updateCount) throws SQLException;
+  }
+
+  private final Connection connection;
+  private final Dialect dialect;
+  private final @Nullable SingleWriter singleWriter;
+  private final StatementSender sender;
+  private final IdleTimeout idleTimeout;
+  private final Diagnostics diagnostics;
+  private final WriteCounter writeCounter = new WriteCounter(this);
+  private final Duration phaseTwoIdleTimeout;
+  private final WrittenTables writtenTables;
+  private final DefinitionLocks definitionLocks;
+  private final boolean isPoolAutoCommit;
+  private boolean commitsByAutoCommit;
+  private boolean isAutoCommit;
+
+  /** Whether SQL has left autocommit mode, which the pool and the driver may still assume. */
+  private boolean hasBegunWithSql;
+
+  private State state = State.IDLE;
+
+  /** Unless empty, they begin each transaction while the driver stays in autocommit mode. */
+  private List<String> beginStatements = List.of();
+
+  private @Nullable SqlBuilder deferredWrite;
+
+  Session(
+      Connection connection,
+      Dialect dialect,
+      @Nullable StatementCache statementCache,
+      Duration phaseTwoIdleTimeout)
+      throws SQLException {
+    this.connection = connection;
+    this.dialect = dialect;
+    this.singleWriter = dialect.getSingleWriter().orElse(null);
+    this.phaseTwoIdleTimeout = phaseTwoIdleTimeout;
+    idleTimeout = new IdleTimeout(this, dialect);
+    diagnostics = new Diagnostics(dialect);
+    sender = new StatementSender(connection, statementCache, idleTimeout, diagnostics);
+    writtenTables = new WrittenTables(this, dialect);
+    definitionLocks = new DefinitionLocks(this, sender, dialect.getDefinitionProbes());
+    isPoolAutoCommit = connection.getAutoCommit();
+    isAutoCommit = isPoolAutoCommit;
+    commitsByAutoCommit = isPoolAutoCommit;
+  }
+
+  public Dialect getDialect() {
+    return dialect;
+  }
+
+  /** Returns the tables that the open transaction has written and not yet verified. */
+  public WrittenTables getWrittenTables() {
+    return writtenTables;
+  }
+
+  public WriteCounter getWriteCounter() {
+    return writeCounter;
+  }
+
+  /** Sends {@code query} ahead of the next statement; see {@link LeadingStatements}. */
+  public void addLeadingQuery(SqlBuilder query, LeadingStatements.RowConsumer consumer)
+      throws SQLException {
+    definitionLocks.runScheduledCheck();
+    addLeadingStatement(new LeadingStatements.Entry(query, consumer));
+  }
+
+  void addLeadingStatement(LeadingStatements.Entry entry) {
+    sender.addLeadingStatement(entry);
+  }
+
+  /** Returns statements without parameters that the caller must send ahead of its own. */
+  public LeadingStatements takeLeadingStatements() throws SQLException {
+    return sender.takeLeadingStatements(/* bindsParameters= */ false);
+  }
+
+  public Diagnostics getDiagnostics() {
+    return diagnostics;
+  }
+
+  public DefinitionLocks getDefinitionLocks() {
+    return definitionLocks;
+  }
+
+  /** Returns the connection, in autocommit mode unless a transaction is open. */
+  public Connection getConnection() throws SQLException {
+    restoreIdleMode();
+    sender.sendLeadingStatements();
+    return connection;
+  }
+
+  /** Returns the connection for a call that runs no statement. */
+  public Connection getConnectionForSettings() {
+    return connection;
+  }
+
+  public boolean isInTransaction() {
+    return state != State.IDLE;
+  }
+
+  public boolean isWriting() {
+    return state == State.WRITING;
+  }
+
+  /** Gives each write transaction the settings of phase two that can be local to it. */
+  public void configureForPhaseTwo(Duration lockTimeout) {
+    commitsByAutoCommit = false; // That saves MySQL a round trip in each transaction.
+    beginStatements = dialect.listPhaseTwoBeginStatements(lockTimeout);
+    idleTimeout.setConstantTimeout(phaseTwoIdleTimeout);
+  }
+
+  /** Lets the server end write transactions that are idle for {@code timeout}; null for never. */
+  public void setIdleTimeout(@Nullable Duration timeout) {
+    idleTimeout.setTimeout(timeout);
+  }
+
+  IdleTimeout getIdleTimeout() {
+    return idleTimeout;
+  }
+
+  PreparedProbes getPreparedProbes() throws SQLException {
+    return PreparedProbes.forConnection(connection.unwrap(Connection.class));
+  }
+
+  boolean commitsByAutoCommit() {
+    return commitsByAutoCommit;
+  }
+
+  /** Begins a transaction by {@code sql}, which leaves autocommit mode in the driver's stead. */
+  void beginWithSql(String sql) throws SQLException {
+    setAutoCommit(true);
+    state = State.READING;
+    hasBegunWithSql = true;
+    try {
+      executeSql(sql);
+    } catch (SQLException failure) {
+      try {
+        rollback(); // The server's mode is unknown.
+      } catch (SQLException rollbackFailure) {
+        failure.addSuppressed(rollbackFailure);
+      }
+      throw failure;
+    }
+  }
+
+  /** Begins a transaction unless one is open. */
+  public void beginRead() throws SQLException {
+    if (state == State.IDLE) {
+      if (singleWriter == null) {
+        setAutoCommit(!beginStatements.isEmpty());
+        beginStatements.forEach(
+            sql -> addLeadingStatement(new LeadingStatements.Entry(new SqlBuilder(sql), null)));
+      } else {
+        executeUpdate(new SqlBuilder("BEGIN"));
+      }
+      state = State.READING;
+    }
+  }
+
+  /**
+   * Begins a write transaction, or continues the open transaction as one. Writers of a
+   * single-writer database queue in memory, because its own busy handler polls with sleeps.
+   *
+   * @return false if the open transaction cannot write and must be repeated from its start
+   */
+  public boolean beginWrite(Duration timeout) throws SQLException {
+    if (singleWriter == null || state == State.WRITING) {
+      beginRead();
+      state = State.WRITING;
+      idleTimeout.scheduleSetting();
+      return true;
+    }
+    singleWriter.acquirePermit(timeout);
+    try {
+      executeUpdate(
+          new SqlBuilder(
+              state == State.IDLE ? singleWriter.beginWriteSql() : singleWriter.upgradeSql()));
+      state = State.WRITING;
+      return true;
+    } catch (SQLException failure) {
+      if (state == State.READING && dialect.classifyFailure(failure) == FailureKind.LOCK_TIMEOUT) {
+        return false;
+      }
+      throw failure;
+    } finally {
+      if (state != State.WRITING) {
+        singleWriter.writerPermit().release();
+      }
+    }
+  }
+
+  /** Returns how the undo insert can commit, after which {@link #commit} sends nothing. */
+  public UndoCommit getUndoCommit() {
+    if (!dialect.canCommitWithUndo() && !hasBegunWithSql) {
+      return UndoCommit.NONE;
+    }
+    return commitsByAutoCommit ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
+  }
+
+  /** Follows a successful undo insert, which has committed as {@link #getUndoCommit} says. */
+  public void recordUndoInsert() {
+    hasBegunWithSql = false;
+  }
+
+  /** Leaves {@code write} to the undo insert, which must be the transaction's next statement. */
+  public void deferWrite(SqlBuilder write) {
+    deferredWrite = write;
+  }
+
+  /** Returns and forgets the write that {@link #deferWrite} has left, if any. */
+  public @Nullable SqlBuilder takeDeferredWrite() {
+    SqlBuilder write = deferredWrite;
+    deferredWrite = null;
+    return write;
+  }
+
+  /** Commits the open transaction, if any. After a failure the caller must roll back. */
+  public void commit() throws SQLException {
+    if (deferredWrite != null) {
+      throw new IllegalStateException("No undo insert has run " + deferredWrite.getText());
+    } else if (state == State.IDLE) {
+      return;
+    } else if (sender.hasLeadingStatements()) {
+      executeSql(dialect.canCommitWithUndo() ? "COMMIT" : "SELECT 1");
+    }
+    if (singleWriter != null) {
+      executeUpdate(new SqlBuilder("COMMIT"));
+    } else if (hasBegunWithSql) {
+      executeSql(requireNonNull(dialect.getDefinitionProbes()).getCommitSql());
+    } else if (commitsByAutoCommit) {
+      // Restoring the pool's mode commits, which saves MySQL a round trip.
+      setAutoCommit(true);
+    } else {
+      setAutoCommit(false);
+      connection.commit();
+    }
+    endTransaction();
+  }
+
+  /** Rolls back the open transaction, if any. After a failure the caller must close the session. */
+  public void rollback() throws SQLException {
+    if (state == State.IDLE) {
+      return;
+    }
+    try {
+      if (singleWriter != null) {
+        rollBackSingleWriter();
+      } else {
+        // A failed commit leaves the driver's mode undefined.
+        isAutoCommit = connection.getAutoCommit();
+        setAutoCommit(false);
+        connection.rollback();
+      }
+    } catch (SQLException failure) {
+      // Otherwise a later change of the autocommit mode could commit writes without their undo.
+      abortConnection();
+      throw failure;
+    } finally {
+      endTransaction();
+    }
+  }
+
+  /** Applies to the statements that follow; 0 means no timeout. */
+  public void setQueryTimeout(int seconds) {
+    sender.setQueryTimeout(seconds);
+  }
+
+  @Override
+  public boolean hasQueryTimeout() {
+    return sender.hasQueryTimeout();
+  }
+
+  /** Publishes the statement that {@link #cancelStatement} cancels. */
+  public void setActiveStatement(@Nullable Statement statement) {
+    sender.setActiveStatement(statement);
+  }
+
+  /** May be called by any thread. */
+  public void cancelStatement() throws SQLException {
+    sender.cancelStatement();
+  }
+
+  public long executeUpdate(SqlBuilder sql) throws SQLException {
+    return executeStatement(
+        sql, StatementSender.Kind.UPDATE, (statement, updateCount) -> updateCount);
+  }
+
+  /** Runs {@code writes}, which have the same text, and returns their update counts. */
+  public int[] executeBatch(List<SqlBuilder> writes) throws SQLException {
+    definitionLocks.runScheduledCheck();
+    restoreIdleMode();
+    return sender.executeBatch(writes);
+  }
+
+  /**
+   * Runs a write, and passes its statement to {@code reader} for the count and the generated keys.
+   */
+  public <T> T executeWithGeneratedKeys(SqlBuilder sql, StatementReader<T> reader)
+      throws SQLException {
+    return executeStatement(sql, StatementSender.Kind.UPDATE_WITH_KEYS, reader);
+  }
+
+  /** Runs a statement that returns rows and may write. */
+  public <T extends @Nullable Object> T executeQuery(SqlBuilder sql, ResultReader<T> reader)
+      throws SQLException {
+    return executeStatement(
+        sql,
+        StatementSender.Kind.QUERY,
+        (statement, updateCount) -> {
+          try (ResultSet rows = statement.getResultSet()) {
+            return reader.readResult(rows);
+          }
+        });
+  }
+
+  /** Like {@link #executeQuery}, for a SELECT, which can carry more kinds of definition check. */
+  public <T> T executeSelect(SqlBuilder sql, ResultReader<T> reader) throws SQLException {
+    return definitionLocks.canPrecedeQuery()
+        ? definitionLocks.runCheckedQuery(sql, reader)
+        : executeQuery(sql, reader);
+  }
+
+  @Override
+  public boolean executeSql(String sql, String... parameters) throws SQLException {
+    if (parameters.length == 0 && dialect.getDefinitionProbes() != null) {
+      restoreIdleMode();
+      return sender.executeText(sql); // MySQL cannot prepare PREPARE or EXECUTE.
+    }
+    SqlBuilder bound = new SqlBuilder(sql);
+    for (String parameter : parameters) {
+      bound.addBinding((statement, index) -> statement.setString(index, parameter));
+    }
+    return executeStatement(
+        bound,
+        StatementSender.Kind.QUERY,
+        (statement, updateCount) -> StatementSender.hasLastRow(statement));
+  }
+
+  /** Returns a statement that the caller passes to {@link #releaseStatement}, or closes. */
+  public PreparedStatement prepareStatement(String sql) throws SQLException {
+    getConnection();
+    return sender.prepareStatement(sql);
+  }
+
+  /** Takes back a statement that has default settings and no open result, and has not failed. */
+  public void releaseStatement(String sql, PreparedStatement statement) throws SQLException {
+    sender.releaseStatement(sql, statement);
+  }
+
+  private <T extends @Nullable Object> T executeStatement(
+      SqlBuilder sql, StatementSender.Kind kind, StatementReader<T> reader) throws SQLException {
+    definitionLocks.runScheduledCheck();
+    restoreIdleMode();
+    return sender.executeStatement(sql, kind, reader);
+  }
+
+  private void restoreIdleMode() throws SQLException {
+    if (state == State.IDLE) {
+      setAutoCommit(true);
+    }
+  }
+
+  /** Closes the driver's connection beneath the pool. */
+  private void abortConnection() {
+    try {
+      connection.unwrap(Connection.class).close();
+    } catch (SQLException failure) {
+      LOGGER.debug("Closing a failed connection failed", failure);
+    }
+  }
+
+  /** Rolls back and returns the connection to its pool. */
+  @Override
+  public void close() throws SQLException {
+    try (connection) {
+      rollback();
+      setAutoCommit(isPoolAutoCommit);
+    }
+  }
+
+  private void rollBackSingleWriter() throws SQLException {
+    try {
+      executeUpdate(new SqlBuilder("ROLLBACK"));
+    } catch (SQLException failure) {
+      // ROLLBACK fails if an error has ended the transaction. BEGIN succeeds only in that case.
+      executeUpdate(new SqlBuilder("BEGIN"));
+      executeUpdate(new SqlBuilder("ROLLBACK"));
+    }
+  }
+
+  private void endTransaction() {
+    if (singleWriter != null && state == State.WRITING) {
+      singleWriter.writerPermit().release();
+    }
+    state = State.IDLE;
+    hasBegunWithSql = false;
+    sender.discardLeadingStatements();
+    try {
+      idleTimeout.endTransaction();
+    } catch (SQLException failure) {
+      LOGGER.debug("Resetting the idle timeout failed", failure);
+      abortConnection();
+    }
+    writtenTables.endTransaction();
+    diagnostics.endTransaction();
+    writeCounter.endTransaction();
+    definitionLocks.clearLocks();
+    deferredWrite = null;
+  }
+
+  private void setAutoCommit(boolean isEnabled) throws SQLException {
+    if (isAutoCommit != isEnabled) {
+      connection.setAutoCommit(isEnabled);
+      isAutoCommit = isEnabled;
+    }
+  }
+}

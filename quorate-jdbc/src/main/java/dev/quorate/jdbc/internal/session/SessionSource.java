@@ -1,0 +1,197 @@
+package dev.quorate.jdbc.internal.session;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/** Borrows connections from a pool and tracks whether the database is reachable. Thread-safe. */
+public final class SessionSource {
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long OUTAGE_ASSUMPTION_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int PROBE_TIMEOUT_SECONDS = 2;
+  private static final int MAX_KNOWN_CONNECTION_COUNT = 4_096;
+
+  /**
+   * Repeats a remembered failure. Remembering it in turn would nest one cause per failed branch.
+   */
+  private static final class KnownOutageException extends SQLTransientConnectionException {
+    private static final long serialVersionUID = 1;
+
+    KnownOutageException(SQLException cause) {
+      super("The database is unreachable: " + cause.getMessage(), "08001", cause);
+    }
+  }
+
+  private final DataSource pool;
+  private final Dialect dialect;
+  private final Duration idleTransactionTimeout;
+
+  /** The driver connections whose session is initialized. */
+  private final Map<Connection, Optional<StatementCache>> knownConnections =
+      new ConcurrentHashMap<>();
+
+  private final Lock probeLock = new ReentrantLock();
+
+  /**
+   * Until then callers do not wait for a probe. It expires, because an idle database may recover.
+   */
+  private volatile long outageAssumedUntilNanos = System.nanoTime();
+
+  private long nextProbeNanos = System.nanoTime();
+  private volatile @Nullable SQLException connectionFailure;
+
+  public SessionSource(DataSource pool, Dialect dialect, Duration idleTransactionTimeout) {
+    this.pool = pool;
+    this.dialect = dialect;
+    this.idleTransactionTimeout = idleTransactionTimeout;
+  }
+
+  public Dialect getDialect() {
+    return dialect;
+  }
+
+  public Session openSession() throws SQLException {
+    Connection connection = null;
+    try {
+      connection = pool.getConnection();
+      return new Session(
+          connection, dialect, initializeOnce(connection).orElse(null), idleTransactionTimeout);
+    } catch (SQLException failure) {
+      if (!isPoolExhausted(failure)) {
+        connectionFailure = failure;
+      }
+      closeAfterFailure(connection, failure);
+      throw failure;
+    }
+  }
+
+  /** Classifies {@code failure}, and remembers a lost connection for {@link #checkAvailable}. */
+  public FailureKind recordFailure(SQLException failure) {
+    FailureKind kind = dialect.classifyFailure(failure);
+    if (kind == FailureKind.CONNECTION
+        && !(failure instanceof KnownOutageException)
+        && !isPoolExhausted(failure)) {
+      connectionFailure = failure;
+    }
+    return kind;
+  }
+
+  /**
+   * Fails while the database is unreachable, so that branches take no global locks that they cannot
+   * use. One caller at a time probes the database. The others wait briefly for the first probe,
+   * because most connection failures concern one connection only, and not at all for later ones.
+   *
+   * <p>The caller must hold no connection of the pool, because the probe may wait for that one.
+   */
+  public void checkAvailable() throws SQLException {
+    if (connectionFailure != null && tryStartProbe()) {
+      try {
+        if (connectionFailure != null && System.nanoTime() - nextProbeNanos >= 0) {
+          probeDatabase();
+        }
+      } finally {
+        probeLock.unlock();
+      }
+    }
+    SQLException failure = connectionFailure;
+    if (failure != null) {
+      throw new KnownOutageException(failure);
+    }
+  }
+
+  /**
+   * A pool reports exhaustion as a transient failure without a cause or a state; that is no outage.
+   */
+  private static boolean isPoolExhausted(SQLException failure) {
+    return failure instanceof SQLTransientConnectionException
+        && failure.getCause() == null
+        && failure.getSQLState() == null;
+  }
+
+  private boolean tryStartProbe() {
+    try {
+      boolean isOutageAssumed = System.nanoTime() - outageAssumedUntilNanos < 0;
+      if (probeLock.tryLock(isOutageAssumed ? 0 : PROBE_INTERVAL_NANOS, TimeUnit.NANOSECONDS)) {
+        return true;
+      }
+      assumeOutage();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return false;
+  }
+
+  private void assumeOutage() {
+    outageAssumedUntilNanos = System.nanoTime() + OUTAGE_ASSUMPTION_NANOS;
+  }
+
+  private void endOutage() {
+    connectionFailure = null;
+    outageAssumedUntilNanos = System.nanoTime();
+  }
+
+  private void probeDatabase() {
+    try (Connection connection = pool.getConnection()) {
+      if (connection.isValid(PROBE_TIMEOUT_SECONDS)) {
+        endOutage();
+        return;
+      }
+    } catch (SQLException failure) {
+      if (isPoolExhausted(failure)) {
+        endOutage();
+        return;
+      }
+      connectionFailure = failure;
+    }
+    assumeOutage();
+    nextProbeNanos = System.nanoTime() + PROBE_INTERVAL_NANOS;
+  }
+
+  private Optional<StatementCache> initializeOnce(Connection connection) throws SQLException {
+    Connection driverConnection = connection.unwrap(Connection.class);
+    Optional<StatementCache> known = knownConnections.get(driverConnection);
+    if (known != null) {
+      return known;
+    }
+
+    if (knownConnections.size() >= MAX_KNOWN_CONNECTION_COUNT) {
+      knownConnections.clear();
+    }
+    knownConnections.keySet().removeIf(SessionSource::isClosed);
+    Optional<StatementCache> cache =
+        dialect.needsStatementCache()
+            ? Optional.of(StatementCache.forConnection(driverConnection))
+            : Optional.empty();
+    knownConnections.put(driverConnection, cache);
+    return cache;
+  }
+
+  private static boolean isClosed(Connection connection) {
+    try {
+      return connection.isClosed();
+    } catch (SQLException unusable) {
+      return true;
+    }
+  }
+
+  private static void closeAfterFailure(@Nullable Connection connection, SQLException failure) {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException closeFailure) {
+      failure.addSuppressed(closeFailure);
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.quorate.jdbc.internal.session;
+
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** Borrows a session on first use, so that work served from caches takes no connection. */
+@FunctionalInterface
+public interface SessionSupplier {
+  Session getSession() throws SQLException;
+
+  /** Returns another reader if the snapshot of the session's open transaction can hide DDL. */
+  default @Nullable CatalogReader findOutsideReader() throws SQLException {
+    return null;
+  }
+}

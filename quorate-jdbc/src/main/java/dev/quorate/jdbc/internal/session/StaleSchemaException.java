@@ -1,0 +1,17 @@
+package dev.quorate.jdbc.internal.session;
+
+import dev.quorate.jdbc.internal.dialect.TableName;
+import java.sql.SQLTransientException;
+
+/** A query showed that a cached table definition is out of date. */
+public final class StaleSchemaException extends SQLTransientException {
+  private static final long serialVersionUID = 1;
+
+  public StaleSchemaException(TableName table) {
+    this("The definition of " + table + " has changed");
+  }
+
+  StaleSchemaException(String message) {
+    super(message, "40001");
+  }
+}

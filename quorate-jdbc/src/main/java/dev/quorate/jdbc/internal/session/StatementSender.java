@@ -1,0 +1,213 @@
+package dev.quorate.jdbc.internal.session;
+
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the wrapper's own statements on one connection, under the application's query timeout. */
+final class StatementSender {
+  /** Which method of the driver executes a statement. */
+  enum Kind {
+    /** Not {@code executeQuery}, with which Connector/J rejects a write that has RETURNING. */
+    QUERY,
+    /** Not {@code execute}, before which Connector/J asks the server whether it is read-only. */
+    UPDATE,
+    UPDATE_WITH_KEYS
+  }
+
+  private final Connection connection;
+  private final @Nullable StatementCache statementCache;
+  private final IdleTimeout idleTimeout;
+  private final Diagnostics diagnostics;
+  private final List<LeadingStatements.Entry> leadingStatements = new ArrayList<>(0);
+  private int queryTimeoutSeconds;
+  private String currentScript = "";
+  private volatile @Nullable Statement activeStatement;
+
+  StatementSender(
+      Connection connection,
+      @Nullable StatementCache statementCache,
+      IdleTimeout idleTimeout,
+      Diagnostics diagnostics) {
+    this.diagnostics = diagnostics;
+    this.connection = connection;
+    this.statementCache = statementCache;
+    this.idleTimeout = idleTimeout;
+  }
+
+  void setQueryTimeout(int seconds) {
+    queryTimeoutSeconds = seconds;
+  }
+
+  boolean hasQueryTimeout() {
+    return queryTimeoutSeconds > 0;
+  }
+
+  void setActiveStatement(@Nullable Statement statement) {
+    activeStatement = statement;
+  }
+
+  void cancelStatement() throws SQLException {
+    Statement statement = activeStatement;
+    if (statement != null) {
+      statement.cancel();
+    }
+  }
+
+  void addLeadingStatement(LeadingStatements.Entry entry) {
+    leadingStatements.add(entry);
+  }
+
+  /** Returns the text that is being sent, with its leading statements. */
+  String getCurrentScript() {
+    return currentScript;
+  }
+
+  boolean hasLeadingStatements() {
+    return !leadingStatements.isEmpty();
+  }
+
+  /** Returns those that the caller must send; unless it {@code bindsParameters}, they have none. */
+  LeadingStatements takeLeadingStatements(boolean bindsParameters) throws SQLException {
+    addIdleTimeout();
+    if (!bindsParameters
+        && leadingStatements.stream().anyMatch(entry -> entry.sql().getParameterCount() > 0)) {
+      sendLeadingStatements();
+    }
+    if (leadingStatements.isEmpty()) {
+      return LeadingStatements.NONE;
+    }
+    LeadingStatements taken = new LeadingStatements(List.copyOf(leadingStatements));
+    leadingStatements.clear();
+    return taken;
+  }
+
+  void discardLeadingStatements() {
+    leadingStatements.clear();
+  }
+
+  /** Precedes a statement that this class does not send. */
+  void sendLeadingStatements() throws SQLException {
+    addIdleTimeout();
+    if (!leadingStatements.isEmpty()) {
+      executeStatement(new SqlBuilder("SELECT 1"), Kind.QUERY, (statement, updateCount) -> true);
+    }
+  }
+
+  <T extends @Nullable Object> T executeStatement(
+      SqlBuilder sql, Kind kind, Session.StatementReader<T> reader) throws SQLException {
+    LeadingStatements leading = takeLeadingStatements(/* bindsParameters= */ true);
+    SqlBuilder script = leading.prependTo(sql);
+    String text = script.getText();
+    currentScript = text;
+    PreparedStatement statement =
+        kind == Kind.UPDATE_WITH_KEYS
+            ? connection.prepareStatement(text, Statement.RETURN_GENERATED_KEYS)
+            : prepareStatement(text);
+    boolean isReusable = false;
+    try {
+      if (queryTimeoutSeconds > 0) {
+        statement.setQueryTimeout(queryTimeoutSeconds);
+      }
+      script.bindAll(statement);
+      activeStatement = statement;
+      int updateCount;
+      if (kind == Kind.QUERY || !leading.isEmpty()) {
+        updateCount =
+            leading.readResults(statement, statement.execute()) ? -1 : statement.getUpdateCount();
+      } else {
+        updateCount = statement.executeUpdate(); // sqlite-jdbc's getUpdateCount would be stale.
+      }
+      T result = reader.readResults(statement, updateCount);
+      if (script.hasApplicationWrite()) {
+        diagnostics.recordStatement(statement, text, /* isQuery= */ false);
+      }
+      isReusable = kind != Kind.UPDATE_WITH_KEYS && queryTimeoutSeconds == 0;
+      return result;
+    } catch (SQLException failure) {
+      idleTimeout.recordPartialRollback();
+      throw leading.translateFailure(failure);
+    } finally {
+      activeStatement = null;
+      if (isReusable) {
+        releaseStatement(text, statement);
+      } else {
+        statement.close();
+      }
+    }
+  }
+
+  int[] executeBatch(List<SqlBuilder> writes) throws SQLException {
+    sendLeadingStatements();
+    try (PreparedStatement statement = connection.prepareStatement(writes.get(0).getText())) {
+      statement.setQueryTimeout(queryTimeoutSeconds);
+      for (SqlBuilder write : writes) {
+        write.bindAll(statement);
+        statement.addBatch();
+      }
+      activeStatement = statement;
+      return statement.executeBatch();
+    } catch (SQLException failure) {
+      idleTimeout.recordPartialRollback();
+      // Callers classify a failure by its type, and a batch's message may contain bound values.
+      throw failure instanceof BatchUpdateException
+              && failure.getCause() instanceof SQLException cause
+          ? cause
+          : failure;
+    } finally {
+      activeStatement = null;
+    }
+  }
+
+  /** Runs {@code sql} without preparing it, and returns whether its last result has a row. */
+  boolean executeText(String sql) throws SQLException {
+    sendLeadingStatements();
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(queryTimeoutSeconds);
+      activeStatement = statement;
+      statement.execute(sql);
+      return hasLastRow(statement);
+    } finally {
+      activeStatement = null;
+    }
+  }
+
+  PreparedStatement prepareStatement(String sql) throws SQLException {
+    return statementCache == null
+        ? connection.prepareStatement(sql)
+        : statementCache.takeStatement(sql);
+  }
+
+  void releaseStatement(String sql, PreparedStatement statement) throws SQLException {
+    if (statementCache == null) {
+      statement.close();
+    } else {
+      statementCache.returnStatement(sql, statement);
+    }
+  }
+
+  /** Returns whether the last result set of the executed {@code statement} has a row. */
+  static boolean hasLastRow(Statement statement) throws SQLException {
+    boolean hasRow = false;
+    do {
+      try (ResultSet rows = statement.getResultSet()) {
+        hasRow = rows != null && rows.next();
+      }
+    } while (statement.getMoreResults());
+    return hasRow;
+  }
+
+  private void addIdleTimeout() throws SQLException {
+    SqlBuilder setting = idleTimeout.takeLeadingStatement();
+    if (setting != null) {
+      leadingStatements.add(new LeadingStatements.Entry(setting, null));
+    }
+    idleTimeout.sendSessionSetting();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.quorate.jdbc.internal.sql;
+
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads from stored DDL what SQLite's catalog functions do not report. */
+public final class DefinitionParser {
+  private final Tokens tokens;
+
+  public DefinitionParser(String ddl, SqlSyntax syntax) throws SQLException {
+    tokens = Lexer.tokenize(ddl, syntax);
+  }
+
+  /** Returns the expression of each CHECK constraint of a table. */
+  public List<String> findCheckExpressions() {
+    List<String> expressions = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (tokens.isKeyword(index, "CHECK") && tokens.isSymbol(index + 1, "(")) {
+        expressions.add(tokens.getGroup(index + 1).toFragment().text());
+      }
+    }
+    return expressions;
+  }
+
+  /** Returns whether a constraint resolves conflicts otherwise than by aborting the statement. */
+  public boolean hasConflictResolution() {
+    return tokens.containsMatch(
+        index ->
+            tokens.isKeyword(index, "ON")
+                && tokens.isKeyword(index + 1, "CONFLICT")
+                && !tokens.isKeyword(index + 2, "ABORT"));
+  }
+
+  /** Returns whether the element at {@code position} of the first list names {@code collation}. */
+  public boolean hasCollation(int position, String collation) {
+    List<Tokens> elements = getList();
+    if (position >= elements.size()) {
+      return false;
+    }
+    Tokens element = elements.get(position);
+    int nameIndex = element.findKeyword(0, "COLLATE") + 1;
+    return nameIndex < element.size()
+        && element.getToken(nameIndex).text().equalsIgnoreCase(collation);
+  }
+
+  /** Returns the indexed expression at {@code position}, without its sort order. */
+  public String getIndexedExpression(int position) {
+    Tokens element = getList().get(position);
+    int size = element.size() - (element.isKeyword(element.size() - 1, "ASC", "DESC") ? 1 : 0);
+    return element.slice(0, size).toFragment().text();
+  }
+
+  /** Returns the predicate of a partial index. */
+  public String getIndexPredicate() {
+    return tokens.sliceFrom(tokens.findKeyword(0, "WHERE") + 1).toFragment().text();
+  }
+
+  private List<Tokens> getList() {
+    int listIndex = tokens.findIndex(0, index -> tokens.isSymbol(index, "("));
+    return listIndex < tokens.size() ? tokens.getGroup(listIndex).splitList() : List.of();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.quorate.jdbc.internal.sql;
+
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import java.sql.SQLException;
+
+/** Finds where a statement of MariaDB or MySQL asks about the statement before it. */
+public final class DiagnosticCalls {
+  public static final String ROW_COUNT = "row_count";
+  public static final String FOUND_ROWS = "found_rows";
+  public static final String WARNING_COUNT = "warning_count";
+
+  private DiagnosticCalls() {}
+
+  /** A quick test for {@code name}, which has an underscore, in any case. */
+  public static boolean mayContain(String sql, String name) {
+    int underscoreOffset = name.indexOf('_');
+    for (int offset = sql.indexOf('_'); offset >= 0; offset = sql.indexOf('_', offset + 1)) {
+      if (sql.regionMatches(true, offset - underscoreOffset, name, 0, name.length())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Replaces each call of the function, or use of the system variable, {@code name}. */
+  public static String substituteValue(String sql, SqlSyntax syntax, String name, long value)
+      throws SQLException {
+    if (!mayContain(sql, name)) {
+      return sql;
+    }
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    if (tokens.isKeyword(0, "CREATE", "ALTER", "BEGIN")) {
+      return sql; // The call belongs to a stored program.
+    }
+    StringBuilder text = new StringBuilder(sql);
+    for (int index = tokens.size() - 1; index >= 0; index--) {
+      if (!tokens.hasType(index, Token.Type.WORD)
+          || !tokens.getToken(index).text().equalsIgnoreCase(name)) {
+        continue;
+      }
+      boolean isCall =
+          tokens.isKeyword(index, name)
+              && tokens.isSymbol(index + 1, "(")
+              && tokens.isSymbol(index + 2, ")");
+      int start = isCall ? index : index - (tokens.isSymbol(index - 1, ".") ? 4 : 2);
+      int end = index + (isCall ? 3 : 1);
+      if (isCall || (tokens.isSymbol(start, "@") && tokens.isSymbol(start + 1, "@"))) {
+        String label =
+            isSelectItem(tokens, start, end)
+                ? " AS `" + tokens.slice(start, end).toFragment().text() + "`"
+                : "";
+        text.replace(
+            tokens.getToken(start).startOffset(),
+            tokens.getToken(end - 1).endOffset(),
+            "CAST('" + value + "' AS SIGNED)" + label);
+      }
+    }
+    return text.toString();
+  }
+
+  private static boolean isSelectItem(Tokens tokens, int start, int end) {
+    int listEnd = tokens.findKeyword(0, "FROM", "INTO");
+    return tokens.isKeyword(0, "SELECT")
+        && tokens.findIndex(0, index -> index == start) < listEnd
+        && (start == 1 || tokens.isSymbol(start - 1, ","))
+        && (end == listEnd || tokens.isSymbol(end, ",;"));
+  }
+}

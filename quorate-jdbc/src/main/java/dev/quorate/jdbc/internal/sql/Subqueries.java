@@ -1,0 +1,90 @@
+package dev.quorate.jdbc.internal.sql;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Adds a locking clause to queries at any depth. MariaDB and MySQL lock what a write's subquery
+ * reads, but a locking read's subquery reads the snapshot unless it has a clause of its own.
+ */
+public final class Subqueries {
+  private static final String[] SET_OPERATORS = {"UNION", "INTERSECT", "EXCEPT"};
+
+  private final String lockingClause;
+  private final NavigableMap<Integer, String> insertionsByOffset = new TreeMap<>();
+
+  private Subqueries(String lockingClause) {
+    this.lockingClause = lockingClause;
+  }
+
+  /** Returns {@code fragment}, a query or a part of a statement, so that it locks as in a write. */
+  public static SqlFragment addLocks(SqlFragment fragment, Dialect dialect) throws SQLException {
+    if (!dialect.locksSubqueriesOfWrites()) {
+      return fragment;
+    }
+    Subqueries subqueries = new Subqueries(dialect.getSharedLockingClause());
+    subqueries.visitGroup(Lexer.tokenize(fragment.text(), dialect.getSyntax()));
+    StringBuilder text = new StringBuilder(fragment.text());
+    subqueries.insertionsByOffset.descendingMap().forEach(text::insert);
+    return new SqlFragment(text.toString(), fragment.parameterIndexes());
+  }
+
+  /** Returns the clauses of a write for a query that must select the same rows. */
+  public static RowSelection addLocks(RowSelection selection, Dialect dialect) throws SQLException {
+    List<SqlFragment> sources = new ArrayList<>();
+    for (SqlFragment source : selection.sources()) {
+      sources.add(addLocks(source, dialect));
+    }
+    return new RowSelection(
+        addLocks(selection.prefix(), dialect),
+        sources,
+        selection.tables(),
+        selection.isJoin(),
+        addLocks(selection.predicate(), dialect),
+        selection.equalities(),
+        selection.predicateNames(),
+        addLocks(selection.orderClause(), dialect),
+        selection.limitClause());
+  }
+
+  private void visitGroup(Tokens tokens) {
+    for (int index = 0; index < tokens.size(); index = tokens.skipToken(index)) {
+      if (tokens.isSymbol(index, "({")) {
+        visitGroup(tokens.getGroup(index));
+      }
+    }
+    boolean isSetOperation = tokens.findKeyword(0, SET_OPERATORS) < tokens.size();
+    for (int start = tokens.findKeyword(0, "SELECT", "TABLE"); start < tokens.size(); ) {
+      int end = tokens.findKeyword(start, SET_OPERATORS);
+      if (isSetOperation) {
+        end = Math.min(end, tokens.findKeyword(start, "ORDER", "LIMIT"));
+      }
+      lockQuery(tokens.slice(start, end), isSetOperation);
+      start = tokens.findKeyword(end, "SELECT", "TABLE");
+    }
+  }
+
+  private void lockQuery(Tokens query, boolean needsParentheses) {
+    int clauseIndex =
+        query.findIndex(
+            0,
+            index ->
+                query.isKeyword(index, "LOCK")
+                    || (query.isKeyword(index, "FOR")
+                        && query.isKeyword(index + 1, "UPDATE", "SHARE")));
+    if (clauseIndex < query.size() || query.findKeyword(0, "FROM", "TABLE") == query.size()) {
+      return;
+    }
+    if (needsParentheses) {
+      insertionsByOffset.put(query.getToken(0).startOffset(), "(");
+    }
+    insertionsByOffset.put(
+        query.getToken(query.size() - 1).endOffset(),
+        lockingClause + (needsParentheses ? ")" : ""));
+  }
+}

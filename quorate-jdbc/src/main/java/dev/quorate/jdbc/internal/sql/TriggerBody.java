@@ -1,0 +1,76 @@
+package dev.quorate.jdbc.internal.sql;
+
+import dev.quorate.jdbc.internal.dialect.SqlBody;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a row trigger may do to the row for which it fires.
+ *
+ * @param assignedColumns the columns of NEW that it may assign, in lower case
+ * @param mayRejectRow whether it may raise an error, or skip the write
+ */
+public record TriggerBody(Set<String> assignedColumns, boolean mayRejectRow) {
+  /** Returns null if it may assign any column. */
+  public static @Nullable TriggerBody parseBody(SqlBody body, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
+      return tokens.size() == 0 || tokens.containsMatch(index -> mayReplaceRow(tokens, index))
+          ? null
+          : new TriggerBody(
+              findAssignedColumns(tokens),
+              tokens.containsMatch(index -> rejectsRow(tokens, index)));
+    } catch (SQLException malformed) {
+      return null;
+    }
+  }
+
+  public boolean assignsColumn(String name) {
+    return assignedColumns.contains(name.toLowerCase(Locale.ROOT));
+  }
+
+  private static Set<String> findAssignedColumns(Tokens tokens) {
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < tokens.size(); index = tokens.skipToken(index)) {
+      if (isNewRow(tokens, index)
+          && tokens.isSymbol(index + 1, ".")
+          && isTarget(tokens, index, index + 3)) {
+        names.add(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT));
+      }
+    }
+    return names;
+  }
+
+  /** Returns whether the name from {@code start} to {@code end} may be assigned. */
+  private static boolean isTarget(Tokens tokens, int start, int end) {
+    boolean startsStatement =
+        tokens.isSymbol(start - 1, ";")
+            || tokens.isKeyword(start - 1, "BEGIN", "THEN", "ELSE", "LOOP");
+    return tokens.isSymbol(start - 1, ",")
+        || tokens.isKeyword(start - 1, "SET", "INTO", "STRICT", "FOR", "FOREACH", "DIAGNOSTICS")
+        || (startsStatement && tokens.isSymbol(end, ":=[."));
+  }
+
+  private static boolean mayReplaceRow(Tokens tokens, int index) {
+    if (tokens.isKeyword(index, "RETURN")) {
+      return !tokens.isKeyword(index + 1, "NEW", "NULL") || !tokens.isSymbol(index + 2, ";");
+    }
+    return isNewRow(tokens, index)
+        && !tokens.isSymbol(index + 1, ".")
+        && isTarget(tokens, index, index + 1);
+  }
+
+  private static boolean rejectsRow(Tokens tokens, int index) {
+    return tokens.isKeyword(index, "RAISE", "SIGNAL", "ASSERT")
+        || (tokens.isKeyword(index, "RETURN") && tokens.isKeyword(index + 1, "NULL"));
+  }
+
+  private static boolean isNewRow(Tokens tokens, int index) {
+    return tokens.isIdentifier(index) && tokens.getToken(index).text().equalsIgnoreCase("new");
+  }
+}

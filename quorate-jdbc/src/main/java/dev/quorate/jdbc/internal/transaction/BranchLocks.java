@@ -1,0 +1,189 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.AcquireResult;
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.DatabaseGuard;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.TransactionIds;
+import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A branch of a global transaction: the locks that it holds and the record that undoes it. */
+final class BranchLocks implements GlobalLocks, Capture.BranchState {
+  private final TransactionContext context;
+  private final ContextReads contextReads;
+  private final Branch branch;
+  private final UndoTable undoTable;
+  private final DatabaseGuard guard;
+  private final long deadlineS;
+  private final UndoRecord undoRecord = UndoRecord.createEmpty();
+  private final LockSet held = new LockSet();
+  private final Set<TableName> assignedKeyTables = new HashSet<>();
+  private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
+
+  BranchLocks(Participant participant, TransactionContext context) {
+    this.context = context;
+    branch = participant.resource().openBranch(context);
+    contextReads = ContextReads.forContext(participant, context);
+    undoTable = participant.undoTable();
+    guard = participant.guard();
+    deadlineS = guard.getBarrierExpiry().computeDeadlineS();
+  }
+
+  TransactionContext getContext() {
+    return context;
+  }
+
+  long getTransactionId() {
+    return branch.getTransactionId();
+  }
+
+  @Override
+  public LockSet findMissingLocks(LockSet locks) {
+    return locks.subtractLocks(held);
+  }
+
+  @Override
+  public boolean wasHeld(ReadKey key, Snapshot snapshot) {
+    Long grantNanos =
+        key instanceof ReadKey.WriteLock lock ? grantNanosByKey.get(lock.key()) : null;
+    return grantNanos != null && grantNanos - snapshot.timeNanos() < 0;
+  }
+
+  @Override
+  public AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads) {
+    return CommitConditions.isEmpty(missing)
+        ? new AcquireResult(true, branch.check(List.of(), reads).readStatuses())
+        : awaitLocks(missing, reads, Duration.ZERO);
+  }
+
+  @Override
+  public AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout) {
+    AcquireResult result = branch.acquire(GlobalLocks.createRequest(missing, reads), timeout);
+    if (result.isGranted()) {
+      held.addAll(missing);
+      Long grantNanos = System.nanoTime();
+      missing.getWriteKeys().forEach(key -> grantNanosByKey.put(key, grantNanos));
+    }
+    return result;
+  }
+
+  @Override
+  public CheckResult checkLocks(Collection<LockKey> keys, List<ReadSet> reads) {
+    return branch.check(keys, reads);
+  }
+
+  /** Returns whether this branch, or an earlier one of its context, holds each write lock. */
+  boolean areHeldByTransaction(Collection<LockKey> keys) {
+    return keys.stream()
+        .allMatch(key -> holdsWriteLock(key) || contextReads.getHeldKeys().contains(key));
+  }
+
+  /** Returns the vote for after the commit. */
+  BranchVote getCommitVote() {
+    if (undoRecord.statements().isEmpty()) {
+      return BranchVote.READ_ONLY;
+    }
+    return undoRecord.hasDeferredChanges() ? BranchVote.PREPARED_DEFERRED : BranchVote.PREPARED;
+  }
+
+  /** Notes whether {@code insert} may supply the value of an auto-increment column. */
+  void recordInsert(Insert insert, Table table) {
+    if (insert.columns().isEmpty()
+        || insert.columns().stream()
+            .mapToInt(table::findColumn)
+            .anyMatch(
+                index -> index >= 0 && table.getColumn(index).hasTrait(Trait.AUTO_INCREMENT))) {
+      assignedKeyTables.add(table.getName());
+    }
+  }
+
+  void completeUndoRecord(Session session, Schema schema) throws SQLException {
+    undoRecord.completeRecord(session, schema, assignedKeyTables);
+  }
+
+  void writeUndoRecord(Session session, Checks checks) throws SQLException {
+    try {
+      undoTable.insertRecord(
+          session, getTransactionId(), branch.getBranchId(), deadlineS, undoRecord, checks);
+    } catch (SQLException failure) {
+      FailureKind kind = session.getDialect().classifyFailure(failure);
+      if (kind == FailureKind.CONSTRAINT
+          && String.valueOf(failure.getMessage()).contains("branch_id")) {
+        guard.invalidateConnections(); // A clock may have stepped.
+        throw new SQLTransactionRollbackException(
+            "The branch is over an hour old by the database's clock", "40000", failure);
+      } else if (kind != FailureKind.DUPLICATE_KEY || isDeferredViolation(failure)) {
+        throw failure;
+      }
+      throw new SQLTransactionRollbackException(
+          "Global transaction "
+              + TransactionIds.format(getTransactionId())
+              + " rolled back before this branch committed",
+          "40000",
+          failure);
+    }
+  }
+
+  @Override
+  public void reportEnd(BranchVote vote) {
+    if (vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED) {
+      contextReads.getHeldKeys().addAll(held.getWriteKeys());
+      Stream.concat(held.getWriteKeys().stream(), held.getReservationKeys().stream())
+          .findFirst()
+          .ifPresent(contextReads::recordWrittenKey);
+    }
+    branch.vote(vote);
+  }
+
+  @Override
+  public void reportUnknownCommit() {
+    branch.reportUnknownCommit();
+  }
+
+  @Override
+  public UndoRecord getUndoRecord() {
+    return undoRecord;
+  }
+
+  @Override
+  public boolean holdsWriteLock(LockKey key) {
+    return held.getWriteKeys().contains(key);
+  }
+
+  @Override
+  public List<UndoRecord> readSiblingRecords(Session session) throws SQLException {
+    return undoTable.readRecords(session, getTransactionId());
+  }
+
+  /** The undo insert may include the commit, at which PostgreSQL checks deferred unique keys. */
+  private static boolean isDeferredViolation(SQLException failure) {
+    return "23505".equals(failure.getSQLState())
+        && !String.valueOf(failure.getMessage()).contains(UndoTable.NAME);
+  }
+}

@@ -1,0 +1,174 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.AcquireResult;
+import dev.quorate.client.Branch;
+import dev.quorate.client.CheckResult;
+import dev.quorate.client.Mark;
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
+import dev.quorate.client.ReadStatus;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
+import dev.quorate.jdbc.internal.transaction.RecordedRead.Request;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What the coordinator must confirm before a local transaction commits a write: its locks, its
+ * marks, and that none of its reads saw a write that is undone. One request carries all of them. An
+ * earlier confirmation is never needed for safety; it lets a statement wait instead of returning a
+ * result that a replay would have to contradict.
+ */
+final class CommitConditions {
+  private final GlobalLocks locks;
+  private final ReadTracker reads;
+  private final Set<Mark> unconfirmedMarks = new HashSet<>();
+  private LockSet unconfirmedLocks = new LockSet();
+  private boolean hasUnconfirmedRows;
+
+  CommitConditions(GlobalLocks locks, ReadTracker reads) {
+    this.locks = locks;
+    this.reads = reads;
+  }
+
+  static boolean isEmpty(LockSet locks) {
+    return locks.isEmpty() && locks.getMarks().isEmpty();
+  }
+
+  GlobalLocks getLocks() {
+    return locks;
+  }
+
+  ReadTracker getReads() {
+    return reads;
+  }
+
+  /** Adds what a step has locked and marked in the open database transaction. */
+  void addLocks(LockSet needed) {
+    unconfirmedLocks.addAll(needed.withoutMarks());
+    unconfirmedMarks.addAll(needed.getMarks());
+  }
+
+  /**
+   * Includes the marks only if the request {@code precedesCommit}. Earlier marks would make two
+   * transactions that write and then read one table wait for each other.
+   */
+  LockSet getUnconfirmedLocks(boolean precedesCommit) {
+    if (precedesCommit) {
+      unconfirmedMarks.forEach(unconfirmedLocks::addMark);
+      unconfirmedMarks.clear();
+    }
+    unconfirmedLocks = locks.findMissingLocks(unconfirmedLocks);
+    return unconfirmedLocks;
+  }
+
+  /** Notes that a write has found existing rows, and has not asked for their locks. */
+  void recordUnconfirmedRows() {
+    hasUnconfirmedRows = true;
+  }
+
+  /**
+   * Returns whether the locks of earlier writes must be confirmed before {@code step}. A query
+   * could return their rows, and a step that must not wait could not wait for them either.
+   */
+  boolean isDueBefore(Step step) {
+    hasUnconfirmedRows &= !unconfirmedLocks.isEmpty();
+    return step.getAccess() == Step.Access.READ
+        ? hasUnconfirmedRows && step.getRead() != null
+        : !unconfirmedLocks.isEmpty() && step.getWaitLimit().policy() != WaitPolicy.WAIT;
+  }
+
+  /** Follows a rollback of the database transaction. */
+  void discardWrites() {
+    unconfirmedLocks = new LockSet();
+    unconfirmedMarks.clear();
+    if (locks instanceof BranchLocks branch) {
+      branch.getUndoRecord().truncateStatements(0);
+    }
+  }
+
+  boolean needsValidation(RecordedRead read) throws SQLException {
+    return !reads.createRequests(List.of(read), locks).isEmpty();
+  }
+
+  /**
+   * Returns whether {@code missing} is granted and all of {@code dueReads} are valid. It never
+   * waits for another transaction, so the caller may hold database locks.
+   */
+  boolean tryConfirm(LockSet missing, List<RecordedRead> dueReads) throws SQLException {
+    List<Request> requests = reads.createRequests(dueReads, locks);
+    if (dueReads.stream().anyMatch(RecordedRead::isStale)) {
+      return false;
+    }
+    boolean isConfirmed =
+        (isEmpty(missing) && requests.isEmpty())
+            || recordResult(
+                requests, locks.confirmLocks(missing, createReadSets(missing, requests)));
+    if (isConfirmed) {
+      unconfirmedLocks = unconfirmedLocks.subtractLocks(missing);
+    }
+    return isConfirmed;
+  }
+
+  /** Like {@link #tryConfirm}, but waits. The caller must hold no database locks. */
+  boolean awaitConfirmation(LockSet missing, List<Request> requests, Duration timeout) {
+    return recordResult(
+        requests, locks.awaitLocks(missing, createReadSets(missing, requests), timeout));
+  }
+
+  /** Returns whether a wait would be for the transaction of {@code other} alone. */
+  boolean isBlockedOnlyBy(Branch other, LockSet missing, List<Request> requests) {
+    Set<LockKey> keys = missing.getWriteKeys();
+    List<ReadSet> sets = createReadSets(missing, requests);
+    // In this order, a third transaction that ends in between changes nothing.
+    return !isBlocked(other.check(keys, sets)) && isBlocked(locks.checkLocks(keys, sets));
+  }
+
+  private static boolean isBlocked(CheckResult result) {
+    return !result.lockedKeys().isEmpty() || result.readStatuses().contains(ReadStatus.UNDECIDED);
+  }
+
+  /** Returns one set per request, or one for all if they would exceed a limit of the request. */
+  private static List<ReadSet> createReadSets(LockSet missing, List<Request> requests) {
+    int maxKeyCount =
+        Limits.MAX_KEY_COUNT - missing.getWriteKeys().size() - missing.getReservationKeys().size();
+    List<ReadSet> sets = new ArrayList<>(requests.size());
+    int keyCount = 0;
+    for (Request request : requests) {
+      sets.add(new ReadSet(request.snapshot().position(), request.keys()));
+      keyCount += request.keys().size();
+    }
+    if (sets.isEmpty()
+        || (sets.size() <= PendingReads.MAX_SEPARATE_READ_COUNT && keyCount <= maxKeyCount)) {
+      return List.copyOf(sets);
+    }
+    Set<ReadKey> keys = new HashSet<>();
+    sets.forEach(set -> keys.addAll(set.keys()));
+    return List.of(
+        new ReadSet(
+            sets.stream().mapToLong(ReadSet::position).min().orElseThrow(),
+            keys.size() <= maxKeyCount ? keys : replaceLockKeys(keys)));
+  }
+
+  /** The holder of a write lock has a table mark if it has written. A debit has neither. */
+  private static Set<ReadKey> replaceLockKeys(Set<ReadKey> keys) {
+    keys.removeIf(ReadKey.WriteLock.class::isInstance);
+    keys.add(ReadKey.EVERY_WRITER);
+    return keys;
+  }
+
+  private static boolean recordResult(List<Request> requests, AcquireResult result) {
+    List<ReadStatus> statuses = result.readStatuses();
+    for (int index = 0; index < requests.size(); index++) {
+      Request request = requests.get(index);
+      request.read().recordStatus(request, statuses.get(statuses.size() == 1 ? 0 : index));
+    }
+    return result.isGranted() && result.getReadStatus() == ReadStatus.VALID;
+  }
+}

@@ -1,0 +1,150 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.ReadValidator;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The reads of one transaction context in one database. Those that outlive their local transaction
+ * go with the next request of any branch there, or else precede the response or the commit request.
+ * Thread-safe.
+ */
+public final class ContextReads implements ReadValidator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ContextReads.class);
+
+  private final Participant participant;
+  private final TransactionContext context;
+  private final PendingReads endedReads = new PendingReads();
+  private final Set<PendingReads> openTransactions = ConcurrentHashMap.newKeySet();
+  private final Set<LockKey> heldKeys = ConcurrentHashMap.newKeySet();
+  private final Set<TableName> assignedTables = ConcurrentHashMap.newKeySet();
+
+  /** A lock of a branch that has written, which the transaction holds until its whole undo. */
+  private volatile @Nullable LockKey writtenKey;
+
+  private ContextReads(Participant participant, TransactionContext context) {
+    this.participant = participant;
+    this.context = context;
+  }
+
+  static ContextReads forContext(Participant participant, TransactionContext context) {
+    return (ContextReads)
+        context.getReadValidator(
+            participant.resource(), () -> new ContextReads(participant, context));
+  }
+
+  /**
+   * Precedes every statement. Otherwise code that handles a rollback would read the values that it
+   * has just discarded, and could save them again in another local transaction.
+   */
+  public static void awaitUndoOfThread(Participant participant, SessionHolder holder)
+      throws SQLException {
+    TransactionContext rolledBack = TransactionContext.getLastRolledBack();
+    if (rolledBack == null || holder.isInTransaction()) {
+      return;
+    }
+    ContextReads reads = forContext(participant, rolledBack);
+    LockKey key = reads.writtenKey;
+    if (key != null) {
+      reads.writtenKey = null;
+      if (!holder.isPinned()) {
+        holder.releaseSession();
+      }
+      try {
+        participant.resource().check(List.of(key), List.of(), participant.lockWaitTimeout());
+      } catch (QuorateException failure) {
+        LOGGER.debug("Waiting for the undo of transaction {} failed", rolledBack, failure);
+      }
+    }
+  }
+
+  void recordWrittenKey(LockKey key) {
+    writtenKey = key;
+  }
+
+  TransactionContext getContext() {
+    return context;
+  }
+
+  /** Returns the write locks of the branches that have committed a write. */
+  Set<LockKey> getHeldKeys() {
+    return heldKeys;
+  }
+
+  PendingReads getEndedReads() {
+    return endedReads;
+  }
+
+  /** Returns the tables in which a branch has assigned a reservable column. */
+  Set<TableName> getAssignedTables() {
+    return assignedTables;
+  }
+
+  void addTransaction(PendingReads reads) {
+    openTransactions.add(reads);
+  }
+
+  void endTransaction(PendingReads reads) {
+    for (RecordedRead read : reads.listReads()) {
+      read.limitMemory();
+      endedReads.addRead(read);
+    }
+    openTransactions.remove(reads);
+  }
+
+  @Override
+  public boolean hasPendingReads() {
+    return openTransactions.stream().anyMatch(reads -> !reads.listReads().isEmpty())
+        || !endedReads.listReads().isEmpty();
+  }
+
+  /** Validates in a branch that writes nothing, and becomes a member only if it has to wait. */
+  @Override
+  public void validateReads() throws SQLException {
+    for (PendingReads reads : openTransactions) {
+      reads.listReads().forEach(endedReads::addRead);
+    }
+    validateEndedReads();
+  }
+
+  void validateEndedReads() throws SQLException {
+    List<RecordedRead> reads = endedReads.listReads();
+    if (reads.isEmpty() || context.isRollbackOnly()) {
+      return;
+    }
+    reads.forEach(RecordedRead::skipRows);
+    SessionHolder holder = new SessionHolder(participant);
+    BranchLocks branch = new BranchLocks(participant, context);
+    ReadTracker tracker = new ReadTracker(participant, holder);
+    tracker.joinContext(context);
+    BranchVote vote = BranchVote.FAILED;
+    try {
+      CommitConditions conditions = new CommitConditions(branch, tracker);
+      new StepRunner(
+              participant,
+              holder,
+              new ReplayLog(),
+              conditions,
+              new EmptyStep(Step.Access.READ),
+              true)
+          .confirmConditions();
+      vote = BranchVote.READ_ONLY;
+    } catch (QuorateException refusal) {
+      throw CoordinatorErrors.translateRefusal(refusal);
+    } finally {
+      branch.reportEnd(vote);
+      tracker.endTransaction();
+      holder.releaseSession();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.AcquireResult;
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.CheckResult;
+import dev.quorate.client.LockRequest;
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.protocol.LockKey;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+
+/** A local transaction's requests to the coordinator. A refusal is a {@code QuorateException}. */
+sealed interface GlobalLocks permits BranchLocks, LocalWriterLocks {
+  static LockRequest createRequest(LockSet locks, List<ReadSet> reads) {
+    return new LockRequest(
+        locks.getWriteKeys(), locks.getReservationKeys(), locks.getMarks(), reads);
+  }
+
+  /** Returns those of {@code locks} that need a request. */
+  LockSet findMissingLocks(LockSet locks);
+
+  /** Returns whether {@code key} is a write lock that was granted before {@code snapshot}. */
+  boolean wasHeld(ReadKey key, Snapshot snapshot);
+
+  /**
+   * Asks whether another transaction holds {@code missing} against this one, and validates {@code
+   * reads}. It never queues, so the caller may hold database locks.
+   */
+  AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads);
+
+  /** Like {@link #confirmLocks}, but queues. The caller must hold no database locks. */
+  AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout);
+
+  /** Returns those of {@code keys} that another transaction holds or reserves. */
+  default Set<LockKey> findLockedKeys(Collection<LockKey> keys) {
+    return checkLocks(keys, List.of()).lockedKeys();
+  }
+
+  /** Neither waits nor acquires. */
+  CheckResult checkLocks(Collection<LockKey> keys, List<ReadSet> reads);
+
+  void reportEnd(BranchVote vote);
+
+  void reportUnknownCommit();
+}

@@ -1,0 +1,105 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One step's waits for other global transactions, which share one timeout. */
+final class GlobalWait {
+  private final Participant participant;
+  private final SessionHolder holder;
+  private final CommitConditions conditions;
+  private final Duration timeout;
+  private final boolean isQueryTimeout;
+  private final long deadlineNanos;
+
+  GlobalWait(
+      Participant participant, SessionHolder holder, CommitConditions conditions, WaitLimit limit) {
+    this.participant = participant;
+    this.holder = holder;
+    this.conditions = conditions;
+    Duration queryTimeout = Duration.ofSeconds(limit.queryTimeoutSeconds());
+    isQueryTimeout =
+        !queryTimeout.isZero() && queryTimeout.compareTo(participant.lockWaitTimeout()) < 0;
+    timeout = isQueryTimeout ? queryTimeout : participant.lockWaitTimeout();
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  void checkDeadline() throws SQLException {
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw createTimeout(null);
+    }
+  }
+
+  /**
+   * Waits for {@code missing} and for the writers on which a read depends, without a connection
+   * unless the application depends on its state. No database transaction may be open.
+   *
+   * @return whether the locks are granted and all reads are valid
+   */
+  boolean awaitConditions(LockSet missing) throws SQLException {
+    ReadTracker tracker = conditions.getReads();
+    List<RecordedRead> reads = tracker.listReads();
+    List<RecordedRead.Request> requests = tracker.createRequests(reads, conditions.getLocks());
+    // Marks may be granted before the wait ends, and readers would then wait for this transaction.
+    LockSet awaited = requests.isEmpty() ? missing : missing.withoutMarks();
+    boolean isConfirmed =
+        (CommitConditions.isEmpty(awaited) && requests.isEmpty())
+            || awaitConfirmation(awaited, requests);
+    return isConfirmed && reads.stream().noneMatch(RecordedRead::isStale);
+  }
+
+  private boolean awaitConfirmation(LockSet missing, List<RecordedRead.Request> requests)
+      throws SQLException {
+    for (TransactionContext suspended : TransactionContext.listSuspended()) {
+      if (conditions.isBlockedOnlyBy(
+          participant.resource().openBranch(suspended), missing, requests)) {
+        throw SqlErrors.createSerializationFailure(
+            "it reads or writes rows of global transaction "
+                + suspended
+                + ", which this thread has suspended; do that inside the transaction or after its end",
+            null);
+      }
+    }
+    boolean isPinned = holder.isPinned();
+    if (!isPinned) {
+      holder.releaseSession();
+    } else if (!participant.waiterPermits().tryAcquire()) {
+      throw SqlErrors.createSerializationFailure(
+          "too many connections with open results or session settings wait for global locks", null);
+    }
+    try {
+      long remainingMs = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
+      return conditions.awaitConfirmation(
+          missing, requests, Duration.ofMillis(Math.max(0, remainingMs) + 1));
+    } catch (QuorateException refusal) {
+      if (isQueryTimeout && refusal.getCode() == ErrorCode.LOCK_WAIT_TIMEOUT) {
+        throw createTimeout(refusal);
+      }
+      throw refusal;
+    } finally {
+      if (isPinned) {
+        participant.waiterPermits().release();
+      }
+    }
+  }
+
+  private SQLException createTimeout(@Nullable Throwable cause) {
+    String reason =
+        "the rows that it reads or writes were not free of undecided global transactions within "
+            + timeout.toMillis()
+            + " ms";
+    return isQueryTimeout
+        ? participant
+            .sessions()
+            .getDialect()
+            .createQueryTimeout("The statement timed out: " + reason, cause)
+        : SqlErrors.createSerializationFailure(reason, cause);
+  }
+}

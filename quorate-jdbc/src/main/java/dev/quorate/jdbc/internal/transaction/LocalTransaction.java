@@ -1,0 +1,438 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.BranchVote;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.session.DeferredWriteException;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.session.WrittenTables;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.Step.Access;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransactionRollbackException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One local transaction of a logical connection. It becomes a branch when it first locks or writes
+ * inside a global transaction, and then ends with exactly one vote.
+ */
+public final class LocalTransaction {
+  /** Each connection of the pool can have a stale plan, and fails once for it. */
+  private static final int MAX_STALE_PLAN_COUNT = 64;
+
+  private final Participant participant;
+  private final SessionHolder holder;
+  private final ReplayLog log = new ReplayLog();
+  private final AdmittedStatements admittedStatements = new AdmittedStatements();
+
+  private final ReadTracker reads;
+  private @Nullable CommitConditions conditions;
+  private @Nullable GlobalLocks locks;
+  private boolean hasAttemptedWrite;
+  private boolean hasChangedSchema;
+  private boolean mayHaveCommitted;
+  private boolean isEnded;
+
+  /** Why only a rollback is possible; to a savepoint too, unless the transaction has ended. */
+  private @Nullable Exception abortCause;
+
+  public LocalTransaction(Participant participant, SessionHolder holder) {
+    this.participant = participant;
+    this.holder = holder;
+    reads = new ReadTracker(participant, holder);
+  }
+
+  public ReadTracker getReads() {
+    return reads;
+  }
+
+  public AdmittedStatements getAdmittedStatements() {
+    return admittedStatements;
+  }
+
+  public ReplayLog getLog() {
+    return log;
+  }
+
+  /** Returns whether no step has locked or written yet. */
+  public boolean isReadOnly() {
+    return locks == null;
+  }
+
+  public void runStep(Step step, boolean precedesCommit) throws SQLException {
+    checkUsable();
+
+    StepRunner runner = null;
+    try {
+      TransactionContext context = TransactionContext.getCurrent();
+      if (context != null) {
+        reads.joinContext(context);
+      }
+      reads.mergeExcessReads(log.isRecording());
+      if (conditions != null && conditions.isDueBefore(step)) {
+        runner =
+            new StepRunner(
+                participant, holder, log, conditions, new EmptyStep(Access.WRITE), false);
+        runner.confirmConditions();
+        runner = null;
+      }
+      if (step.getAccess() == Access.READ) {
+        runRead(step);
+      } else {
+        if (step.getAccess() == Access.WRITE) {
+          reads.recordWrite();
+        }
+        runner =
+            new StepRunner(
+                participant, holder, log, joinContext(step.getAccess()), step, precedesCommit);
+        runner.runStep();
+      }
+      log.addStep(step);
+    } catch (SQLException failure) {
+      if (runner != null && runner.hasLostEarlierSteps()) {
+        abort(failure);
+      } else if (runner != null && runner.hasPartialEffects()) {
+        abortCause = failure;
+      }
+      if (runner == null || !runner.isCancelled()) {
+        log.addStep(new FailedStep(step, failure));
+      }
+      recordFailure(failure);
+      throw failure;
+    } catch (QuorateException refusal) {
+      abort(refusal);
+      throw CoordinatorErrors.translateRefusal(refusal);
+    } catch (RuntimeException | Error failure) {
+      abort(new SQLException(failure));
+      throw failure;
+    }
+  }
+
+  /** Notes a refused write, so that a rollback after it fails the global transaction. */
+  public void recordRefusedWrite() throws SQLException {
+    if (!isEnded && TransactionContext.getCurrent() != null) {
+      joinContext(Access.WRITE);
+    }
+  }
+
+  /** Precedes DDL, which may commit implicitly and may be rolled back. */
+  public void recordSchemaChange() throws SQLException {
+    checkUsable();
+    try {
+      confirmConditions();
+    } catch (SQLException failure) {
+      abort(failure);
+      throw failure;
+    }
+    hasChangedSchema = true;
+    log.discardSteps("it ran DDL");
+  }
+
+  /** Accounts for a database error of a result of this transaction. */
+  public void handleFailure(SQLException failure) {
+    log.discardSteps("one of its results failed");
+    recordFailure(failure);
+  }
+
+  private void recordFailure(SQLException failure) {
+    Session session = holder.findSession();
+    if (session != null && !(failure instanceof SQLFeatureNotSupportedException)) {
+      session.getWriteCounter().stopCounting();
+    }
+    abortAfterUncapturedWrite(failure);
+    FailureKind kind = participant.sessions().recordFailure(failure);
+    if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
+      abort(failure);
+    }
+  }
+
+  public SavepointStep setSavepoint(int savepointId, @Nullable String name) throws SQLException {
+    SavepointStep savepoint = new SavepointStep(this, savepointId, name);
+    runStep(savepoint, false);
+    return savepoint;
+  }
+
+  public void rollBackToSavepoint(SavepointStep savepoint) throws SQLException {
+    Step rollback = savepoint.createRollback(this);
+    Exception cause = abortCause;
+    abortCause = isEnded ? cause : null;
+    try {
+      runStep(rollback, false);
+      holder.refreshNamespace();
+    } catch (SQLException failure) {
+      abortCause = abortCause == null ? cause : abortCause;
+      throw failure;
+    }
+  }
+
+  public void releaseSavepoint(SavepointStep savepoint) throws SQLException {
+    runStep(savepoint.createRelease(this), false);
+  }
+
+  /** Commits with the undo record and votes. The transaction has ended, even after a failure. */
+  public void commit() throws SQLException {
+    try {
+      checkUsable();
+      confirmConditions();
+      if (holder.findSession() != null) {
+        prepareCommit();
+        mayHaveCommitted = true;
+        holder.getSession().commit();
+      }
+    } catch (SQLException | RuntimeException | Error failure) {
+      if (failure instanceof SQLException rejection && abortAfterUncapturedWrite(rejection)) {
+        throw admittedStatements.explainUncapturedWrite(participant, holder, rejection);
+      }
+      boolean isRolledBack = failure instanceof SQLException rejection && isRejection(rejection);
+      if (mayHaveCommitted && !isRolledBack && locks != null) {
+        locks.reportUnknownCommit();
+        locks = null;
+      }
+      abort(failure instanceof Exception exception ? exception : new SQLException(failure));
+      throw failure;
+    }
+    endTransaction(getCommitVote());
+    holder.recordTransactionEnd();
+  }
+
+  /** Rolls back. If the transaction is a branch that tried to write, the global one rolls back. */
+  public void rollback() throws SQLException {
+    if (!isEnded) {
+      try {
+        holder.rollBackSession();
+      } finally {
+        endTransaction(hasAttemptedWrite ? BranchVote.FAILED : BranchVote.READ_ONLY);
+      }
+      holder.recordTransactionEnd();
+      reads.validateLateReads();
+    }
+  }
+
+  /**
+   * A transaction without a write leaves its reads to its context, if that validates them later.
+   */
+  private void confirmConditions() throws SQLException {
+    TransactionContext context = reads.prepareImmediateValidation();
+    if (context == null && !hasAttemptedWrite && getCommitVote() == BranchVote.READ_ONLY) {
+      return;
+    }
+    try {
+      Step step = new EmptyStep(isReadOnly() ? Access.READ : Access.WRITE);
+      new StepRunner(participant, holder, log, getConditions(context), step, true)
+          .confirmConditions();
+    } catch (QuorateException refusal) {
+      throw CoordinatorErrors.translateRefusal(refusal);
+    }
+  }
+
+  /**
+   * Verifies the calls and the written tables and inserts the undo record, after a replay if DDL
+   * requires one.
+   */
+  private void prepareCommit() throws SQLException {
+    holder.getSession().getWriteCounter().scheduleVerification();
+    // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
+    if (hasChangedSchema && !(locks instanceof BranchLocks)) {
+      return;
+    }
+    for (int attemptCount = 1; locks != null; attemptCount++) {
+      WrittenTables tables = holder.getSession().getWrittenTables();
+      try {
+        if (locks instanceof BranchLocks branch) {
+          branch.completeUndoRecord(holder.getSession(), participant.catalog().getSchema());
+        }
+        tables.verifyDefinitions(
+            tables.isEmpty() ? null : holder.findOutsideReader(),
+            getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);
+        if (hasAttemptedWrite) {
+          // Without an undo insert, sends the verification while a replay is still possible.
+          holder.getSession().getConnection();
+        }
+        return;
+      } catch (DeferredWriteException failure) {
+        mayHaveCommitted = false;
+        repeatOnlyStep();
+      } catch (StaleSchemaException stale) {
+        mayHaveCommitted = false;
+        if (attemptCount >= StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
+          throw stale;
+        }
+        replayTransaction(stale);
+        holder.getSession().getWriteCounter().scheduleVerification();
+      }
+    }
+  }
+
+  /**
+   * Repeats a transaction's first statement if DDL has changed the result type of its prepared
+   * plan, as the driver does in autocommit mode.
+   */
+  private void runRead(Step step) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Session session = holder.prepareSnapshot();
+      boolean isFirstStatement = !session.isInTransaction();
+      session.beginRead();
+      try {
+        step.execute(createCapture());
+        return;
+      } catch (SQLException failure) {
+        boolean isStalePlan =
+            "0A000".equals(failure.getSQLState())
+                && session.getDialect().classifyFailure(failure) == FailureKind.SCHEMA;
+        if (!isFirstStatement || !isStalePlan || attemptCount > MAX_STALE_PLAN_COUNT) {
+          throw failure;
+        }
+        holder.rollBackForRetry();
+      } finally {
+        reads.addRead(step);
+      }
+    }
+  }
+
+  /** The application has not seen the step's result yet, so it may differ. */
+  private void repeatOnlyStep() throws SQLException {
+    holder.rollBackSession();
+    if (locks instanceof BranchLocks branch) {
+      branch.getUndoRecord().truncateStatements(0);
+    }
+    runStep(log.removeLastStep(), true);
+  }
+
+  private void replayTransaction(StaleSchemaException cause) throws SQLException {
+    try {
+      new StepRunner(
+              participant, holder, log, getConditions(null), new EmptyStep(Access.WRITE), true)
+          .replayTransaction(cause);
+    } catch (QuorateException refusal) {
+      throw CoordinatorErrors.translateRefusal(refusal);
+    }
+  }
+
+  private void writeUndoRecord(Checks checks) throws SQLException {
+    if (locks instanceof BranchLocks branch) {
+      Session session = holder.getSession();
+      mayHaveCommitted = session.getUndoCommit() != UndoCommit.NONE;
+      branch.writeUndoRecord(session, checks);
+    }
+  }
+
+  UndoRecord getUndoRecord() {
+    return locks instanceof BranchLocks branch ? branch.getUndoRecord() : UndoRecord.createEmpty();
+  }
+
+  private BranchVote getCommitVote() {
+    return locks instanceof BranchLocks branch ? branch.getCommitVote() : BranchVote.READ_ONLY;
+  }
+
+  private CommitConditions joinContext(Access access) throws SQLException {
+    TransactionContext context = TransactionContext.getCurrent();
+    hasAttemptedWrite |= access == Access.WRITE;
+    CommitConditions joined = getConditions(context);
+    boolean isSameContext =
+        locks instanceof BranchLocks branch
+            ? context != null && context.getTransactionId() == branch.getTransactionId()
+            : context == null;
+    if (!isSameContext) {
+      if (context != null) {
+        participant.resource().openBranch(context).vote(BranchVote.FAILED);
+      }
+      throw SqlErrors.createRefusal(
+          "a local transaction that spans the start or the end of a global transaction; commit or"
+              + " roll it back first");
+    }
+    return joined;
+  }
+
+  /** The first call makes the transaction a branch of {@code context}, or else a local writer. */
+  private CommitConditions getConditions(@Nullable TransactionContext context) throws SQLException {
+    if (conditions == null) {
+      try {
+        locks =
+            context == null
+                ? new LocalWriterLocks(participant)
+                : new BranchLocks(participant, context);
+      } catch (QuorateException refusal) {
+        throw CoordinatorErrors.translateRefusal(refusal);
+      }
+      conditions = new CommitConditions(locks, reads);
+    }
+    return conditions;
+  }
+
+  private Capture createCapture() {
+    return new Capture(
+        holder,
+        participant.catalog().getSchema(),
+        locks instanceof BranchLocks branch ? branch : null);
+  }
+
+  /**
+   * Returns whether the cause of {@code failure} is a write that the cached catalog did not
+   * predict.
+   */
+  private boolean abortAfterUncapturedWrite(SQLException failure) {
+    Session session = holder.findSession();
+    if (session == null || !session.getWriteCounter().takeFailure()) {
+      return false;
+    }
+    participant.catalog().invalidateSchema();
+    try {
+      recordRefusedWrite();
+    } catch (SQLException contextFailure) {
+      failure.addSuppressed(contextFailure);
+    }
+    abort(failure);
+    return true;
+  }
+
+  /** Returns whether a failed commit certainly had no effect. */
+  private boolean isRejection(SQLException failure) {
+    FailureKind kind = participant.sessions().recordFailure(failure);
+    return kind == FailureKind.CONSTRAINT
+        || kind == FailureKind.DUPLICATE_KEY
+        || "40001".equals(failure.getSQLState())
+        || (failure.getCause() instanceof SQLException cause && isRejection(cause));
+  }
+
+  private void checkUsable() throws SQLException {
+    if (abortCause != null) {
+      throw new SQLTransactionRollbackException(
+          "The local transaction is aborted and must be rolled back: " + abortCause.getMessage(),
+          "40000",
+          abortCause);
+    }
+  }
+
+  /** Ends the transaction at once, which frees its locks before the application reacts. */
+  private void abort(Exception cause) {
+    if (!isEnded) {
+      abortCause = cause;
+      try {
+        holder.rollBackSession();
+      } catch (SQLException rollbackFailure) {
+        cause.addSuppressed(rollbackFailure);
+      } finally {
+        endTransaction(BranchVote.FAILED);
+      }
+    }
+  }
+
+  private void endTransaction(BranchVote vote) {
+    isEnded = true;
+    log.discardSteps("it has ended");
+    reads.endTransaction();
+    if (hasChangedSchema) {
+      participant.catalog().invalidateSchema();
+    }
+    if (locks != null) {
+      locks.reportEnd(vote);
+    }
+  }
+}

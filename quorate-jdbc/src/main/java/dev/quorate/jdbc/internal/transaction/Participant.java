@@ -1,0 +1,44 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.Resource;
+import dev.quorate.jdbc.internal.capture.Planner;
+import dev.quorate.jdbc.internal.catalog.Catalog;
+import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.session.DatabaseGuard;
+import dev.quorate.jdbc.internal.session.SessionSource;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * What all connections of one data source share.
+ *
+ * @param outsideReader reads the catalog outside the caller's transaction
+ * @param hasSqlSetIsolation whether a pooled connection may have kept another isolation level
+ * @param waiterPermits limits the connections that stay borrowed while they wait for a global lock
+ */
+public record Participant(
+    QuorateClient client,
+    Resource resource,
+    SessionSource sessions,
+    DatabaseGuard guard,
+    PoolQueue poolQueue,
+    ContendedRows contendedRows,
+    Catalog catalog,
+    CatalogReader outsideReader,
+    Planner planner,
+    ReadAnalyzer readAnalyzer,
+    UndoTable undoTable,
+    PoolDefaults poolDefaults,
+    AtomicBoolean hasSqlSetIsolation,
+    Semaphore waiterPermits,
+    Duration lockWaitTimeout,
+    boolean isStrict) {
+
+  /** The state of a connection that the pool hands out, known without borrowing one. */
+  public record PoolDefaults(
+      String namespace, boolean isAutoCommit, boolean isReadOnly, int isolationLevel) {}
+}

@@ -1,0 +1,210 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadStatus;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads on which the writes of one local transaction may be based: its own, and those of the
+ * ended local transactions of its context. See journal/read-validation-in-the-wrapper.md.
+ */
+public final class ReadTracker {
+  private final Participant participant;
+  private final SessionHolder holder;
+  private final PendingReads ownReads = new PendingReads();
+  private final Set<ReadKey> overwrittenKeys = new HashSet<>();
+  private final Set<ReadKey> rereadKeys = new HashSet<>();
+
+  /** The rows that a write or a locking read has used in their latest version. */
+  private final Set<ReadKey> lockedKeys = new HashSet<>();
+
+  private Set<TableName> assignedTables = new HashSet<>();
+  private @Nullable ContextReads contextReads;
+  private boolean hasAdvisoryLock;
+  private boolean hasWrite;
+  private boolean hasUncommittedRead;
+  private boolean isEnded;
+
+  ReadTracker(Participant participant, SessionHolder holder) {
+    this.participant = participant;
+    this.holder = holder;
+  }
+
+  /** Notes a lock that protects the transaction's reads, and that a replay releases. */
+  public void recordAdvisoryLock() {
+    hasAdvisoryLock = true;
+  }
+
+  /**
+   * Returns whether a replay may ignore a committed change of what {@code read} has returned, if
+   * the isolation level permits that too. It may not if the change would be overwritten.
+   */
+  public boolean mayChangeInReplay(RecordedRead read) {
+    return read.isValid() && !hasAdvisoryLock && !read.hasValidatedAny(overwrittenKeys);
+  }
+
+  /** Precedes a query under READ UNCOMMITTED, which no validation covers. */
+  public void recordUncommittedRead() throws SQLException {
+    checkIsolation(hasWrite || TransactionContext.getCurrent() != null);
+    hasUncommittedRead = true;
+  }
+
+  void recordWrite() throws SQLException {
+    checkIsolation(hasUncommittedRead);
+    hasWrite = true;
+  }
+
+  private static void checkIsolation(boolean isViolated) throws SQLException {
+    if (isViolated) {
+      throw SqlErrors.createRefusal(
+          "READ UNCOMMITTED in a global transaction, or in a local one that reads and writes");
+    }
+  }
+
+  /** Returns whether {@code read} has selected only rows that the transaction locks afterwards. */
+  public boolean isSuperseded(RecordedRead read) {
+    return read.hasValidatedOnly(lockedKeys);
+  }
+
+  /** Notes the rows of a locking read, on which a later write of them is then based. */
+  public void recordLockingRead(Collection<LockKey> writeKeys) {
+    for (LockKey key : writeKeys) {
+      rereadKeys.add(ReadKey.ofLock(key));
+      lockedKeys.add(ReadKey.ofLock(key));
+    }
+  }
+
+  /** With {@code isOverwrite}, the rows get values that may have been computed from a read. */
+  void recordWrittenRows(Collection<LockKey> writeKeys, boolean isOverwrite) {
+    for (LockKey writeKey : writeKeys) {
+      ReadKey key = ReadKey.ofLock(writeKey);
+      lockedKeys.add(key);
+      if (isOverwrite && !rereadKeys.contains(key)) {
+        overwrittenKeys.add(key);
+      }
+    }
+  }
+
+  /** Makes the reads of {@code tables} depend on undecided debits, which they otherwise ignore. */
+  void recordCounterAssignment(Set<TableName> tables) {
+    assignedTables.addAll(tables);
+  }
+
+  void joinContext(TransactionContext context) {
+    if (contextReads == null || !contextReads.getContext().equals(context)) {
+      contextReads = ContextReads.forContext(participant, context);
+      contextReads.addTransaction(ownReads);
+      contextReads.getAssignedTables().addAll(assignedTables);
+      assignedTables = contextReads.getAssignedTables();
+    }
+  }
+
+  /** After the transaction's end, validates the reads that its context will not. */
+  public void validateLateReads() throws SQLException {
+    if (isEnded && contextReads != null && !contextReads.getContext().isReadValidationDeferred()) {
+      contextReads.validateEndedReads();
+    }
+  }
+
+  /**
+   * Returns the context if it leaves the validation of the reads to the local commit, whose keys
+   * then cover the rows that the application reads later.
+   */
+  @Nullable TransactionContext prepareImmediateValidation() {
+    TransactionContext context = contextReads == null ? null : contextReads.getContext();
+    if (context == null || context.isReadValidationDeferred() || context.isRollbackOnly()) {
+      return null;
+    }
+    ownReads.listReads().forEach(RecordedRead::skipRows);
+    return context;
+  }
+
+  /** Follows each run of {@code step}, whether or not it has succeeded. */
+  void addRead(Step step) {
+    RecordedRead read = step.getRead();
+    if (read != null && !read.isComplete()) {
+      ownReads.addRead(read);
+    }
+  }
+
+  /** While the transaction {@code isReplayable}, its log bounds the number of its own reads. */
+  void mergeExcessReads(boolean isReplayable) throws SQLException {
+    if (!isReplayable) {
+      ownReads.mergeExcessReads(holder);
+    }
+    if (contextReads != null) {
+      contextReads.getEndedReads().mergeExcessReads(holder);
+    }
+  }
+
+  List<RecordedRead> listReads() {
+    List<RecordedRead> reads = ownReads.listReads();
+    if (contextReads != null) {
+      reads.addAll(contextReads.getEndedReads().listReads());
+    }
+    return reads;
+  }
+
+  List<RecordedRead.Request> createRequests(List<RecordedRead> reads, GlobalLocks locks)
+      throws SQLException {
+    List<RecordedRead.Request> requests = new ArrayList<>(reads.size());
+    for (RecordedRead read : reads) {
+      RecordedRead.Request request = read.createRequest(holder, assignedTables, locks::wasHeld);
+      if (request != null) {
+        requests.add(request);
+      }
+    }
+    return requests;
+  }
+
+  /** Follows a request that has left some of {@code reads} undecided or stale. */
+  void logImprecision(List<RecordedRead> reads) throws SQLException {
+    for (RecordedRead read : reads) {
+      if (!read.isValid()) {
+        read.logImprecision(holder);
+      }
+    }
+  }
+
+  /** Fails if a replay could not show whether a received result was that of an undone write. */
+  void checkComparable(@Nullable RecordedRead unreceived) throws SQLException {
+    for (RecordedRead read : listReads()) {
+      if (read.getStatus() == ReadStatus.STALE_AFTER_OTHER_BRANCH && !read.equals(unreceived)) {
+        throw SqlErrors.createSerializationFailure(
+            "it may have read a write that was undone, and another of its branches has written"
+                + " since",
+            null);
+      }
+    }
+  }
+
+  /** Precedes a replay, whose writes the reads of ended local transactions did not see. */
+  void repeatEndedReads() throws SQLException {
+    if (contextReads != null) {
+      for (RecordedRead read : contextReads.getEndedReads().listReads()) {
+        if (!read.repeatIfStale(holder)) {
+          throw SqlErrors.createSerializationFailure(
+              "one of its earlier local transactions may have read a write that was undone", null);
+        }
+      }
+    }
+  }
+
+  /** Leaves the remaining reads to the context, if there is one. */
+  void endTransaction() {
+    isEnded = true;
+    if (contextReads != null) {
+      contextReads.endTransaction(ownReads);
+    }
+  }
+}

@@ -1,0 +1,342 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.sql.SessionUse;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The physical connection behind one logical connection. It is borrowed at first use, and returned
+ * before a wait for global locks unless the application depends on its state.
+ */
+public final class SessionHolder implements SessionSupplier, CatalogReader {
+  /** A property that the application set, applied to every physical connection. */
+  @FunctionalInterface
+  public interface Setting {
+    void applyTo(Connection connection) throws SQLException;
+  }
+
+  /** A statement or result that lives on the physical connection. */
+  public interface Cursor {
+    /** Returns whether the application may still read it and a replay would not reopen it. */
+    boolean pinsSession();
+
+    /** Precedes a rollback after which a replay may reopen it. */
+    void prepareReplay();
+
+    void closeCursor() throws SQLException;
+  }
+
+  private static final Pattern READ_UNCOMMITTED = Pattern.compile("(?i)READ[\\s-]+UNCOMMITTED");
+  private static final Pattern ISOLATION = Pattern.compile("(?i)ISOLATION");
+
+  private final Participant participant;
+  private final Map<String, Setting> settings = new LinkedHashMap<>();
+  private final List<Cursor> cursors = new ArrayList<>(0);
+  private volatile @Nullable Session session;
+  private String namespace;
+  private int isolationLevel;
+  private Snapshot snapshot;
+  private boolean isSessionModified;
+  private boolean hasSetReadUncommitted;
+  private boolean readsGeneratedKey;
+  private boolean hasRunStatement;
+  private boolean hasLostGeneratedKey;
+
+  /** Whether the last insert belongs to the open transaction, so that a replay repeats it. */
+  private boolean isKeyReplayable;
+
+  /** Whether the open transaction has an insert that a replay repeats with an explicit key. */
+  private boolean hasReturnedKey;
+
+  public SessionHolder(Participant participant) {
+    this.participant = participant;
+    namespace = participant.poolDefaults().namespace();
+    isolationLevel = participant.poolDefaults().isolationLevel();
+    snapshot = createSnapshot();
+  }
+
+  @Override
+  public Session getSession() throws SQLException {
+    Session current = session;
+    if (current == null) {
+      TransactionContext context = TransactionContext.getCurrent();
+      current = participant.poolQueue().borrowSession(context);
+      session = current;
+      for (Setting setting : settings.values()) {
+        setting.applyTo(current.getConnectionForSettings());
+      }
+      if (context != null) {
+        PoolQueue.checkDeadline(context);
+      }
+    }
+    return current;
+  }
+
+  /** Returns the session if one is borrowed. Any thread may call it. */
+  public @Nullable Session findSession() {
+    return session;
+  }
+
+  public String getNamespace() {
+    return namespace;
+  }
+
+  public int getIsolationLevel() {
+    return isolationLevel;
+  }
+
+  /** Returns whether SQL or an unwrapped connection may have changed the session's settings. */
+  public boolean isSessionModified() {
+    return isSessionModified;
+  }
+
+  /** Follows a statement that changes the session. */
+  public void recordSessionStatement(String sql) throws SQLException {
+    hasSetReadUncommitted |= READ_UNCOMMITTED.matcher(sql).find();
+    if (ISOLATION.matcher(sql).find()) {
+      participant.hasSqlSetIsolation().set(true);
+    }
+    markSessionModified();
+  }
+
+  /** Returns whether a query can see a write whose marks have not been granted. */
+  public boolean mayReadUncommitted() {
+    return (hasSetReadUncommitted || isolationLevel == Connection.TRANSACTION_READ_UNCOMMITTED)
+        && participant.sessions().getDialect().canReadUncommitted();
+  }
+
+  boolean isInTransaction() {
+    Session current = session;
+    return current != null && current.isInTransaction();
+  }
+
+  /** Returns the session for a statement that may begin a transaction, and with it a snapshot. */
+  Session prepareSnapshot() throws SQLException {
+    Session current = getSession();
+    // In SQLite, an open result keeps its snapshot for the connection's later transactions.
+    boolean keepsSnapshot =
+        current.isInTransaction()
+            || (current.getDialect().getSingleWriter().isPresent()
+                && cursors.stream().anyMatch(Cursor::pinsSession));
+    if (!keepsSnapshot) {
+      snapshot = createSnapshot();
+    }
+    return current;
+  }
+
+  /** Returns an instant before the snapshot that the next statement reads. */
+  Snapshot getSnapshot() {
+    boolean hasStatementSnapshots =
+        isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
+            && !isSessionModified
+            && !participant.hasSqlSetIsolation().get()
+            && participant.sessions().getDialect().getSingleWriter().isEmpty();
+    return hasStatementSnapshots ? createSnapshot() : snapshot;
+  }
+
+  private Snapshot createSnapshot() {
+    return new Snapshot(participant.resource().getReadPosition(), System.nanoTime());
+  }
+
+  public void recordIsolationLevel(int level) {
+    isolationLevel = level;
+  }
+
+  @Override
+  public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
+    CatalogReader outsideReader = findOutsideReader();
+    return outsideReader != null
+        ? outsideReader.readCatalog(query)
+        : query.runQuery(getSession().getConnection());
+  }
+
+  @Override
+  public @Nullable CatalogReader findOutsideReader() throws SQLException {
+    Session current = getSession();
+    boolean isHidden =
+        current.isInTransaction()
+            && current
+                .getDialect()
+                .hidesNewDefinitions(
+                    current.getConnectionForSettings(), isSessionModified ? null : isolationLevel);
+    return isHidden ? participant.outsideReader() : null;
+  }
+
+  public void applySetting(String name, Setting setting) throws SQLException {
+    Session current = session;
+    if (current != null) {
+      setting.applyTo(current.getConnectionForSettings());
+    }
+    settings.put(name, setting);
+  }
+
+  /** Keeps the physical connection until the logical one closes, and reads its namespace again. */
+  public void markSessionModified() throws SQLException {
+    isSessionModified = true;
+    refreshNamespace();
+  }
+
+  /** Follows the end of a transaction, which can revert a change of the namespace. */
+  void recordTransactionEnd() throws SQLException {
+    isKeyReplayable = false;
+    hasReturnedKey = false;
+    refreshNamespace();
+  }
+
+  /** Also follows a rollback to a savepoint, which can revert a change of the namespace. */
+  void refreshNamespace() throws SQLException {
+    Session current = session;
+    if (isSessionModified && current != null) {
+      namespace = current.getDialect().readNamespace(current.getConnection());
+    }
+  }
+
+  /** Precedes every statement of the application. */
+  public void prepareStatementUse(SessionUse use) throws SQLException {
+    readsGeneratedKey = use == SessionUse.READS_GENERATED_KEY;
+    if (readsGeneratedKey && hasLostGeneratedKey) {
+      throw SqlErrors.createSerializationFailure(
+          "the session's last generated key was lost in a wait for a global lock; use getGeneratedKeys",
+          null);
+    }
+  }
+
+  /** Returns whether a replay would give the current statement another last generated key. */
+  public boolean readsUnrepeatableKey(boolean isWrite) {
+    Session current = session;
+    boolean hasGeneratedKey = current != null && current.getDiagnostics().hasGeneratedKey();
+    return readsGeneratedKey && (hasReturnedKey || (isWrite && !hasGeneratedKey));
+  }
+
+  /** Follows a replay. An insert with an explicit key does not set the last generated key. */
+  void recordReplay() {
+    hasLostGeneratedKey |= hasReturnedKey;
+  }
+
+  /** Follows every successful statement of the application. */
+  public void recordStatementUse(SessionUse use, boolean isInsert, boolean hasReturnedRows)
+      throws SQLException {
+    hasRunStatement = true;
+    hasLostGeneratedKey &= !isInsert;
+    Session current = session;
+    isKeyReplayable = current != null && current.isInTransaction() && (isKeyReplayable || isInsert);
+    hasReturnedKey |= isKeyReplayable && isInsert && hasReturnedRows;
+    if (use == SessionUse.CHANGES_STATE) {
+      markSessionModified();
+    }
+  }
+
+  public void addCursor(Cursor cursor) {
+    cursors.add(cursor);
+  }
+
+  public void removeCursor(Cursor cursor) {
+    cursors.remove(cursor);
+  }
+
+  /**
+   * Returns whether the application has used the session, so that it is kept if there is no wait.
+   */
+  boolean isInUse() {
+    return session != null && (hasRunStatement || isSessionModified);
+  }
+
+  /** Returns whether the session must be kept even through a wait. */
+  boolean isPinned() {
+    return session != null
+        && (isSessionModified
+            || readsGeneratedKey
+            || (!cursors.isEmpty() && cursors.stream().anyMatch(Cursor::pinsSession)));
+  }
+
+  void prepareReplay() {
+    cursors.forEach(Cursor::prepareReplay);
+  }
+
+  /** Rolls back for good. After a failure the connection is given up. */
+  void rollBackSession() throws SQLException {
+    Session current = session;
+    try {
+      if (current != null) {
+        current.rollback();
+      }
+    } catch (SQLException failure) {
+      participant.sessions().recordFailure(failure);
+      try {
+        releaseSession();
+      } catch (SQLException closeFailure) {
+        failure.addSuppressed(closeFailure);
+      }
+      throw failure;
+    }
+  }
+
+  /** Rolls back, and gives up the connection if that fails. */
+  void rollBackForRetry() throws SQLException {
+    Session current = session;
+    try {
+      if (current != null) {
+        current.rollback();
+      }
+    } catch (SQLException closed) {
+      // The rollback aborted the connection, or the pool had evicted it, as HikariCP does when
+      // PostgreSQL reports that a schema change invalidated a prepared statement.
+      discardSession(closed);
+    }
+  }
+
+  /**
+   * Gives up a connection that failed with {@code failure}, and rethrows that if the application
+   * depends on the connection's state.
+   */
+  private void discardSession(SQLException failure) throws SQLException {
+    boolean wasPinned = isPinned();
+    try {
+      releaseSession();
+    } catch (SQLException closeFailure) {
+      failure.addSuppressed(closeFailure);
+    }
+    if (wasPinned) {
+      throw failure;
+    }
+  }
+
+  /** Rolls back and returns the physical connection, if one is borrowed. */
+  public void releaseSession() throws SQLException {
+    Session current = session;
+    if (current == null) {
+      return;
+    }
+    String defaultNamespace = participant.poolDefaults().namespace();
+    participant.poolQueue().recordReturn();
+    try (current) {
+      while (!cursors.isEmpty()) {
+        cursors.remove(cursors.size() - 1).closeCursor();
+      }
+      current.rollback();
+      // Plans assume that every pooled connection resolves table names alike.
+      if (!namespace.equals(defaultNamespace)) {
+        current.getDialect().restoreNamespace(current.getConnection(), defaultNamespace);
+      }
+    } finally {
+      cursors.clear();
+      session = null;
+      hasLostGeneratedKey |= hasRunStatement && !isKeyReplayable;
+      hasRunStatement = false;
+      namespace = defaultNamespace;
+      isSessionModified = false;
+      hasSetReadUncommitted = false;
+    }
+  }
+}

@@ -1,0 +1,378 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.undo.Change.RowChange;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one step that locks or writes, and never waits for another global transaction while it holds
+ * database locks, because those could block that one's undo where no deadlock detector looks. If a
+ * {@link CommitConditions condition} is not met, it rolls back, waits without a connection, and
+ * replays the earlier steps.
+ */
+final class StepRunner {
+  static final int MAX_FAILED_ATTEMPT_COUNT = 3;
+
+  /** Bounds the work that a long branch does on rows which another transaction may hold. */
+  private static final int MAX_DEFERRED_LOCK_COUNT = 256;
+
+  private final Participant participant;
+  private final Dialect dialect;
+  private final SessionHolder holder;
+  private final ReplayLog log;
+  private final CommitConditions conditions;
+  private final ReadTracker reads;
+  private final @Nullable BranchLocks branch;
+  private final Step step;
+  private final boolean precedesCommit;
+  private final GlobalWait wait;
+  private Capture capture;
+  private boolean isReplayPending;
+
+  /** Whether the step runs before it has asked for its locks. */
+  private boolean isOptimistic;
+
+  private int failedAttemptCount;
+
+  /** The step's previous attempt, if that failed. */
+  private @Nullable FailedStep failedAttempt;
+
+  /** Why the step is given up. It is thrown once the earlier steps are restored. */
+  private @Nullable SQLException cancellation;
+
+  StepRunner(
+      Participant participant,
+      SessionHolder holder,
+      ReplayLog log,
+      CommitConditions conditions,
+      Step step,
+      boolean precedesCommit) {
+    this.participant = participant;
+    this.holder = holder;
+    this.log = log;
+    this.conditions = conditions;
+    this.step = step;
+    this.precedesCommit = precedesCommit;
+    dialect = participant.sessions().getDialect();
+    reads = conditions.getReads();
+    branch = conditions.getLocks() instanceof BranchLocks branchLocks ? branchLocks : null;
+    wait = new GlobalWait(participant, holder, conditions, step.getWaitLimit());
+    capture = new Capture(holder, participant.catalog().getSchema(), branch);
+  }
+
+  /** After a failure: whether the earlier steps were rolled back and are not restored. */
+  boolean hasLostEarlierSteps() {
+    return isReplayPending;
+  }
+
+  /** After a failure: whether a part of the step is applied. */
+  boolean hasPartialEffects() {
+    return capture.hasWritten();
+  }
+
+  /** After a failure: whether the database transaction is as it was before the step. */
+  boolean isCancelled() {
+    return cancellation != null;
+  }
+
+  /** Returns once the earlier steps have their locks and valid reads. */
+  void confirmConditions() throws SQLException {
+    if (!confirmOrWait(conditions.getUnconfirmedLocks(precedesCommit))) {
+      runStep();
+    }
+  }
+
+  /** Rolls back, and runs the steps of the log again with fresh definitions. */
+  void replayTransaction(StaleSchemaException cause) throws SQLException {
+    participant.catalog().invalidateSchema();
+    rollBackForReplay(cause);
+    runStep();
+  }
+
+  void runStep() throws SQLException {
+    for (boolean isDone = false; !isDone; ) {
+      try {
+        if (branch != null && !isReplayPending) {
+          acquirePredictedLocks(branch);
+        }
+        isDone = (step.getAccess() == Step.Access.DECLARATION && !isReplayPending) || attemptStep();
+      } catch (SQLException failure) {
+        if (!prepareRetry(failure)) {
+          throw failure;
+        }
+        rollBackForReplay(failure);
+      }
+    }
+  }
+
+  private void acquirePredictedLocks(BranchLocks branchLocks) throws SQLException {
+    Session session = holder.findSession();
+    PoolQueue.checkDeadline(branchLocks.getContext());
+    if (session == null) {
+      participant.sessions().checkAvailable();
+      participant.poolQueue().checkAdmission(branchLocks.getContext());
+    }
+    // A request after the write would hold the only write lock of a single-writer database.
+    boolean isSingleWriter = dialect.getSingleWriter().isPresent();
+    isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
+    if (isOptimistic) {
+      // A row that the parameters name is never written before its lock is held.
+      step.predictLocks(capture, false);
+      isOptimistic = branchLocks.areHeldByTransaction(capture.getLocks().getWriteKeys());
+    } else {
+      predictLocks(session);
+    }
+    if (isOptimistic) {
+      return;
+    }
+    LockSet predicted = capture.getLocks();
+    // Likewise, other transactions wait for the database lock of a row that is only reserved.
+    boolean includesMarks = precedesCommit || isSingleWriter || predicted.getWriteKeys().isEmpty();
+    LockSet missing =
+        branchLocks.findMissingLocks(includesMarks ? predicted : predicted.withoutMarks());
+    if (CommitConditions.isEmpty(missing)) {
+      return;
+    }
+    if (holder.isInUse() || holder.isInTransaction() || !mayWait()) {
+      missing.addAll(conditions.getUnconfirmedLocks(false));
+      confirmOrWait(missing);
+      return;
+    }
+    isReplayPending = true;
+    if (wait.awaitConditions(missing)) {
+      isReplayPending = false;
+    } else {
+      rollBackForReplay(null);
+    }
+  }
+
+  /** Ends the transaction that a preliminary read has begun, if any. */
+  private void predictLocks(@Nullable Session session) throws SQLException {
+    if (session != null && session.isInTransaction()) {
+      step.predictLocks(capture, !session.isWriting());
+      return;
+    }
+    try {
+      step.predictLocks(capture, true);
+    } finally {
+      holder.rollBackForRetry();
+    }
+  }
+
+  /** Returns false if the database transaction was rolled back and another attempt is due. */
+  private boolean attemptStep() throws SQLException {
+    Schema schema = beginTransaction();
+    if (schema == null) {
+      rollBackForReplay(null);
+      return false;
+    }
+    if (isReplayPending) {
+      replayEarlierSteps(schema);
+      isReplayPending = false;
+    }
+    capture = new Capture(holder, schema, branch);
+    if (cancellation != null) {
+      throw cancellation;
+    }
+    try {
+      step.execute(capture);
+    } catch (SQLException failure) {
+      if (branch == null && step.isRefused()) {
+        cancelStep(failure);
+        if (capture.hasWritten()) {
+          rollBackForReplay(failure);
+        }
+      } else if (confirmFailure(failure)) {
+        throw failure;
+      }
+      return false;
+    }
+    failedAttempt = null;
+    reads.addRead(step);
+    conditions.addLocks(capture.getLocks());
+    LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
+    if (precedesCommit || !(missing.isEmpty() || mayDeferLocks(missing)) || needsValidation()) {
+      return confirmOrWait(missing);
+    }
+    if (!missing.isEmpty()
+        && (capture.getChanges().isEmpty()
+            || !capture.getChanges().stream()
+                .allMatch(change -> change instanceof RowChange row && row.before() == null))) {
+      conditions.recordUnconfirmedRows();
+    }
+    return true;
+  }
+
+  /** Returns whether {@code missing} may wait for the request before the commit. */
+  private boolean mayDeferLocks(LockSet missing) {
+    // A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed.
+    return isOptimistic
+        && !log.hasSavepoint()
+        && !holder.isSessionModified() // As by SAVEPOINT in SQL.
+        && step.hasRepeatableResult()
+        && step.getWaitLimit().equals(WaitLimit.NONE)
+        && missing.getWriteKeys().size() <= MAX_DEFERRED_LOCK_COUNT;
+  }
+
+  /** Returns the definitions to use, or null if the open transaction cannot write. */
+  private @Nullable Schema beginTransaction() throws SQLException {
+    Session session = holder.prepareSnapshot();
+    if (step.getAccess() != Step.Access.READ) {
+      participant.guard().verifySession(session);
+    }
+    session.setIdleTimeout(branch == null ? null : branch.getContext().getRemainingTime());
+    if (!session.isInTransaction() && !isReplayPending) {
+      step.prepareSession(capture);
+    }
+    boolean isVerified = session.isWriting() || step.getAccess() == Step.Access.READ;
+    if (step.getAccess() == Step.Access.READ) {
+      session.beginRead();
+    } else if (!session.beginWrite(participant.lockWaitTimeout())) {
+      return null;
+    }
+    return isVerified
+        ? participant.catalog().getSchema()
+        : participant.catalog().getVerifiedSchema(session);
+  }
+
+  private void replayEarlierSteps(Schema schema) throws SQLException {
+    reads.checkComparable(step.getRead());
+    holder.recordReplay();
+    reads.repeatEndedReads();
+    List<Step> steps = log.getSteps();
+    for (int index = 0; index < steps.size(); index++) {
+      Step earlier = steps.get(index);
+      capture = new Capture(holder, schema, branch);
+      SQLException violation = null;
+      boolean isSame = false;
+      try {
+        isSame = earlier.replay(capture);
+      } catch (SQLException failure) {
+        if (!FailedStep.dependsOnRows(failure, dialect)) {
+          throw failure;
+        }
+        violation = failure;
+      }
+      if (!isSame) {
+        throw SqlErrors.createSerializationFailure(
+            "it was replayed after a conflict, and call " + (index + 1) + " had another result",
+            violation);
+      }
+      reads.addRead(earlier);
+      if (!(earlier instanceof FailedStep)) {
+        conditions.addLocks(capture.getLocks());
+      }
+    }
+  }
+
+  /** Returns whether the application gets {@code failure}, which no undone write has caused. */
+  private boolean confirmFailure(SQLException failure) throws SQLException {
+    FailedStep previous = failedAttempt;
+    failedAttempt = new FailedStep(step, failure);
+    if (!FailedStep.dependsOnRows(failure, dialect)) {
+      return true;
+    }
+    failedAttempt.recordRead(capture, previous);
+    reads.addRead(step);
+    LockSet missing = conditions.getUnconfirmedLocks(false);
+    return (missing.isEmpty() && !needsValidation()) || confirmOrWait(missing);
+  }
+
+  private boolean needsValidation() throws SQLException {
+    RecordedRead read = step.getRead();
+    return read != null
+        && step.getWaitLimit().policy() != WaitPolicy.SKIP_LOCKED
+        && conditions.needsValidation(read);
+  }
+
+  /** Returns false if the database transaction was rolled back and another attempt is due. */
+  private boolean confirmOrWait(LockSet missing) throws SQLException {
+    RecordedRead read = step.getRead();
+    // Only the step's own rows decide whether it fails or skips.
+    List<RecordedRead> dueReads =
+        mayWait()
+            ? reads.listReads()
+            : read != null && needsValidation() ? List.of(read) : List.of();
+    if (conditions.tryConfirm(missing, dueReads)) {
+      return true;
+    }
+    reads.logImprecision(dueReads);
+    rollBackForReplay(null);
+    wait.checkDeadline();
+    if (step.getWaitLimit().policy() == WaitPolicy.NOWAIT) {
+      cancelStep(
+          dialect.createNowaitFailure(
+              "An undecided global transaction holds or has changed rows of a query with NOWAIT"));
+    } else if (mayWait()
+        || !step.skipRows(conditions.getLocks().findLockedKeys(missing.getWriteKeys()))) {
+      recordContention(missing);
+      wait.awaitConditions(missing.withoutMarks());
+    }
+    return false;
+  }
+
+  private void recordContention(LockSet missing) throws SQLException {
+    if (branch != null
+        && !missing.getWriteKeys().isEmpty()
+        && dialect.getSingleWriter().isEmpty()) {
+      Set<LockKey> lockedKeys = branch.findLockedKeys(missing.getWriteKeys());
+      step.recordContention(capture, lockedKeys);
+      for (Step earlier : log.getSteps()) {
+        earlier.recordContention(capture, lockedKeys);
+      }
+    }
+  }
+
+  private void cancelStep(SQLException cause) {
+    cancellation = cause;
+    RecordedRead read = step.getRead();
+    if (read != null) {
+      read.discardKeys();
+    }
+  }
+
+  private boolean mayWait() {
+    return step.getWaitLimit().policy() == WaitPolicy.WAIT;
+  }
+
+  private void rollBackForReplay(@Nullable SQLException cause) throws SQLException {
+    isReplayPending = true;
+    boolean wasInTransaction = holder.isInTransaction();
+    holder.prepareReplay();
+    holder.rollBackForRetry();
+    conditions.discardWrites();
+    Session session = wasInTransaction ? holder.findSession() : null;
+    if (session != null && dialect.wasRollbackIncomplete(session.getConnectionForSettings())) {
+      log.discardSteps("it wrote a table without transactions, which keeps that write");
+    }
+    if (wasInTransaction) {
+      log.checkReplayable(cause);
+    }
+  }
+
+  /** Returns whether another attempt may succeed, and discards definitions that may be stale. */
+  private boolean prepareRetry(SQLException failure) {
+    boolean isStale =
+        failure instanceof StaleSchemaException
+            || (failedAttemptCount == 0 && dialect.classifyFailure(failure) == FailureKind.SCHEMA);
+    if (isStale) {
+      participant.catalog().invalidateSchema();
+    }
+    // A locking scan can deadlock with another transaction's undo, which the caller cannot avoid.
+    return (isStale || dialect.isDeadlock(failure) || failure instanceof ConcurrentInsertException)
+        && ++failedAttemptCount < MAX_FAILED_ATTEMPT_COUNT;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.quorate.jdbc.internal.undo;
+
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
+import java.util.OptionalLong;
+
+/** The one row of {@code quorate_resource}: the database's identity and its fencing term. */
+public final class ResourceTable {
+  public static final String NAME = "quorate_resource";
+
+  private final Dialect dialect;
+  private final String resourceName;
+  private final String clusterId;
+  private final String sqlName;
+  private final String selectSql;
+  private final String lockSql;
+
+  public ResourceTable(Dialect dialect, String resourceName, String clusterId) {
+    this.dialect = dialect;
+    this.resourceName = resourceName;
+    this.clusterId = clusterId;
+    sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
+    selectSql = "SELECT resource_name, cluster_id, term FROM " + sqlName + " WHERE id = 1";
+    lockSql = selectSql + dialect.getSharedLockingClause();
+  }
+
+  /**
+   * Stores the identity in a new database, verifies it in a known one, and returns the term. The
+   * session must have no open transaction.
+   */
+  public long registerResource(Session session) throws SQLException {
+    OptionalLong term = session.executeQuery(new SqlBuilder(selectSql), this::readTerm);
+    if (term.isPresent()) {
+      return term.getAsLong();
+    }
+    try {
+      session.executeUpdate(
+          new SqlBuilder(
+                  "INSERT INTO "
+                      + sqlName
+                      + " (id, resource_name, cluster_id, term) VALUES (1, ?, ?, 0)")
+              .addBinding((statement, index) -> statement.setString(index, resourceName))
+              .addBinding((statement, index) -> statement.setString(index, clusterId)));
+    } catch (SQLException failure) {
+      if (dialect.classifyFailure(failure) != FailureKind.DUPLICATE_KEY) {
+        throw failure;
+      }
+    }
+    return lockTerm(session);
+  }
+
+  /** Fails if the database has stored another resource name or cluster id. */
+  public void verifyResource(Session session) throws SQLException {
+    session.executeQuery(new SqlBuilder(selectSql), this::readTerm);
+  }
+
+  /** Verifies the identity and returns the term, which cannot rise until the transaction ends. */
+  public long lockTerm(Session session) throws SQLException {
+    return session
+        .executeQuery(new SqlBuilder(lockSql), this::readTerm)
+        .orElseThrow(() -> new SQLNonTransientException(sqlName + " has no row", "55000"));
+  }
+
+  /** Raises the term to {@code term}, unless it is higher. */
+  public void raiseTerm(Session session, long term) throws SQLException {
+    session.executeUpdate(
+        new SqlBuilder("UPDATE " + sqlName + " SET term = ? WHERE id = 1 AND term < ?")
+            .addLong(term)
+            .addLong(term));
+  }
+
+  private OptionalLong readTerm(ResultSet row) throws SQLException {
+    if (!row.next()) {
+      return OptionalLong.empty();
+    }
+    String storedName = row.getString(1);
+    String storedClusterId = row.getString(2);
+    if (!resourceName.equals(storedName) || !clusterId.equals(storedClusterId)) {
+      throw new SQLNonTransientException(
+          String.format(
+              "%s identifies this database as resource %s of cluster %s, not as resource %s of"
+                  + " cluster %s. To reassign it, stop its services, confirm that %s is empty and"
+                  + " delete that row.",
+              sqlName, storedName, storedClusterId, resourceName, clusterId, UndoTable.NAME),
+          "55000");
+    }
+    return OptionalLong.of(row.getLong(3));
+  }
+}

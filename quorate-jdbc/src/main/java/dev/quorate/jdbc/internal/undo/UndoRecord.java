@@ -1,0 +1,123 @@
+package dev.quorate.jdbc.internal.undo;
+
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.Change.Layout;
+import dev.quorate.jdbc.internal.undo.Change.VersionChange;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one branch, grouped by statement in execution order. Constraints hold between
+ * statements, and not necessarily between the changes of one.
+ *
+ * @param conflictDigest identifies the conflicting rows that phase two last reported, if any
+ */
+public record UndoRecord(List<List<Change>> statements, @Nullable String conflictDigest) {
+  /** A reservable column of one row. */
+  public record Counter(Layout layout, Tuple key) {}
+
+  public UndoRecord(List<List<Change>> statements) {
+    this(statements, null);
+  }
+
+  /** Returns the statements of {@code records}, which are in the order of their writes, as one. */
+  public static UndoRecord combineRecords(List<UndoRecord> records) {
+    return new UndoRecord(
+        records.stream().flatMap(record -> record.statements.stream()).toList(),
+        records.isEmpty() ? null : records.get(0).conflictDigest);
+  }
+
+  public static UndoRecord createEmpty() {
+    return new UndoRecord(new ArrayList<>());
+  }
+
+  /**
+   * Sums the deferred amounts per counter. A credit that its transaction has applied early is
+   * followed by its negation, so it sums to zero and is omitted.
+   */
+  public static Map<Counter, BigDecimal> sumPendingCredits(List<UndoRecord> records) {
+    Map<Counter, BigDecimal> credits = new LinkedHashMap<>();
+    for (UndoRecord record : records) {
+      for (CounterChange delta : record.listChanges(CounterChange.class)) {
+        if (delta.isDeferred()) {
+          credits.merge(new Counter(delta.layout(), delta.key()), delta.amount(), BigDecimal::add);
+        }
+      }
+    }
+    credits.values().removeIf(amount -> amount.signum() == 0);
+    return credits;
+  }
+
+  /** Returns the changes of {@code type} in execution order. */
+  public <T extends Change> List<T> listChanges(Class<T> type) {
+    List<T> changes = new ArrayList<>();
+    for (List<Change> statement : statements) {
+      for (Change change : statement) {
+        if (type.isInstance(change)) {
+          changes.add(type.cast(change));
+        }
+      }
+    }
+    return changes;
+  }
+
+  /** Returns the versions that the pending credits advance. Each directly follows its credit. */
+  public List<VersionChange> listCreditedVersions() {
+    Set<Counter> pending = sumPendingCredits(List.of(this)).keySet();
+    List<VersionChange> versions = new ArrayList<>();
+    for (List<Change> changes : statements) {
+      for (int index = 1; index < changes.size(); index++) {
+        if (changes.get(index) instanceof VersionChange version
+            && changes.get(index - 1) instanceof CounterChange credit
+            && pending.contains(new Counter(credit.layout(), credit.key()))) {
+          versions.add(version);
+        }
+      }
+    }
+    return versions;
+  }
+
+  public boolean hasDeferredChanges() {
+    return listChanges(CounterChange.class).stream().anyMatch(CounterChange::isDeferred);
+  }
+
+  /**
+   * Adds what the undo needs beside the row images. It runs after the branch's last statement,
+   * where its queries cannot fix a snapshot for the application's reads.
+   *
+   * @param assignedKeyTables the tables in which an insert may have supplied an auto-increment
+   *     value
+   * @throws java.sql.SQLFeatureNotSupportedException if the account could not apply the undo
+   */
+  public void completeRecord(Session session, Schema schema, Set<TableName> assignedKeyTables)
+      throws SQLException {
+    UpdateTimes.readTimes(session, schema, this);
+    List<WrittenRow> rows = WrittenRow.listRows(session, schema, this);
+    List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
+    additions.addAll(new References(session, schema, rows).findOrphanedValues(assignedKeyTables));
+    rows.stream()
+        .map(row -> Versions.createChange(row.table(), row.change().getKey()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(additions::add);
+    if (!additions.isEmpty()) {
+      statements.add(additions);
+    }
+  }
+
+  /** Discards the statements after the first {@code statementCount}. */
+  public void truncateStatements(int statementCount) {
+    statements.subList(statementCount, statements.size()).clear();
+  }
+}

@@ -1,0 +1,250 @@
+package dev.quorate.jdbc.internal.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
+import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.session.BranchPredicate;
+import dev.quorate.jdbc.internal.session.DeferredWriteException;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import java.sql.ResultSet;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The statements on {@code quorate_undo}. Each runs in the session's open transaction. */
+public final class UndoTable {
+  public static final String NAME = "quorate_undo";
+
+  /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
+  private static final int MAX_LIST_EXPONENT = 9;
+
+  private final Dialect dialect;
+  private final String uncheckedInsertSql;
+  private final String selectRecordsSql;
+  private final String lockBranchesSql;
+
+  private final String sqlName;
+  private final List<String> listPredicates;
+
+  public UndoTable(Dialect dialect) {
+    this.dialect = dialect;
+    sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
+    uncheckedInsertSql = dialect.getInsertUndoSql(Checks.NONE, UndoCommit.NONE);
+    selectRecordsSql =
+        "SELECT payload FROM "
+            + sqlName
+            + " WHERE transaction_id = ? AND payload IS NOT NULL ORDER BY sequence_number";
+    lockBranchesSql =
+        "SELECT branch_id, payload FROM "
+            + sqlName
+            + " WHERE transaction_id = ? ORDER BY sequence_number"
+            + dialect.getLockingClause(null);
+    listPredicates =
+        IntStream.rangeClosed(0, MAX_LIST_EXPONENT)
+            .mapToObj(exponent -> "?" + ", ?".repeat((1 << exponent) - 1))
+            .map(list -> " WHERE transaction_id IN (" + list + ") AND payload IS NOT NULL")
+            .toList();
+  }
+
+  /**
+   * Fails with a duplicate key if an undo has written the branch's barrier, and with a NULL {@code
+   * branch_id} from {@code deadlineS} on. {@code checks} run first.
+   */
+  public void insertRecord(
+      Session session,
+      long transactionId,
+      long branchId,
+      long deadlineS,
+      UndoRecord record,
+      Checks checks)
+      throws SQLException {
+    byte[] payload = UndoEncoding.encodeRecord(record);
+    if (payload.length > dialect.getMaxUndoPayloadBytes()) {
+      throw new SQLDataException(
+          "The undo record has "
+              + payload.length
+              + " bytes, and the database accepts at most "
+              + dialect.getMaxUndoPayloadBytes(),
+          "22001");
+    }
+    SqlBuilder write = session.takeDeferredWrite();
+    try {
+      session.executeUpdate(
+          beginInsert(write, checks, session.getUndoCommit())
+              .addLong(transactionId)
+              .addLong(deadlineS)
+              .addLong(branchId)
+              .addBinding((statement, index) -> statement.setBytes(index, payload)));
+      session.recordUndoInsert();
+    } catch (SQLException failure) {
+      throw write != null && precedesCommit(failure)
+          ? new DeferredWriteException(failure)
+          : failure;
+    }
+  }
+
+  public void insertBarrier(Session session, long transactionId, long branchId)
+      throws SQLException {
+    session.executeUpdate(
+        new SqlBuilder(dialect.getInsertBarrierSql()).addLong(transactionId).addLong(branchId));
+  }
+
+  public void deleteBarriers(Session session, List<EndedBranch> branches) throws SQLException {
+    for (BranchPredicate predicate : BranchPredicate.splitBranches(branches)) {
+      SqlBuilder sql =
+          new SqlBuilder(
+              "DELETE FROM " + sqlName + " WHERE payload IS NULL AND " + predicate.sql());
+      predicate.parameters().forEach(sql::addLong);
+      session.executeUpdate(sql);
+    }
+  }
+
+  /** Returns a transaction's records in the order of their writes. */
+  public List<UndoRecord> readRecords(Session session, long transactionId) throws SQLException {
+    return session.executeQuery(
+        new SqlBuilder(selectRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
+  }
+
+  /** Locks a transaction's rows, so that one instance at a time applies its records. */
+  public List<StoredBranch<byte[]>> claimBranches(Session session, long transactionId)
+      throws SQLException {
+    return session.executeQuery(
+        new SqlBuilder(lockBranchesSql).addLong(transactionId),
+        rows -> {
+          List<StoredBranch<byte[]>> branches = new ArrayList<>();
+          while (rows.next()) {
+            branches.add(new StoredBranch<>(rows.getLong(1), rows.getBytes(2)));
+          }
+          return branches;
+        });
+  }
+
+  /** Like {@link #readRecords}, after {@link #claimBranches}. */
+  public List<UndoRecord> claimRecords(Session session, long transactionId) throws SQLException {
+    claimBranches(session, transactionId);
+    return readRecords(session, transactionId);
+  }
+
+  public void replaceRecordsByBarriers(Session session, List<Long> transactionIds)
+      throws SQLException {
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      session.executeUpdate(
+          createListStatement("UPDATE " + sqlName + " SET payload = NULL", chunk));
+    }
+  }
+
+  /** Replaces the conflict digest in the first of a transaction's claimed records. */
+  public void storeConflictDigest(Session session, long transactionId, @Nullable String digest)
+      throws SQLException {
+    String query = selectRecordsSql.replaceFirst("payload", "payload, branch_id") + " LIMIT 1";
+    session.executeUpdate(
+        session.executeQuery(
+            new SqlBuilder(query).addLong(transactionId),
+            row -> {
+              row.next();
+              UndoRecord stored = UndoEncoding.decodeRecord(row.getBytes(1));
+              byte[] payload =
+                  UndoEncoding.encodeRecord(new UndoRecord(stored.statements(), digest));
+              return new SqlBuilder(
+                      "UPDATE "
+                          + sqlName
+                          + " SET payload = ? WHERE transaction_id = ? AND branch_id = ?")
+                  .addBinding((statement, index) -> statement.setBytes(index, payload))
+                  .addLong(transactionId)
+                  .addLong(row.getLong(2));
+            }));
+  }
+
+  /** Deletes the records of {@code transactionIds} and leaves their barriers. */
+  public void deleteRecords(Session session, List<Long> transactionIds) throws SQLException {
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      session.executeUpdate(createListStatement("DELETE FROM " + sqlName, chunk));
+    }
+  }
+
+  /** Like {@link #deleteRecords}, and returns the ids that had a record. */
+  public Set<Long> deleteAndListRecords(Session session, List<Long> transactionIds)
+      throws SQLException {
+    boolean hasReturning = dialect.supportsReturning(WriteKind.DELETE);
+    Set<Long> foundIds = new HashSet<>();
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      SqlBuilder query =
+          hasReturning
+              ? createListStatement("DELETE FROM " + sqlName, chunk)
+                  .appendText(" RETURNING transaction_id")
+              : createListStatement("SELECT transaction_id FROM " + sqlName, chunk);
+      foundIds.addAll(session.executeQuery(query, UndoTable::readIds));
+    }
+    if (!hasReturning) {
+      deleteRecords(session, transactionIds);
+    }
+    return foundIds;
+  }
+
+  private SqlBuilder beginInsert(@Nullable SqlBuilder write, Checks checks, UndoCommit commit) {
+    if (write != null) {
+      return new SqlBuilder(dialect.getWritingInsertUndoSql(write.getText(), checks, commit))
+          .addBindings(write);
+    }
+    return new SqlBuilder(
+        commit == UndoCommit.NONE && checks.isEmpty()
+            ? uncheckedInsertSql
+            : dialect.getInsertUndoSql(checks, commit));
+  }
+
+  /** Returns whether no commit can have raised {@code failure}, nor preceded it. */
+  private boolean precedesCommit(SQLException failure) {
+    return switch (dialect.classifyFailure(failure)) {
+      case CONSTRAINT, DUPLICATE_KEY, SCHEMA -> true;
+      default ->
+          dialect.isDeadlock(failure)
+              || requireNonNull(dialect.getDefinitionProbes()).isCheckFailure(failure);
+    };
+  }
+
+  private SqlBuilder createListStatement(String prefix, List<Long> ids) {
+    int exponent = Integer.SIZE - Integer.numberOfLeadingZeros(ids.size() - 1);
+    SqlBuilder sql = new SqlBuilder(prefix + listPredicates.get(exponent));
+    for (int index = 0; index < 1 << exponent; index++) {
+      sql.addLong(ids.get(Math.min(index, ids.size() - 1)));
+    }
+    return sql;
+  }
+
+  private static List<List<Long>> splitIds(List<Long> ids) {
+    int maxSize = 1 << MAX_LIST_EXPONENT;
+    List<List<Long>> chunks = new ArrayList<>();
+    for (int start = 0; start < ids.size(); start += maxSize) {
+      chunks.add(ids.subList(start, Math.min(ids.size(), start + maxSize)));
+    }
+    return chunks;
+  }
+
+  private static List<Long> readIds(ResultSet rows) throws SQLException {
+    List<Long> ids = new ArrayList<>();
+    while (rows.next()) {
+      ids.add(rows.getLong(1));
+    }
+    return ids;
+  }
+
+  private static List<UndoRecord> decodeRecords(ResultSet rows) throws SQLException {
+    List<UndoRecord> records = new ArrayList<>();
+    while (rows.next()) {
+      records.add(UndoEncoding.decodeRecord(rows.getBytes(1)));
+    }
+    return records;
+  }
+}

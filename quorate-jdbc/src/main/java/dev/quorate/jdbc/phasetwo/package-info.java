@@ -1,5 +1,0 @@
-/** Internal. Applies the coordinator's commit and undo orders to a database. */
-@NullMarked
-package dev.quorate.jdbc.phasetwo;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Internal. The JDBC objects that an application receives. */
-@NullMarked
-package dev.quorate.jdbc.proxy;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Internal. Computes the read keys of a statement, which match every undecided transaction whose
- * writes it may have seen. See journal/read-keys.md.
- */
-@NullMarked
-package dev.quorate.jdbc.reads;
-
-import org.jspecify.annotations.NullMarked;

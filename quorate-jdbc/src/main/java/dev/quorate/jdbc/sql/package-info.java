@@ -1,7 +1,0 @@
-/**
- * Internal. Splits statements into clauses and keeps their text, without interpreting expressions.
- */
-@NullMarked
-package dev.quorate.jdbc.sql;
-
-import org.jspecify.annotations.NullMarked;

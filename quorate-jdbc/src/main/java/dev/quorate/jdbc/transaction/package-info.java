@@ -1,5 +1,0 @@
-/** Internal. Local transactions: global locks, replay after a conflict, commit and vote. */
-@NullMarked
-package dev.quorate.jdbc.transaction;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Internal. The undo record, its encoding and the tables that store it. */
-@NullMarked
-package dev.quorate.jdbc.undo;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,52 @@
+package dev.quorate.jdbc.internal.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.servers.Engine;
+import dev.quorate.jdbc.servers.ScratchDatabase;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SessionSourceTest {
+  @Test
+  void failedBranchesDoNotLengthenRememberedFailure() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
+      Connection connection = database.getConnection();
+      Dialect dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+      HikariDataSource closedPool = new HikariDataSource();
+      closedPool.close();
+      SessionSource sessions = new SessionSource(closedPool, dialect, Duration.ofSeconds(10));
+      SQLException failure = new SQLException("Connection reset", "08006");
+
+      for (int branchIndex = 0; branchIndex < 100; branchIndex++) {
+        sessions.recordFailure(failure);
+        failure = (SQLException) catchThrowable(sessions::checkAvailable);
+      }
+
+      assertThat(failure.getMessage()).containsOnlyOnce("unreachable");
+      assertThat(failure.getCause()).hasNoCause();
+    }
+  }
+
+  @Test
+  void poolExhaustionIsNoOutage() throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
+      Connection connection = database.getConnection();
+      Dialect dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+      HikariDataSource closedPool = new HikariDataSource();
+      closedPool.close();
+      SessionSource sessions = new SessionSource(closedPool, dialect, Duration.ofSeconds(10));
+
+      sessions.recordFailure(new SQLTransientConnectionException("Connection is not available"));
+
+      assertThat(catchThrowable(sessions::checkAvailable)).isNull();
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** The Hibernate integration, which Hibernate loads as Java services. */
-@NullMarked
-package dev.quorate.spring.hibernate;
-
-import org.jspecify.annotations.NullMarked;

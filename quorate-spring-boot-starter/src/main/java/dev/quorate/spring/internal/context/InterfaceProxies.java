@@ -1,0 +1,33 @@
+package dev.quorate.spring.internal.context;
+
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.util.ReflectionUtils;
+
+/** Decorates short-lived objects, for which a Spring AOP proxy is too expensive to create. */
+public final class InterfaceProxies {
+  /** Surrounds one call of the target. */
+  @FunctionalInterface
+  public interface Interceptor {
+    @Nullable Object interceptCall(Method method, Invocation target) throws Throwable;
+  }
+
+  private InterfaceProxies() {}
+
+  /** Returns a proxy that equals only itself. */
+  @SuppressWarnings("ReferenceEquality")
+  public static <T> T createProxy(Class<T> type, T target, Interceptor interceptor) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) ->
+                ReflectionUtils.isEqualsMethod(method)
+                    ? Boolean.valueOf(proxy == arguments[0])
+                    : interceptor.interceptCall(
+                        method,
+                        () -> AopUtils.invokeJoinpointUsingReflection(target, method, arguments))));
+  }
+}

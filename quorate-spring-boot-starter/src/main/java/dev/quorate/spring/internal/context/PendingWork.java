@@ -1,0 +1,85 @@
+package dev.quorate.spring.internal.context;
+
+import dev.quorate.client.TransactionContext;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A task or a remote call that a transaction has started. The service's response or commit request
+ * waits for it, because a write that follows the decision is refused.
+ */
+public final class PendingWork {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PendingWork.class);
+
+  private final CountDownLatch completion = new CountDownLatch(1);
+  private volatile @Nullable Thread taskThread;
+
+  /** The work of one context that nobody has waited for yet. */
+  private record Registry(Queue<PendingWork> queue) {}
+
+  private PendingWork() {}
+
+  public static PendingWork beginWork(TransactionContext context) {
+    PendingWork work = new PendingWork();
+    getQueue(context).add(work);
+    return work;
+  }
+
+  /**
+   * Waits for all work of {@code context}, including the work that it starts meanwhile, but not for
+   * the calling task. Marks the context rollback-only if the transaction's timeout comes first.
+   */
+  public static void waitUntilFinished(TransactionContext context) {
+    Queue<PendingWork> queue = getQueue(context);
+    endCallingTask(context);
+    for (PendingWork work = queue.peek();
+        work != null && !context.isRollbackOnly();
+        work = queue.peek()) {
+      if (context.waitForWork(work.completion)) {
+        queue.remove(work);
+      } else if (context.getRemainingTime().isZero()) {
+        LOGGER.warn(
+            "Transaction {} timed out while waiting for a task or call that it started. Start work that outlives it from an after-commit listener or a NOT_SUPPORTED method",
+            context);
+      }
+    }
+  }
+
+  /** Stops {@code context} from waiting for the calling thread's task, if it is running one. */
+  public static void endCallingTask(TransactionContext context) {
+    for (PendingWork work : getQueue(context)) {
+      if (Thread.currentThread().equals(work.taskThread)) {
+        work.endWork();
+      }
+    }
+  }
+
+  /** Runs {@code task} as this work, and ends it. */
+  public void runTask(Runnable task) {
+    taskThread = Thread.currentThread();
+    try {
+      task.run();
+    } finally {
+      endWork();
+    }
+  }
+
+  /** It is idempotent. */
+  public void endWork() {
+    completion.countDown();
+  }
+
+  public boolean isEnded() {
+    return completion.getCount() == 0;
+  }
+
+  private static Queue<PendingWork> getQueue(TransactionContext context) {
+    return context
+        .getAttachment(Registry.class, () -> new Registry(new ConcurrentLinkedQueue<>()))
+        .queue();
+  }
+}

@@ -1,0 +1,178 @@
+package dev.quorate.spring.internal.jdbc;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.spring.QuorateProperties;
+import dev.quorate.spring.internal.observation.ObservedClient;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.BeanInitializationException;
+import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
+import org.springframework.boot.sql.init.dependency.DatabaseInitializerDetector;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+
+/**
+ * Replaces every data source bean with a {@link ManagedDataSource}. A bean without a resource name
+ * stops the startup: leaving it unwrapped would silently exempt its writes from rollback.
+ */
+public final class DataSourcePostProcessor
+    implements DestructionAwareBeanPostProcessor, SmartInitializingSingleton {
+  /** Spring Boot sets it on the definitions of Flyway, Liquibase and script initializers. */
+  private static final String INITIALIZER_ATTRIBUTE = DatabaseInitializerDetector.class.getName();
+
+  private final ConfigurableListableBeanFactory beanFactory;
+  private final Set<String> pendingInitializerNames = ConcurrentHashMap.newKeySet();
+  private final Map<String, ManagedDataSource> sourcesByBeanName = new ConcurrentHashMap<>();
+
+  public DataSourcePostProcessor(ConfigurableListableBeanFactory beanFactory) {
+    this.beanFactory = beanFactory;
+    Arrays.stream(beanFactory.getBeanDefinitionNames())
+        .filter(name -> beanFactory.getBeanDefinition(name).hasAttribute(INITIALIZER_ATTRIBUTE))
+        .forEach(pendingInitializerNames::add);
+  }
+
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String beanName) {
+    pendingInitializerNames.remove(beanName);
+    return bean instanceof DataSource pool && !isWrapped(pool) ? wrapPool(pool, beanName) : bean;
+  }
+
+  /** Starts phase two for every database, also if beans are lazy: orders may be pending. */
+  @Override
+  public void afterSingletonsInstantiated() {
+    pendingInitializerNames.forEach(beanFactory::getBean);
+    pendingInitializerNames.clear();
+    checkSettingsApply(beanFactory.getBeansOfType(DataSource.class).keySet());
+    for (ManagedDataSource source : sourcesByBeanName.values()) {
+      try {
+        source.obtainWrapper();
+      } catch (SQLException failure) {
+        throw new BeanInitializationException(
+            "Could not open resource " + source.getResourceName(), failure);
+      }
+    }
+  }
+
+  @Override
+  public boolean requiresDestruction(Object bean) {
+    return bean instanceof DataSource;
+  }
+
+  @Override
+  public void postProcessBeforeDestruction(Object bean, String beanName) {
+    ManagedDataSource source = sourcesByBeanName.remove(beanName);
+    if (source != null) {
+      source.closeWrapper();
+    }
+  }
+
+  /** Ignored settings would drop, for example, the lower bound of a reservable column. */
+  private void checkSettingsApply(Set<String> beanNames) {
+    QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
+    Set<String> configuredNames = properties.dataSources().keySet();
+    for (String name : configuredNames) {
+      if (!sourcesByBeanName.containsKey(name) && !isDisabled(properties.dataSources().get(name))) {
+        throw new IllegalArgumentException(
+            "quorate.data-sources." + name + " names no pool among the beans " + beanNames);
+      }
+    }
+    if (properties.dataSource() != null
+        && !isDisabled(properties.dataSource())
+        && sourcesByBeanName.keySet().stream()
+            .noneMatch(name -> isDefaultBean(name) && !configuredNames.contains(name))) {
+      throw new IllegalArgumentException(
+          "quorate.data-source applies to none of the beans " + beanNames);
+    }
+  }
+
+  private static boolean isDisabled(@Nullable DataSourceProperties settings) {
+    return settings != null && !settings.enabled();
+  }
+
+  private DataSource wrapPool(DataSource pool, String beanName) {
+    QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
+    DataSourceProperties settings = properties.dataSources().get(beanName);
+    if (settings == null && isDefaultBean(beanName)) {
+      settings = Objects.requireNonNullElse(properties.dataSource(), DataSourceProperties.DEFAULTS);
+    }
+    if (isDisabled(settings)) {
+      return pool;
+    }
+    String resourceName = settings == null ? null : settings.resourceName();
+    if (resourceName == null && isDefaultBean(beanName)) {
+      resourceName = properties.resourceName();
+    }
+    if (settings == null || resourceName == null) {
+      throw new IllegalArgumentException(describeMissingName(beanName));
+    }
+    if (pool instanceof AbstractRoutingDataSource) {
+      throw new IllegalArgumentException(
+          "Data source bean '%s' routes to several databases; declare each target as a bean"
+              .formatted(beanName));
+    }
+    if (settings.strict() == null) {
+      throw new IllegalArgumentException(
+          "Set %s.strict to true if this service writes resource %s only in global transactions, or to false if it also makes local writes. See the upgrade steps in CHANGELOG.md"
+              .formatted(
+                  properties.dataSources().containsKey(beanName)
+                      ? "quorate.data-sources." + beanName
+                      : "quorate.data-source",
+                  resourceName));
+    }
+    DataSourceOptions.Builder options = settings.createOptionsBuilder();
+    if (settings.phaseTwo() != null) {
+      options.setPhaseTwoDataSource(
+          PhaseTwoPools.createPool(pool, settings.phaseTwo(), resourceName));
+    }
+    ManagedDataSource source =
+        new ManagedDataSource(
+            pool,
+            obtainClient(beanName),
+            new ResourceName(resourceName),
+            options.build(),
+            () -> !pendingInitializerNames.isEmpty());
+    sourcesByBeanName.put(beanName, source);
+    return source;
+  }
+
+  /** Makes the client outlive the data source at shutdown. */
+  private QuorateClient obtainClient(String dataSourceBeanName) {
+    var client = beanFactory.resolveNamedBean(ObservedClient.class);
+    beanFactory.registerDependentBean(client.getBeanName(), dataSourceBeanName);
+    return client.getBeanInstance().getProxy();
+  }
+
+  private boolean isDefaultBean(String beanName) {
+    return beanFactory.getBeanNamesForType(DataSource.class, true, false).length == 1
+        || (beanFactory.containsBeanDefinition(beanName)
+            && beanFactory.getBeanDefinition(beanName).isPrimary());
+  }
+
+  private String describeMissingName(String beanName) {
+    String prefix = "quorate.data-sources." + beanName;
+    return "Data source bean '%s' has no resource name. Set %s.resource-name, or set %s.enabled to false"
+        .formatted(beanName, isDefaultBean(beanName) ? "quorate" : prefix, prefix);
+  }
+
+  private static boolean isWrapped(@Nullable DataSource source) {
+    if (source instanceof ManagedDataSource || source instanceof QuorateDataSource) {
+      return true;
+    }
+    if (source instanceof AbstractRoutingDataSource router) {
+      return router.getResolvedDataSources().values().stream()
+          .allMatch(DataSourcePostProcessor::isWrapped);
+    }
+    return source instanceof DelegatingDataSource proxy && isWrapped(proxy.getTargetDataSource());
+  }
+}

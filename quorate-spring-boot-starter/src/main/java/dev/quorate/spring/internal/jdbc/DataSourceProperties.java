@@ -1,0 +1,92 @@
+package dev.quorate.spring.internal.jdbc;
+
+import dev.quorate.jdbc.DataSourceOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.bind.Binder;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+
+/**
+ * The settings of one data source bean; {@link DataSourceOptions.Builder} describes most of them.
+ *
+ * @param enabled false leaves the bean unwrapped, so that its writes are never undone
+ * @param strict whether writes outside global transactions are refused; it has no default
+ */
+public record DataSourceProperties(
+    @DefaultValue("true") boolean enabled,
+    @Nullable String resourceName,
+    @DefaultValue List<ReservableColumn> reservableColumns,
+    @DefaultValue List<VersionColumn> versionColumns,
+    @DefaultValue List<String> excludedTables,
+    @DefaultValue List<String> tablesWithSafeTriggers,
+    @DefaultValue List<String> safeFunctions,
+    @DefaultValue("true") boolean inferVersionColumns,
+    @Nullable Boolean strict,
+    @DefaultValue("true") boolean checkDurability,
+    @DefaultValue("true") boolean createTables,
+    @Nullable PhaseTwoAccount phaseTwo,
+    @Nullable Duration lockWaitTimeout,
+    @Nullable Duration idleTransactionTimeout) {
+
+  static final DataSourceProperties DEFAULTS =
+      new Binder().bindOrCreate("quorate.data-source", DataSourceProperties.class);
+
+  /** A counter that stays at or above {@code lowerBound}. */
+  public record ReservableColumn(String table, String column, long lowerBound) {
+    public ReservableColumn {
+      if (table == null || column == null) {
+        throw new IllegalArgumentException("A reservable column needs both table and column");
+      }
+    }
+  }
+
+  /** A column for optimistic locking that Hibernate does not map. */
+  public record VersionColumn(String table, String column) {
+    public VersionColumn {
+      if (table == null || column == null) {
+        throw new IllegalArgumentException("A version column needs both table and column");
+      }
+    }
+  }
+
+  /** The database account that undoes writes, so that the application's needs fewer privileges. */
+  public record PhaseTwoAccount(String username, @Nullable String password) {
+    public PhaseTwoAccount {
+      if (username == null) {
+        throw new IllegalArgumentException("phase-two.password needs phase-two.username");
+      }
+    }
+
+    @Override
+    public String toString() {
+      return username;
+    }
+  }
+
+  DataSourceOptions.Builder createOptionsBuilder() {
+    DataSourceOptions.Builder builder = DataSourceOptions.builder();
+    reservableColumns.forEach(
+        column -> builder.addReservableColumn(column.table, column.column, column.lowerBound));
+    versionColumns.forEach(version -> builder.addVersionColumn(version.table, version.column));
+    excludedTables.forEach(builder::excludeTable);
+    tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
+    if (inferVersionColumns) {
+      builder.inferVersionColumns();
+    }
+    safeFunctions.forEach(builder::declareFunctionSafe);
+    if (Boolean.TRUE.equals(strict)) {
+      builder.enableStrictMode();
+    }
+    if (!checkDurability) {
+      builder.skipDurabilityCheck();
+    }
+    if (!createTables) {
+      builder.skipTableCreation();
+    }
+    Optional.ofNullable(lockWaitTimeout).ifPresent(builder::setLockWaitTimeout);
+    Optional.ofNullable(idleTransactionTimeout).ifPresent(builder::setIdleTransactionTimeout);
+    return builder;
+  }
+}

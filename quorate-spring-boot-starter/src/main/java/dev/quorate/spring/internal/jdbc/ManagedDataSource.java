@@ -1,0 +1,157 @@
+package dev.quorate.spring.internal.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.client.tcc.TccStore;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.spring.internal.context.Invocation;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.util.StringUtils;
+
+/**
+ * The bean that replaces a pool. It creates the {@link QuorateDataSource} after schema migration,
+ * because Flyway refuses a new schema that has Quorate's tables, and because migrations may use any
+ * SQL. Its target is the pool, where Spring Boot looks for metrics and connection details.
+ */
+public final class ManagedDataSource extends DelegatingDataSource {
+  private static final ThreadLocal<Boolean> IS_UNWRAPPED = ThreadLocal.withInitial(() -> false);
+
+  private final QuorateClient client;
+  private final ResourceName resourceName;
+  private final DataSourceOptions options;
+  private final BooleanSupplier isMigrationPending;
+  private final Lock creationLock = new ReentrantLock();
+  private final List<VersionColumn> mappedVersions = new ArrayList<>();
+  private volatile @Nullable QuorateDataSource wrapper;
+
+  ManagedDataSource(
+      DataSource pool,
+      QuorateClient client,
+      ResourceName resourceName,
+      DataSourceOptions options,
+      BooleanSupplier isMigrationPending) {
+    super(pool);
+    this.client = client;
+    this.resourceName = resourceName;
+    this.options = options;
+    this.isMigrationPending = isMigrationPending;
+  }
+
+  /**
+   * Runs {@code work} outside any global transaction, with connections straight from the pools. It
+   * is for tables that no global transaction writes, and is permitted in strict mode too.
+   */
+  public static @Nullable Object callUnwrapped(Invocation work) throws Throwable {
+    boolean wasUnwrapped = IS_UNWRAPPED.get();
+    IS_UNWRAPPED.set(true);
+    try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+      return work.proceed();
+    } finally {
+      IS_UNWRAPPED.set(wasUnwrapped);
+    }
+  }
+
+  @Override
+  public Connection getConnection() throws SQLException {
+    return selectSource().getConnection();
+  }
+
+  @Override
+  public Connection getConnection(String username, String password) throws SQLException {
+    return selectSource().getConnection(username, password);
+  }
+
+  /** Opens a store in this database, named {@code storeName} or else after this resource. */
+  public TccStore openTccStore(@Nullable String storeName) throws SQLException {
+    if (resourceName.value().equals(storeName)) {
+      throw new IllegalArgumentException(
+          "quorate.tcc.resource-name must differ from the data source's name " + resourceName);
+    }
+    return JdbcTccStore.open(
+        storeName == null ? resourceName + "-tcc" : storeName, getPool(), options);
+  }
+
+  ResourceName getResourceName() {
+    return resourceName;
+  }
+
+  /** Returns whether {@code table}, which may be qualified, is declared as excluded. */
+  boolean isExcluded(String table) {
+    String unqualifiedName = StringUtils.unqualify(table);
+    return options.excludedTables().stream()
+        .anyMatch(name -> name.equalsIgnoreCase(table) || name.equalsIgnoreCase(unqualifiedName));
+  }
+
+  void addVersionColumn(VersionColumn version) {
+    creationLock.lock();
+    try {
+      if (wrapper == null) {
+        mappedVersions.add(version);
+      } else {
+        declareVersion(wrapper, version);
+      }
+    } finally {
+      creationLock.unlock();
+    }
+  }
+
+  static void declareVersion(QuorateDataSource target, VersionColumn version) {
+    target.addVersionColumn(
+        version.table(), version.column(), version.secondaryTables().toArray(String[]::new));
+  }
+
+  /** Returns the wrapper. Its creation starts phase two. */
+  QuorateDataSource obtainWrapper() throws SQLException {
+    QuorateDataSource existing = wrapper;
+    if (existing != null) {
+      return existing;
+    }
+    creationLock.lock();
+    try {
+      if (wrapper == null) {
+        QuorateDataSource created =
+            QuorateDataSource.wrap(client, resourceName.value(), getPool(), options);
+        mappedVersions.forEach(version -> declareVersion(created, version));
+        wrapper = created;
+      }
+      return wrapper;
+    } finally {
+      creationLock.unlock();
+    }
+  }
+
+  void closeWrapper() {
+    if (wrapper != null) {
+      wrapper.close();
+    }
+    if (options.phaseTwoDataSource() != null) {
+      PhaseTwoPools.closePool(options.phaseTwoDataSource());
+    }
+  }
+
+  private DataSource selectSource() throws SQLException {
+    return (IS_UNWRAPPED.get() || isMigrationPending.getAsBoolean())
+            && TransactionContext.getCurrent() == null
+        ? getPool()
+        : obtainWrapper();
+  }
+
+  private DataSource getPool() {
+    return requireNonNull(getTargetDataSource());
+  }
+}

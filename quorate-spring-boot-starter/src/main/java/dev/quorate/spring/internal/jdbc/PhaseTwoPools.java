@@ -1,0 +1,34 @@
+package dev.quorate.spring.internal.jdbc;
+
+import com.zaxxer.hikari.HikariConfigMXBean;
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.spring.internal.jdbc.DataSourceProperties.PhaseTwoAccount;
+import javax.sql.DataSource;
+import org.springframework.boot.jdbc.DataSourceUnwrapper;
+
+/** The pools of separate phase-two accounts. Only they need HikariCP on the class path. */
+final class PhaseTwoPools {
+  private PhaseTwoPools() {}
+
+  /** Copies the settings of {@code pool}, because they include the schema and TLS. */
+  static DataSource createPool(DataSource pool, PhaseTwoAccount account, String resourceName) {
+    HikariDataSource original =
+        DataSourceUnwrapper.unwrap(pool, HikariConfigMXBean.class, HikariDataSource.class);
+    if (original == null) {
+      throw new IllegalArgumentException(
+          "The phase-two account of resource %s needs a HikariCP pool, not a %s"
+              .formatted(resourceName, pool.getClass().getName()));
+    }
+    HikariDataSource copy = new HikariDataSource();
+    original.copyStateTo(copy);
+    copy.setPoolName("quorate-phase-two-" + resourceName);
+    copy.setMinimumIdle(0);
+    copy.setUsername(account.username());
+    copy.setPassword(account.password());
+    return copy;
+  }
+
+  static void closePool(DataSource pool) {
+    ((HikariDataSource) pool).close();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.quorate.spring.internal.jdbc;
+
+import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
+import dev.quorate.jdbc.QuorateDataSource;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.jdbc.UncategorizedSQLException;
+import org.springframework.jdbc.datasource.DelegatingDataSource;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+import org.springframework.util.StringUtils;
+
+/** The wrapped databases that one data source reaches, also through proxies and routers. */
+public final class WrappedDatabases {
+  /** Each is a {@link ManagedDataSource} or the application's own {@link QuorateDataSource}. */
+  private final List<DataSource> targets;
+
+  private WrappedDatabases(List<DataSource> targets) {
+    this.targets = targets;
+  }
+
+  public static WrappedDatabases findTargets(@Nullable DataSource source) {
+    return new WrappedDatabases(streamTargets(source).toList());
+  }
+
+  public boolean isEmpty() {
+    return targets.isEmpty();
+  }
+
+  public void addVersionColumn(VersionColumn version) {
+    for (DataSource target : targets) {
+      if (target instanceof ManagedDataSource managed) {
+        managed.addVersionColumn(version);
+      } else {
+        ManagedDataSource.declareVersion((QuorateDataSource) target, version);
+      }
+    }
+  }
+
+  /**
+   * Returns whether no undo can change any of {@code tables}, whose names may be quoted. An empty
+   * collection denotes unknown tables.
+   */
+  public boolean areExcluded(Collection<String> tables) {
+    return targets.stream()
+        .allMatch(
+            target ->
+                target instanceof ManagedDataSource managed
+                    && !tables.isEmpty()
+                    && tables.stream()
+                        .map(table -> StringUtils.deleteAny(table, "\"`"))
+                        .allMatch(managed::isExcluded));
+  }
+
+  private static Stream<DataSource> streamTargets(@Nullable DataSource source) {
+    if (source == null || source instanceof ManagedDataSource) {
+      return Stream.ofNullable(source);
+    } else if (source instanceof AbstractRoutingDataSource router) {
+      return Stream.concat(
+              router.getResolvedDataSources().values().stream(),
+              Stream.ofNullable(router.getResolvedDefaultDataSource()))
+          .flatMap(WrappedDatabases::streamTargets);
+    } else if (source instanceof DelegatingDataSource proxy) {
+      return streamTargets(proxy.getTargetDataSource());
+    }
+    try {
+      for (Class<? extends DataSource> type :
+          List.of(ManagedDataSource.class, QuorateDataSource.class)) {
+        if (source.isWrapperFor(type)) {
+          return Stream.of(source.unwrap(type));
+        }
+      }
+      return Stream.empty();
+    } catch (SQLException failure) {
+      throw new UncategorizedSQLException("Unwrapping " + source, null, failure);
+    }
+  }
+}

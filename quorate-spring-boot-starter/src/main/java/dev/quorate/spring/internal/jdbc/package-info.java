@@ -1,0 +1,5 @@
+/** The wrapping of data source beans. */
+@NullMarked
+package dev.quorate.spring.internal.jdbc;
+
+import org.jspecify.annotations.NullMarked;

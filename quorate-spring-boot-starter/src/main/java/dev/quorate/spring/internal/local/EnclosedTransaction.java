@@ -1,0 +1,77 @@
+package dev.quorate.spring.internal.local;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.Invocation;
+import dev.quorate.spring.internal.context.TransactionScope;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** One of Spring's local transactions that began inside a global one. Used by one thread. */
+final class EnclosedTransaction {
+  private final TransactionContext context;
+  private final boolean isReadOnly;
+  private final Set<Object> outerResourceKeys =
+      Set.copyOf(TransactionSynchronizationManager.getResourceMap().keySet());
+  private @Nullable TransactionScope suspension;
+  private @Nullable DeferredSynchronizations deferred;
+
+  EnclosedTransaction(TransactionContext context, boolean isReadOnly) {
+    this.context = context;
+    this.isReadOnly = isReadOnly;
+  }
+
+  /** Hides the global transaction until this one and its callbacks have ended. */
+  void leaveGlobalTransaction() {
+    suspension = TransactionScope.suspendContext();
+  }
+
+  void commit(DefaultTransactionStatus status, Invocation original) throws Throwable {
+    // JPA's commit of a rollback-only transaction rolls back and returns normally.
+    boolean isRollbackOnly = status.isGlobalRollbackOnly();
+    boolean isCommitted = false;
+    try {
+      original.proceed();
+      isCommitted = !isRollbackOnly;
+    } finally {
+      if (!isCommitted) {
+        recordFailure();
+      } else if (suspension == null && status.isNewSynchronization()) {
+        deferred = DeferredSynchronizations.removeFromThread();
+      }
+    }
+  }
+
+  void rollback(Invocation original) throws Throwable {
+    try {
+      original.proceed();
+    } finally {
+      recordFailure();
+    }
+  }
+
+  void cleanUp(Invocation original, OutcomeCallbacks callbacks) throws Throwable {
+    try (TransactionScope ignored = suspension) {
+      original.proceed();
+    } finally {
+      if (deferred != null) {
+        deferred.unbindResources(outerResourceKeys);
+        callbacks.addCallback(context, deferred);
+      }
+    }
+  }
+
+  /**
+   * An ORM sends its writes at the flush, so the data source may not know of the lost ones. The
+   * after-rollback callbacks follow at once, outside the global transaction.
+   */
+  private void recordFailure() {
+    if (suspension == null) {
+      if (!isReadOnly) {
+        context.markRollbackOnly();
+      }
+      leaveGlobalTransaction();
+    }
+  }
+}

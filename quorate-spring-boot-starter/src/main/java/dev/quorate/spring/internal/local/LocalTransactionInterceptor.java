@@ -1,0 +1,80 @@
+package dev.quorate.spring.internal.local;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.Invocation;
+import java.lang.reflect.Method;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.springframework.cglib.proxy.MethodInterceptor;
+import org.springframework.cglib.proxy.MethodProxy;
+import org.springframework.transaction.IllegalTransactionStateException;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.support.DefaultTransactionStatus;
+
+/** Overrides the template methods of one {@code AbstractPlatformTransactionManager}. */
+final class LocalTransactionInterceptor implements MethodInterceptor {
+  static final Set<String> METHOD_NAMES =
+      Set.of("doBegin", "doCommit", "doRollback", "doCleanupAfterCompletion");
+
+  private final @Nullable RequiresNew requiresNew;
+  private final OutcomeCallbacks callbacks;
+
+  /** By the manager's transaction object. */
+  private final Map<Object, EnclosedTransaction> transactions = new ConcurrentHashMap<>();
+
+  LocalTransactionInterceptor(@Nullable RequiresNew requiresNew, OutcomeCallbacks callbacks) {
+    this.requiresNew = requiresNew;
+    this.callbacks = callbacks;
+  }
+
+  @Override
+  public @Nullable Object intercept(
+      Object manager, Method method, Object[] arguments, MethodProxy proxy) throws Throwable {
+    Invocation original = () -> proxy.invokeSuper(manager, arguments);
+    if (method.getName().equals("doBegin")) {
+      beginTransaction(arguments[0], (TransactionDefinition) arguments[1], original);
+      return null;
+    }
+    Object key =
+        arguments[0] instanceof DefaultTransactionStatus status
+            ? status.getTransaction()
+            : arguments[0];
+    EnclosedTransaction transaction = transactions.get(key);
+    if (transaction == null) {
+      return original.proceed();
+    }
+    switch (method.getName()) {
+      case "doCommit" -> transaction.commit((DefaultTransactionStatus) arguments[0], original);
+      case "doRollback" -> transaction.rollback(original);
+      default -> {
+        transactions.remove(key);
+        transaction.cleanUp(original, callbacks);
+      }
+    }
+    return null;
+  }
+
+  private void beginTransaction(Object key, TransactionDefinition definition, Invocation original)
+      throws Throwable {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context == null) {
+      original.proceed();
+      return;
+    }
+    boolean isRequiresNew = RequiresNew.appliesTo(definition);
+    if (isRequiresNew && requiresNew == null) {
+      throw new IllegalTransactionStateException(
+          RequiresNew.describeMissingSetting(
+              Objects.requireNonNullElse(definition.getName(), "A programmatic transaction")));
+    }
+    EnclosedTransaction transaction = new EnclosedTransaction(context, definition.isReadOnly());
+    original.proceed();
+    if (isRequiresNew && requiresNew == RequiresNew.INDEPENDENT) {
+      transaction.leaveGlobalTransaction();
+    }
+    transactions.put(key, transaction);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.quorate.spring.internal.observation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.Resource;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.springframework.core.NestedExceptionUtils;
+
+/** Asks the leaders that this service needs for a linearizable read, which needs a majority. */
+final class ClusterProbe {
+  /** Longer than a leader election. */
+  private static final long TIMEOUT_SECONDS = 3;
+
+  private ClusterProbe() {}
+
+  /**
+   * Returns whether the group of each resource answered, by resource name. A service without
+   * resources asks the first group.
+   */
+  static Map<String, Boolean> probeGroups(ObservedClient client) {
+    Map<String, CompletableFuture<Boolean>> replies = new TreeMap<>();
+    for (Resource resource : client.getResources()) {
+      replies.put(
+          resource.getName().value(),
+          convertReply(resource.checkAsync(List.of(), List.of(), Duration.ZERO)));
+    }
+    if (replies.isEmpty()) {
+      replies.put("cluster", convertReply(client.getProxy().queryOutcomeAsync(1)));
+    }
+    Map<String, Boolean> results = new TreeMap<>();
+    replies.forEach((name, reply) -> results.put(name, reply.join()));
+    return results;
+  }
+
+  private static CompletableFuture<Boolean> convertReply(CompletableFuture<?> reply) {
+    return reply
+        .handle((result, failure) -> failure == null || isOverload(failure))
+        .completeOnTimeout(false, TIMEOUT_SECONDS, SECONDS);
+  }
+
+  /** Taking instances out of service would not relieve an overloaded cluster. */
+  private static boolean isOverload(Throwable failure) {
+    return NestedExceptionUtils.getMostSpecificCause(failure) instanceof QuorateException refusal
+        && refusal.getCode() == ErrorCode.OVERLOADED;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.quorate.spring.internal.remote;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.ParticipantFailures;
+import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.TransactionScope;
+import java.net.HttpURLConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A request that carries a transaction header. It decides what precedes the response. */
+public final class IncomingCall {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IncomingCall.class);
+
+  private final QuorateClient client;
+  private final TransactionContext context;
+  private volatile boolean isJoined;
+  private volatile boolean hasPrincipal;
+  private volatile boolean isAbortRequested;
+  private volatile boolean hasAbortFailed;
+
+  /**
+   * Verifies {@code headerValue}.
+   *
+   * @throws IllegalArgumentException if it is malformed
+   * @throws QuorateException if its signature is wrong
+   */
+  public IncomingCall(QuorateClient client, String headerValue) {
+    this.client = client;
+    context = TransactionContext.fromHeader(headerValue);
+    client.verifyContext(context);
+    context.setReadValidationDeferred(true);
+  }
+
+  /** Binds the transaction, once the server's authentication has admitted the request. */
+  public TransactionScope joinTransaction(boolean hasPrincipal) {
+    this.hasPrincipal = hasPrincipal;
+    isJoined = true;
+    return TransactionScope.bindContext(context);
+  }
+
+  public void markRollbackOnly() {
+    context.markRollbackOnly();
+  }
+
+  public void waitForPendingWork() {
+    PendingWork.waitUntilFinished(context);
+  }
+
+  /**
+   * Precedes every part of the response. It validates the request's reads, and logs a failure in
+   * the cluster, so that a caller that ignores the response cannot commit.
+   *
+   * @return whether the response must have the rollback-only header
+   */
+  public boolean prepareResponse(int httpStatus) {
+    if (RemoteCall.isServerError(httpStatus)) {
+      context.markRollbackOnly();
+    }
+    validateReads();
+    if (context.isRollbackOnly()
+        && isJoined
+        && !isAuthenticationFailure(httpStatus)
+        && !isAbortRequested) {
+      isAbortRequested = true;
+      hasAbortFailed = !ParticipantFailures.abortTransaction(client, context);
+    }
+    return context.isRollbackOnly();
+  }
+
+  /** Returns whether only the response can report this request's failure. */
+  public boolean hasAbortFailed() {
+    return hasAbortFailed;
+  }
+
+  private void validateReads() {
+    context.setReadValidationDeferred(false);
+    try {
+      context.validateReads();
+    } catch (QuorateException staleRead) {
+      LOGGER.info("{}", staleRead.getMessage());
+    }
+  }
+
+  /** A login form answers an anonymous request with a redirect. */
+  private boolean isAuthenticationFailure(int httpStatus) {
+    return switch (httpStatus) {
+      case HttpURLConnection.HTTP_UNAUTHORIZED -> true;
+      case HttpURLConnection.HTTP_FORBIDDEN, HttpURLConnection.HTTP_MOVED_TEMP -> !hasPrincipal;
+      default -> false;
+    };
+  }
+}

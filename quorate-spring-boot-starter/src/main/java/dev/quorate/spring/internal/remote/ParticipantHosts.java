@@ -1,0 +1,59 @@
+package dev.quorate.spring.internal.remote;
+
+import dev.quorate.client.TransactionContext;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.springframework.transaction.IllegalTransactionStateException;
+import org.springframework.util.PatternMatchUtils;
+
+/**
+ * Decides which hosts get the transaction header, which is a credential. A pattern is a host or
+ * {@code host:port}, in which {@code *} matches any text. The longest matching pattern applies.
+ */
+public record ParticipantHosts(List<String> participantPatterns, List<String> externalPatterns) {
+  /** For a client that the application has enlisted by itself. */
+  public static final ParticipantHosts ALL = new ParticipantHosts(List.of("*"), List.of());
+
+  /** Returns null if {@code context} is null or {@code authority} is not that of a participant. */
+  public @Nullable RemoteCall beginCall(
+      @Nullable TransactionContext context, @Nullable String authority) {
+    return context != null && isParticipant(context, authority) ? new RemoteCall(context) : null;
+  }
+
+  /**
+   * Returns whether a call to {@code authority} belongs to the transaction.
+   *
+   * @throws IllegalTransactionStateException if no pattern matches, because a participant without
+   *     the header would commit by itself; {@code context} is then rollback-only
+   */
+  public boolean isParticipant(TransactionContext context, @Nullable String authority) {
+    String address =
+        authority == null
+            ? ""
+            : authority.substring(authority.lastIndexOf('@') + 1).toLowerCase(Locale.ROOT);
+    int participantLength = findLongestMatch(participantPatterns, address);
+    int externalLength = findLongestMatch(externalPatterns, address);
+    if (participantLength == 0 && externalLength == 0) {
+      context.markRollbackOnly();
+      throw new IllegalTransactionStateException(
+          "Transaction %s calls %s, which is in neither quorate.participant-hosts nor quorate.external-hosts"
+              .formatted(context, address));
+    }
+    return participantLength > externalLength;
+  }
+
+  private static int findLongestMatch(List<String> patterns, String address) {
+    int portIndex = address.lastIndexOf(':');
+    String host = portIndex > address.lastIndexOf(']') ? address.substring(0, portIndex) : address;
+    return patterns.stream()
+        .map(pattern -> pattern.toLowerCase(Locale.ROOT))
+        .filter(
+            pattern ->
+                PatternMatchUtils.simpleMatch(pattern, host)
+                    || PatternMatchUtils.simpleMatch(pattern, address))
+        .mapToInt(String::length)
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.quorate.spring.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.GlobalTransactional;
+import dev.quorate.spring.internal.context.ParticipantFailures;
+import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.TransactionScope;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.ProxyMethodInvocation;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.core.MethodClassKey;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Begins, joins or hides a global transaction around a method call. */
+final class GlobalTransactionInterceptor implements MethodInterceptor {
+  private final Supplier<QuorateClient> client;
+  private final Supplier<Initiator> initiator;
+  private final Map<MethodClassKey, GlobalTransactional> annotations = new ConcurrentHashMap<>();
+
+  GlobalTransactionInterceptor(Supplier<QuorateClient> client, Supplier<Initiator> initiator) {
+    this.client = client;
+    this.initiator = initiator;
+  }
+
+  @Override
+  public @Nullable Object invoke(MethodInvocation call) throws Throwable {
+    GlobalTransactional annotation = getAnnotation(call);
+    TransactionContext current = TransactionContext.getCurrent();
+    if (current != null && isIndependentTask(call, annotation)) {
+      PendingWork.endCallingTask(current);
+    }
+    return switch (annotation.propagation()) {
+      case REQUIRED -> current == null ? runInNew(call, annotation) : runInCurrent(call, current);
+      case REQUIRES_NEW -> runInNew(call, annotation);
+      case NOT_SUPPORTED -> runOutside(call);
+      case MANDATORY -> {
+        if (current == null) {
+          throw MethodResults.createRefusal(
+              call, "needs a global transaction, and its caller has none");
+        }
+        yield runInCurrent(call, current);
+      }
+    };
+  }
+
+  /** Returns whether the call is a whole task, and runs outside its caller's transaction. */
+  private static boolean isIndependentTask(MethodInvocation call, GlobalTransactional annotation) {
+    return switch (annotation.propagation()) {
+      case REQUIRED, MANDATORY -> false;
+      case REQUIRES_NEW, NOT_SUPPORTED ->
+          GlobalTransactionAdvisor.findAnnotation(
+                  call.getMethod(), getTargetClass(call), Async.class)
+              != null;
+    };
+  }
+
+  private static Class<?> getTargetClass(MethodInvocation call) {
+    return AopUtils.getTargetClass(requireNonNull(call.getThis()));
+  }
+
+  private GlobalTransactional getAnnotation(MethodInvocation call) {
+    Class<?> targetClass = getTargetClass(call);
+    return annotations.computeIfAbsent(
+        new MethodClassKey(call.getMethod(), targetClass),
+        key ->
+            requireNonNull(GlobalTransactionAdvisor.findAnnotation(call.getMethod(), targetClass)));
+  }
+
+  private @Nullable Object runInNew(MethodInvocation call, GlobalTransactional annotation)
+      throws Throwable {
+    if (TransactionSynchronizationManager.isActualTransactionActive()) {
+      throw MethodResults.createRefusal(
+          call,
+          "cannot begin a global transaction inside a local one, which would commit after the"
+              + " global decision. Put @GlobalTransactional on the outermost @Transactional method");
+    }
+    return initiator.get().runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs());
+  }
+
+  private @Nullable Object runInCurrent(MethodInvocation call, TransactionContext context)
+      throws Throwable {
+    boolean isFailed = true;
+    try {
+      Object result = call.proceed();
+      isFailed = MethodResults.isFailedResult(call, result);
+      return result;
+    } finally {
+      if (isFailed) {
+        ParticipantFailures.abortTransaction(client.get(), context);
+      }
+    }
+  }
+
+  private static @Nullable Object runOutside(MethodInvocation call) throws Throwable {
+    try (TransactionScope ignored = TransactionScope.suspendContext()) {
+      return call.proceed();
+    }
+  }
+}

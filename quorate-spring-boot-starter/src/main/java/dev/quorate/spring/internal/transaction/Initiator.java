@@ -1,0 +1,151 @@
+package dev.quorate.spring.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+import static org.springframework.transaction.support.TransactionSynchronization.STATUS_COMMITTED;
+import static org.springframework.transaction.support.TransactionSynchronization.STATUS_ROLLED_BACK;
+import static org.springframework.transaction.support.TransactionSynchronization.STATUS_UNKNOWN;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.local.OutcomeCallbacks;
+import dev.quorate.spring.internal.observation.Observations;
+import io.micrometer.common.KeyValue;
+import io.micrometer.observation.Observation;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.aop.ProxyMethodInvocation;
+
+/** Runs a method call in a global transaction that it begins and decides. */
+public final class Initiator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Initiator.class);
+
+  /** Retry advice repeats clones of one invocation, and the clones share their attributes. */
+  private static final String ATTEMPT_ATTRIBUTE = Attempt.class.getName();
+
+  private final QuorateClient client;
+  private final OutcomeCallbacks callbacks;
+  private final Observations observations;
+  private final Duration defaultTimeout;
+
+  public Initiator(
+      QuorateClient client,
+      OutcomeCallbacks callbacks,
+      Observations observations,
+      Duration defaultTimeout) {
+    this.client = client;
+    this.callbacks = callbacks;
+    this.observations = observations;
+    this.defaultTimeout = defaultTimeout;
+  }
+
+  /**
+   * A retry after an unknown outcome repeats the commit request, and runs the method again only if
+   * that transaction rolled back.
+   *
+   * @param timeoutMs 0 for the default timeout
+   */
+  @Nullable Object runTransaction(ProxyMethodInvocation call, long timeoutMs) throws Throwable {
+    if (call.getUserAttribute(ATTEMPT_ATTRIBUTE) instanceof Attempt previous
+        && previous.status == STATUS_UNKNOWN
+        && previous.repeatCommit()) {
+      return previous.result;
+    }
+    Duration timeout = timeoutMs == 0 ? defaultTimeout : Duration.ofMillis(timeoutMs);
+    Observation observation = observations.createTransactionObservation(call.getMethod());
+    Attempt attempt =
+        observation.<Attempt, Throwable>observeChecked(
+            () -> runAttempt(call, timeout, observation));
+    return requireNonNull(attempt).result;
+  }
+
+  private Attempt runAttempt(ProxyMethodInvocation call, Duration timeout, Observation observation)
+      throws Throwable {
+    Attempt attempt =
+        new Attempt(
+            requireNonNull(
+                observations
+                    .createRequestObservation("begin", KeyValue.NONE_VALUE)
+                    .observe(() -> client.begin(timeout))));
+    observation.highCardinalityKeyValue(
+        Observations.TRANSACTION_ID_KEY, attempt.transaction.getContext().toString());
+    call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
+    callbacks.registerInitiator(attempt.transaction.getId());
+    try {
+      attempt.runMethod(call);
+      return attempt;
+    } finally {
+      observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
+      if (attempt.status != STATUS_COMMITTED) {
+        PersistenceContexts.clearEntityManagers();
+      }
+      callbacks.completeTransaction(attempt.transaction.getId(), attempt.status);
+    }
+  }
+
+  /** One execution of the method, and its transaction. */
+  private final class Attempt {
+    final GlobalTransaction transaction;
+    @Nullable Object result;
+
+    /** Only the initiator can commit, so the outcome is certain until it asks to. */
+    int status = STATUS_ROLLED_BACK;
+
+    Attempt(GlobalTransaction transaction) {
+      this.transaction = transaction;
+    }
+
+    void runMethod(ProxyMethodInvocation call) throws Throwable {
+      try (transaction;
+          TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
+        result = call.proceed();
+        if (!MethodResults.isFailedResult(call, result)) {
+          PendingWork.waitUntilFinished(transaction.getContext());
+          commit();
+        }
+      } catch (Throwable failure) {
+        LOGGER.info(
+            "Transaction {} has the outcome {} after {}",
+            transaction.getContext(),
+            getOutcomeName(),
+            failure.getClass().getName());
+        throw failure;
+      }
+    }
+
+    String getOutcomeName() {
+      return switch (status) {
+        case STATUS_COMMITTED -> "committed";
+        case STATUS_ROLLED_BACK -> "rolled_back";
+        default -> "unknown";
+      };
+    }
+
+    /** Returns whether the transaction committed. */
+    boolean repeatCommit() {
+      try {
+        commit();
+        return true;
+      } catch (TransactionRolledBackException rollback) {
+        return false;
+      }
+    }
+
+    private void commit() {
+      status = STATUS_UNKNOWN;
+      try {
+        observations
+            .createRequestObservation("commit", KeyValue.NONE_VALUE)
+            .observe(transaction::commit);
+        status = STATUS_COMMITTED;
+      } catch (TransactionRolledBackException rollback) {
+        status = STATUS_ROLLED_BACK;
+        throw rollback;
+      }
+    }
+  }
+}

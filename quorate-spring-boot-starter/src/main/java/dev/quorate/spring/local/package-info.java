@@ -1,5 +1,0 @@
-/** How Spring's local transactions and their callbacks take part in a global transaction. */
-@NullMarked
-package dev.quorate.spring.local;
-
-import org.jspecify.annotations.NullMarked;
