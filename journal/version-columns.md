@@ -36,3 +36,8 @@ Inference was first on everywhere, and the trial at once found a wrong undo: `UP
 update, rolled back to 5 instead of 3. It now needs a second assignment and a second equality, and is on only in the starter, whose users expect
 versions to be found for them. The plain wrapper restores every undeclared column exactly. The refusal of other names became a warning, because it broke
 released programs at run time. An undeclared version under another name, or on an instance that has not yet seen the update, stays outside the contract.
+
+**The undone write is enough to infer from.** The second trial lost 34 of 99 when an instance undid `version = version + 1` before it had seen the column
+compared. I meant to scan MyBatis's statements at startup, or to share inferences through the database. Neither is needed: a program with a write that does not advance the
+version loses updates without any coordinator. So the increment alone now declares a column with a version's name. `revision` needs the comparison too,
+because a document's revision counter must be restored exactly.

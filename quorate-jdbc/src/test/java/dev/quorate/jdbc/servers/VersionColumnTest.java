@@ -153,6 +153,32 @@ final class VersionColumnTest extends EngineTest {
   }
 
   @Test
+  void versionIsInferredFromFirstWriteThatAdvancesIt() throws Exception {
+    List<String> tables = List.of("incremented", "upserted", "compared", "counted");
+    for (String table : tables) {
+      database.execute(
+          "CREATE TABLE " + table + " (id INT PRIMARY KEY, title INT, version INT, revision INT)",
+          "INSERT INTO " + table + " VALUES (1, 1, 0, 0)");
+    }
+    String onConflict = "ON CONFLICT (id) DO UPDATE SET";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(
+        transaction,
+        "UPDATE incremented SET title = 2, version = version + 1 WHERE id = 1",
+        "INSERT INTO upserted VALUES (1, 2, 0, 0) %s title = 2, version = upserted.version + 1"
+            .formatted(chooseSql(onConflict, onConflict, "ON DUPLICATE KEY UPDATE")),
+        "UPDATE compared SET title = 2, revision = revision + 1 WHERE id = 1 AND revision = 0",
+        "UPDATE counted SET title = 2, revision = revision + 1 WHERE id = 1");
+    wrapped.rollBack(transaction);
+
+    List<String> rows = new ArrayList<>();
+    for (String table : tables) {
+      rows.addAll(database.queryRows("SELECT * FROM " + table));
+    }
+    assertThat(rows).containsExactly("1,1,2,0", "1,1,2,0", "1,1,0,2", "1,1,0,0");
+  }
+
+  @Test
   void timestampVersionIsRefused() throws Exception {
     database.execute("CREATE TABLE note (id INT PRIMARY KEY, version TIMESTAMP NULL)");
     wrapped.getInstance().getDataSource().addVersionColumn("note", "version");

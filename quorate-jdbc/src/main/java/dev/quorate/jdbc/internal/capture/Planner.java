@@ -117,10 +117,8 @@ public final class Planner {
                 .findFirst()
                 .orElse(null)
             : null;
-    if (writeRefusal == null
-        && plan instanceof Plan.Write write
-        && statement instanceof Modification update) {
-      VersionInference.declareComparedVersion(catalog, write.getTable(), update);
+    if (writeRefusal == null && plan instanceof Plan.Write write) {
+      VersionInference.declareVersion(catalog, write.getTable(), statement);
     }
     PlannedStatement planned =
         new PlannedStatement(statement, calls, namespace, schema, plan, writeRefusal);
