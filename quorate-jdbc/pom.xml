@@ -14,8 +14,8 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <!-- One test JVM per 8 processors, and at least one. Each starts its own database servers. -->
-    <forkCount>0.125C</forkCount>
+    <!-- One test JVM per 4 processors, and at least one. Each starts its own database servers. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>
