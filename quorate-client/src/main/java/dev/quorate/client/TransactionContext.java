@@ -32,6 +32,7 @@ public final class TransactionContext {
   /** A response header whose presence, with the value {@code true}, reports a failed branch. */
   public static final String ROLLBACK_ONLY_HEADER = "Quorate-Rollback-Only";
 
+  private static final int MAX_ROLLBACK_REASON_LENGTH = 128;
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
   private static final ThreadLocal<TransactionContext> LAST_ROLLED_BACK = new ThreadLocal<>();
 
@@ -41,6 +42,7 @@ public final class TransactionContext {
   private final Map<Resource, ReadValidator> readValidators = new ConcurrentHashMap<>();
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
   private volatile boolean isRollbackOnly;
+  private volatile String rollbackReason = "";
   private volatile boolean isReadValidationDeferred;
 
   private TransactionContext(long transactionId, OptionalLong signature, Duration remainingTime) {
@@ -184,6 +186,22 @@ public final class TransactionContext {
     isRollbackOnly = true;
   }
 
+  /**
+   * Like {@link #markRollbackOnly()}. The cluster's operators see up to 128 characters of the first
+   * {@code reason}, so it must not contain row values.
+   */
+  public void markRollbackOnly(String reason) {
+    if (rollbackReason.isEmpty()) {
+      rollbackReason = reason.substring(0, Math.min(reason.length(), MAX_ROLLBACK_REASON_LENGTH));
+    }
+    markRollbackOnly();
+  }
+
+  /** Returns the first reason that was given to {@link #markRollbackOnly(String)}, or "". */
+  public String getRollbackReason() {
+    return rollbackReason;
+  }
+
   public boolean isRollbackOnly() {
     return isRollbackOnly;
   }
@@ -230,7 +248,7 @@ public final class TransactionContext {
         validator.validateReads();
       }
     } catch (Exception failure) {
-      markRollbackOnly();
+      markRollbackOnly(ErrorCode.STALE_READ.name());
       throw new QuorateException(
           ErrorCode.STALE_READ,
           "Validating the reads of transaction " + this + " failed: " + failure.getMessage(),

@@ -69,7 +69,7 @@ public final class HttpServerAutoConfiguration {
         HttpServletResponse response,
         @Nullable Object handler,
         Exception exception) {
-      TransactionFilter.markRollbackOnly(request);
+      TransactionFilter.recordException(request, exception);
       return null;
     }
   }

@@ -32,9 +32,9 @@ final class TransactionFilter extends HttpFilter {
   }
 
   /** Marks the transaction of {@code request}, if it has one, before the response is written. */
-  static void markRollbackOnly(ServletRequest request) {
+  static void recordException(ServletRequest request, Exception exception) {
     if (request.getAttribute(CALL_ATTRIBUTE) instanceof IncomingCall call) {
-      call.markRollbackOnly();
+      call.recordException(exception);
     }
   }
 

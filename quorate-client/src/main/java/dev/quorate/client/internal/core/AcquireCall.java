@@ -97,6 +97,6 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
 
   @Override
   public void handleFailure(QuorateException failure) {
-    branch.handleAcquireFailed(() -> super.handleFailure(failure));
+    branch.handleAcquireFailed(failure.getCode(), () -> super.handleFailure(failure));
   }
 }

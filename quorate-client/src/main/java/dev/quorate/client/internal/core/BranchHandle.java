@@ -203,8 +203,9 @@ final class BranchHandle implements Branch {
    * Rolls the transaction back, then runs {@code reportFailure} (R2). The order keeps a service
    * that swallows the failure and drops the rollback-only flag from racing a commit past it.
    */
-  void handleAcquireFailed(Runnable reportFailure) {
+  void handleAcquireFailed(ErrorCode code, Runnable reportFailure) {
     isAcquireOutstanding = false;
+    context.markRollbackOnly(code.name());
     CompletableFuture<Void> rollback = requestRollback();
     var unused = rollback.whenComplete((ignored, failure) -> reportFailure.run());
     if (!rollback.isDone()) {
@@ -286,7 +287,9 @@ final class BranchHandle implements Branch {
   private CompletableFuture<Void> requestRollback() {
     isRollbackRequested = true;
     context.markRollbackOnly();
-    return DecideCall.rollBackInBackground(
-        dispatcher, getTransactionId(), RollbackCause.BRANCH_FAILED);
+    return DecideCall.createBackgroundRollback(
+            dispatcher, getTransactionId(), RollbackCause.BRANCH_FAILED)
+        .setFailure(getResource().id(), context.getRollbackReason())
+        .submitTo(dispatcher);
   }
 }

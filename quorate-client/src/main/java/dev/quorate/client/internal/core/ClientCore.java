@@ -108,6 +108,7 @@ public final class ClientCore implements QuorateClient {
             RollbackCause.BRANCH_FAILED,
             Status.ROLLED_BACK,
             dispatcher.getRequestTimeoutNanos())
+        .setFailure(/* resourceId= */ 0, context.getRollbackReason())
         .submitTo(dispatcher);
   }
 

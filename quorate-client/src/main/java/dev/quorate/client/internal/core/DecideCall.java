@@ -28,6 +28,8 @@ final class DecideCall extends FutureCall<Void> {
   private final @Nullable RollbackCause rollbackCause;
   private final Status expectedOutcome;
   private boolean isLate;
+  private long failedResourceId;
+  private String rollbackReason = "";
 
   /** A null {@code rollbackCause} asks for commit. */
   DecideCall(
@@ -43,11 +45,6 @@ final class DecideCall extends FutureCall<Void> {
     this.expectedOutcome = expectedOutcome;
   }
 
-  static CompletableFuture<Void> rollBackInBackground(
-      Dispatcher dispatcher, long transactionId, RollbackCause cause) {
-    return createBackgroundRollback(dispatcher, transactionId, cause).submitTo(dispatcher);
-  }
-
   static DecideCall createBackgroundRollback(
       Dispatcher dispatcher, long transactionId, RollbackCause cause) {
     return new DecideCall(
@@ -57,6 +54,13 @@ final class DecideCall extends FutureCall<Void> {
   /** Tells the home group that the transaction expired before its initiator had finished. */
   void markLate() {
     isLate = true;
+  }
+
+  /** Explains a rollback to operators. {@code resourceId} is 0 unless a branch failed. */
+  DecideCall setFailure(long resourceId, String reason) {
+    failedResourceId = resourceId;
+    rollbackReason = reason;
+    return this;
   }
 
   /** Blocks for {@code decision}. An interrupt leaves the outcome unknown. */
@@ -89,7 +93,10 @@ final class DecideCall extends FutureCall<Void> {
             .setTransactionId(transactionId)
             .setIsLate(isLate);
     if (rollbackCause != null) {
-      request.setRollbackCause(rollbackCause);
+      request
+          .setRollbackCause(rollbackCause)
+          .setFailedResourceId(failedResourceId)
+          .setRollbackReason(rollbackReason);
     } else {
       request.setInitiatorToken(initiatorToken);
     }

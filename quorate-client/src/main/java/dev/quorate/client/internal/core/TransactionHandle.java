@@ -109,7 +109,7 @@ final class TransactionHandle implements GlobalTransaction {
     if (dispatcher.getEnvironment().getTimeNanos() >= deadlineNanos) {
       call.markLate();
     }
-    return call.submitTo(dispatcher);
+    return call.setFailure(/* resourceId= */ 0, context.getRollbackReason()).submitTo(dispatcher);
   }
 
   private void endPhaseOne() {

@@ -45,6 +45,10 @@ public final class IncomingCall {
     context.markRollbackOnly();
   }
 
+  public void recordException(Throwable failure) {
+    context.markRollbackOnly(failure.getClass().getName());
+  }
+
   public void waitForPendingWork() {
     PendingWork.waitUntilFinished(context);
   }
@@ -57,7 +61,7 @@ public final class IncomingCall {
    */
   public boolean prepareResponse(int httpStatus) {
     if (RemoteCall.isServerError(httpStatus)) {
-      context.markRollbackOnly();
+      context.markRollbackOnly("HTTP status " + httpStatus);
     }
     validateReads();
     if (context.isRollbackOnly()

@@ -28,7 +28,7 @@ public final class RemoteCall implements AutoCloseable {
 
   public void recordResponse(int httpStatus, boolean hasRollbackOnlyHeader) {
     if (hasRollbackOnlyHeader || isServerError(httpStatus)) {
-      context.markRollbackOnly();
+      context.markRollbackOnly("a call to a participant failed with HTTP status " + httpStatus);
     }
     work.endWork();
   }
@@ -63,7 +63,7 @@ public final class RemoteCall implements AutoCloseable {
   @Override
   public void close() {
     if (!work.isEnded()) {
-      context.markRollbackOnly();
+      context.markRollbackOnly("a call to a participant got no response");
       work.endWork();
     }
   }

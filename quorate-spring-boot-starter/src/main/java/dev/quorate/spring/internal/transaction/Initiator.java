@@ -102,7 +102,7 @@ public final class Initiator {
     void runMethod(ProxyMethodInvocation call) throws Throwable {
       try (transaction;
           TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
-        result = call.proceed();
+        result = invokeMethod(call);
         if (!MethodResults.isFailedResult(call, result)) {
           PendingWork.waitUntilFinished(transaction.getContext());
           commit();
@@ -132,6 +132,15 @@ public final class Initiator {
         return true;
       } catch (TransactionRolledBackException rollback) {
         return false;
+      }
+    }
+
+    private @Nullable Object invokeMethod(ProxyMethodInvocation call) throws Throwable {
+      try {
+        return call.proceed();
+      } catch (Throwable failure) {
+        transaction.getContext().markRollbackOnly(failure.getClass().getName());
+        throw failure;
       }
     }
 
