@@ -1,7 +1,7 @@
 package dev.quorate.coordinator;
 
 /**
- * What a {@link GroupCoordinator} needs from the node that hosts it. Every call, in either
+ * What a {@code GroupCoordinator} needs from the node that hosts it. Every call, in either
  * direction, is made on the event loop that owns the group, and none calls back before it returns.
  */
 public interface GroupRuntime {
@@ -13,7 +13,7 @@ public interface GroupRuntime {
 
   /**
    * Appends an entry with {@code payload} to the leader's log and returns its index. The entry at
-   * that index is this one unless {@link GroupCoordinator#stopLeading} is called first.
+   * that index is this one unless {@code GroupCoordinator.stopLeading} is called first.
    */
   long append(byte[] payload);
 
@@ -21,7 +21,7 @@ public interface GroupRuntime {
    * Runs {@code action} once a quorum round that starts after this call has confirmed leadership
    * and every entry committed before this call is applied. Drops it if leadership ends first.
    */
-  void runAfterReadBarrier(Runnable action);
+  void runLinearizableRead(Runnable action);
 
   /**
    * Sends {@code message} to the presumed leader of {@code groupId}, which may be this group. It

@@ -31,11 +31,11 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
-  long getCacheBytesPerGroup() {
+  public long getCacheBytesPerGroup() {
     return cacheBytesPerGroup;
   }
 
-  void addUsedBytes(long changeBytes) {
+  public void addUsedBytes(long changeBytes) {
     usedBytes.addAndGet(changeBytes);
   }
 }

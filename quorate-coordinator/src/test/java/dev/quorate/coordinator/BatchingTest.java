@@ -2,6 +2,7 @@ package dev.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.Set;

@@ -83,7 +83,7 @@ class DecisionTest {
     TestClient.Call query = cluster.connectToHome().queryOutcome(transactionId);
 
     cluster.timeMs += TestCluster.TIMEOUT_MS;
-    home.passReadBarriers();
+    home.passPendingReads();
     home.isQuorumLost = false;
     cluster.runUntilIdle();
 

@@ -51,7 +51,7 @@ class MembershipTest {
   }
 
   @Test
-  void lostSyncIsRepeated() {
+  void lostEnlistmentIsRepeated() {
     long transactionId = cluster.begin();
     cluster.unreachableGroupIds = Set.of(0);
     Call acquire = stock.lock(transactionId, 1);
@@ -64,7 +64,7 @@ class MembershipTest {
   }
 
   @Test
-  void repeatedSyncIsLoggedOnceAndAnsweredAgain() {
+  void repeatedEnlistmentIsLoggedOnceAndAnsweredAgain() {
     long transactionId = cluster.begin();
     cluster.runFor(UnloggedMemberTest.LOGGED_AGE_MS);
     TestGroup home = cluster.getGroup(0);
@@ -86,7 +86,7 @@ class MembershipTest {
   }
 
   @Test
-  void newLeaderFreesALockWhoseSyncWasLost() {
+  void newLeaderFreesALockWhoseEnlistmentWasLost() {
     long transactionId = cluster.begin();
     cluster.unreachableGroupIds = Set.of(0);
     stock.lock(transactionId, 1);

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.replica.GroupCoordinator;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.SplittableRandom;
 final class TestGroup implements GroupRuntime {
   final GroupCoordinator coordinator;
 
-  /** While set, no entry commits and no read barrier passes. */
+  /** While set, no entry commits and no linearizable read passes. */
   boolean isQuorumLost;
 
   /** While set, no turn ends, so requests accumulate in one batch. */
@@ -69,12 +70,14 @@ final class TestGroup implements GroupRuntime {
     for (Entry entry = uncommitted.poll(); entry != null; entry = uncommitted.poll()) {
       coordinator.apply(++appliedIndex, term, entry.timeMs(), entry.payload());
     }
-    passReadBarriers();
+    passPendingReads();
     return true;
   }
 
-  /** A read barrier needs no fsync, so it can pass before entries that were appended earlier. */
-  void passReadBarriers() {
+  /**
+   * A linearizable read needs no fsync, so it can pass before entries that were appended earlier.
+   */
+  void passPendingReads() {
     List<Runnable> passed = List.copyOf(barriers);
     barriers.clear();
     passed.forEach(Runnable::run);
@@ -102,7 +105,7 @@ final class TestGroup implements GroupRuntime {
   }
 
   @Override
-  public void runAfterReadBarrier(Runnable action) {
+  public void runLinearizableRead(Runnable action) {
     barriers.add(action);
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -139,7 +140,7 @@ final class TimedCluster {
 
     /** A barrier needs no fsync, which is about half of a round. */
     @Override
-    public void runAfterReadBarrier(Runnable action) {
+    public void runLinearizableRead(Runnable action) {
       runTurn(roundMs / 2, action);
     }
 

@@ -34,7 +34,7 @@ class UnloggedMemberTest {
   }
 
   @Test
-  void grantDoesNotWaitForALoggedSyncOfTheSameDelivery() {
+  void grantDoesNotWaitForALoggedEnlistmentOfTheSameDelivery() {
     long closedId = cluster.begin();
     cluster.rollBack(closedId);
     home.isQuorumLost = true;
@@ -120,13 +120,13 @@ class UnloggedMemberTest {
   }
 
   @Test
-  void syncBeforeTheScanReportDoesNotDiscardAMember() {
+  void enlistmentBeforeTheScanReportDoesNotDiscardAMember() {
     stock.lock(transactionId, 1);
     cluster.unreachableGroupIds = Set.of(1);
     home.electLeader();
     cluster.rollBack(transactionId);
 
-    // The new resource leader repeats the sync before any scan reaches it.
+    // The new resource leader repeats the enlistment before any scan reaches it.
     stock.group.electLeader();
     cluster.runFor(240);
     cluster.dropMessages();

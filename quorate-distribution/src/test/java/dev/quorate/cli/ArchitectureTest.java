@@ -2,6 +2,7 @@ package dev.quorate.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -46,6 +47,20 @@ class ArchitectureTest {
         .resideInAPackage("dev.quorate." + module + "..")
         .should()
         .onlyDependOnClassesThat(isAllowed)
+        .check(CLASSES);
+  }
+
+  /** The public package of an SDK module is exempt: it declares types and wires its internals. */
+  @Test
+  void packagesAreFreeOfCycles() {
+    slices()
+        .matching("dev.quorate.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            JavaClass.Predicates.resideInAnyPackage(
+                "dev.quorate.client", "dev.quorate.jdbc", "dev.quorate.spring"),
+            JavaClass.Predicates.resideInAPackage("dev.quorate.*.internal.."))
         .check(CLASSES);
   }
 

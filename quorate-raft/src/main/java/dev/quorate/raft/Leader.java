@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Leads one term: appends entries, decides what is committed and confirms reads. */
 final class Leader {
-  private record ReadBarrier(long round, long commitIndex, Runnable action) {}
+  private record PendingRead(long round, long commitIndex, Runnable action) {}
 
   private final ReplicaContext context;
   private final RaftLog log;
@@ -21,7 +21,7 @@ final class Leader {
   private final ReplicatorSet replicators;
   private final LeadershipTransfer transfer;
   private final MembershipChanger membershipChanger;
-  private final ArrayDeque<ReadBarrier> readBarriers = new ArrayDeque<>();
+  private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private final long firstIndex;
 
   /** The round of the next flush. No request of this round has been sent yet. */
@@ -75,8 +75,8 @@ final class Leader {
     return index;
   }
 
-  void addReadBarrier(Runnable action) {
-    readBarriers.add(new ReadBarrier(round, log.getCommitIndex(), action));
+  void addPendingRead(Runnable action) {
+    pendingReads.add(new PendingRead(round, log.getCommitIndex(), action));
   }
 
   /** Returns whether this log lacks an entry that the leader of {@code term} had committed. */
@@ -134,17 +134,17 @@ final class Leader {
     }
   }
 
-  void runPassedReadBarriers() {
-    while (hasPassedReadBarrier()) {
-      readBarriers.remove().action().run();
+  void runConfirmedReads() {
+    while (hasConfirmedRead()) {
+      pendingReads.remove().action().run();
     }
   }
 
-  boolean hasPassedReadBarrier() {
-    ReadBarrier barrier = readBarriers.peek();
-    return barrier != null
-        && barrier.commitIndex() <= applier.getAppliedIndex()
-        && barrier.round() <= replicators.getQuorumValue(round - 1, Replicator::getRespondedRound);
+  boolean hasConfirmedRead() {
+    PendingRead read = pendingReads.peek();
+    return read != null
+        && read.commitIndex() <= applier.getAppliedIndex()
+        && read.round() <= replicators.getQuorumValue(round - 1, Replicator::getRespondedRound);
   }
 
   /** Ends the round. Returns false if leadership was transferred, so the leader must step down. */
@@ -161,9 +161,9 @@ final class Leader {
       transfer.startTransfer(0);
     }
     long releasableIndex = computeReleasableIndex();
-    long barrierRound = readBarriers.isEmpty() ? 0 : readBarriers.getLast().round();
+    long readRound = pendingReads.isEmpty() ? 0 : pendingReads.getLast().round();
     for (Replicator replicator : replicators.getReplicators()) {
-      replicator.sendRequests(round, barrierRound, releasableIndex);
+      replicator.sendRequests(round, readRound, releasableIndex);
     }
     round++;
     applier.releaseEntries(
@@ -181,7 +181,7 @@ final class Leader {
   }
 
   void close() {
-    readBarriers.clear();
+    pendingReads.clear();
     replicators.getReplicators().forEach(Replicator::close);
     if (isServing) {
       isServing = false;

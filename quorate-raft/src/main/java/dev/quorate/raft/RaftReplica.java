@@ -76,7 +76,7 @@ final class RaftReplica implements Replica {
     }
     if (leader != null) {
       leader.startServingIfReady();
-      leader.runPassedReadBarriers();
+      leader.runConfirmedReads();
     }
     return applier.hasDueEntries(leader != null);
   }
@@ -98,8 +98,7 @@ final class RaftReplica implements Replica {
     log.flushWrites(context.clock().getNowMs());
     reportStatusChange();
     return !roles.isObsolete()
-        && (applier.hasDueEntries(leader != null)
-            || (leader != null && leader.hasPassedReadBarrier()));
+        && (applier.hasDueEntries(leader != null) || (leader != null && leader.hasConfirmedRead()));
   }
 
   @Override
@@ -133,8 +132,8 @@ final class RaftReplica implements Replica {
   }
 
   @Override
-  public void runAfterReadBarrier(Runnable action) {
-    getServingLeader().addReadBarrier(action);
+  public void runLinearizableRead(Runnable action) {
+    getServingLeader().addPendingRead(action);
   }
 
   @Override
@@ -150,7 +149,7 @@ final class RaftReplica implements Replica {
     }
     if (term > context.getTerm()) {
       // Normally this leader has been replaced, and then no quorum confirms it.
-      leader.addReadBarrier(() -> haltForWitness(term, index));
+      leader.addPendingRead(() -> haltForWitness(term, index));
       return false;
     }
     if (leader.lacksCommittedEntry(term, index)) {

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * <ol>
  *   <li>input: {@link #step} for each message, storage callbacks, and {@link #tick};
  *   <li>{@link #applyCommittedEntries};
- *   <li>the application's {@link #append} and {@link #runAfterReadBarrier} calls;
+ *   <li>the application's {@link #append} and {@link #runLinearizableRead} calls;
  *   <li>{@link #flush}, then {@link LogChannel#flush} once for all groups, then the socket writes.
  * </ol>
  *
@@ -45,8 +45,8 @@ public interface Replica {
   void tick();
 
   /**
-   * Applies up to {@link RaftSettings#maxBatchBytes} of committed entries and runs the read
-   * barriers that have passed.
+   * Applies up to {@link RaftSettings#maxBatchBytes} of committed entries and runs the confirmed
+   * reads.
    *
    * @return whether entries remain, in which case the next turn must start without waiting
    */
@@ -82,7 +82,7 @@ public interface Replica {
    * and every entry committed before this call is applied. Drops it if leadership ends first.
    * Requires {@link #isLeading}.
    */
-  void runAfterReadBarrier(Runnable action);
+  void runLinearizableRead(Runnable action);
 
   /** Returns the group time, which never decreases. Requires {@link #isLeading}. */
   long getTimeMs();

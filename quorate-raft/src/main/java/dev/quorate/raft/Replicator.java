@@ -192,8 +192,8 @@ final class Replicator {
     }
   }
 
-  /** Sends what the window allows, or a heartbeat if one is due or a read barrier needs it. */
-  void sendRequests(long round, long barrierRound, long releasableIndex) {
+  /** Sends what the window allows, or a heartbeat if one is due or a linearizable read needs it. */
+  void sendRequests(long round, long readRound, long releasableIndex) {
     if (mode != Mode.PIPELINE) {
       unpinLogIfDue();
     }
@@ -208,7 +208,7 @@ final class Replicator {
       nextIndex += entries.size();
     }
     if (clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs()
-        || (sentRound < barrierRound && isReachable() && isVoter())) {
+        || (sentRound < readRound && isReachable() && isVoter())) {
       sendHeartbeat(round, releasableIndex);
     }
   }

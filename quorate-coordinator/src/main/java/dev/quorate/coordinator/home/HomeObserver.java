@@ -10,5 +10,5 @@ public interface HomeObserver {
   default void onMembersComplete(Transaction transaction) {}
 
   /** A resource that is owed the outcome reported a branch, and so may lack it (R5). */
-  default void onSyncAfterDecision(Transaction transaction, long resourceId) {}
+  default void onEnlistmentAfterDecision(Transaction transaction, long resourceId) {}
 }

@@ -117,31 +117,32 @@ public final class TransactionTable {
   }
 
   /** Makes a branch of the group {@code resourceGroupId} a member, if it still can be one. */
-  public SyncResult sync(long transactionId, int resourceGroupId, long resourceId, long branchId) {
+  public EnlistmentResult enlistment(
+      long transactionId, int resourceGroupId, long resourceId, long branchId) {
     Transaction transaction = enforceDeadline(transactionId);
     if (transaction == null) {
-      return SyncResult.NOT_MEMBER;
+      return EnlistmentResult.NOT_MEMBER;
     }
     if (!transaction.isDecided() && transaction.findMember(branchId) >= 0) {
-      return SyncResult.ACCEPTED;
+      return EnlistmentResult.ACCEPTED;
     }
     if (transaction.getPhase() == Phase.OPEN) {
       if (transaction.getMemberCount() < Limits.MAX_BRANCH_COUNT) {
         transactionBytes -= transaction.estimateSizeBytes();
         transaction.addMember(resourceGroupId, resourceId, branchId);
         transactionBytes += transaction.estimateSizeBytes();
-        return SyncResult.ACCEPTED;
+        return EnlistmentResult.ACCEPTED;
       }
       rollBack(transaction, RollbackCause.BRANCH_FAILED);
-      return SyncResult.OVER_LIMIT;
+      return EnlistmentResult.OVER_LIMIT;
     }
     if (transaction.findFirstMemberIn(resourceId) < 0) {
-      return SyncResult.NOT_MEMBER;
+      return EnlistmentResult.NOT_MEMBER;
     }
     if (transaction.isDecided()) {
-      observer.onSyncAfterDecision(transaction, resourceId);
+      observer.onEnlistmentAfterDecision(transaction, resourceId);
     }
-    return SyncResult.REFUSED;
+    return EnlistmentResult.REFUSED;
   }
 
   /**

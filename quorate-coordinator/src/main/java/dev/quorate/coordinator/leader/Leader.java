@@ -1,13 +1,19 @@
 package dev.quorate.coordinator.leader;
 
 import dev.quorate.coordinator.ClientConnection;
-import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.coordinator.GroupInspector;
-import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Acknowledgement;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.HomeObserver;
+import dev.quorate.coordinator.leader.channel.GroupChannel;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.context.Proposals;
+import dev.quorate.coordinator.leader.home.DeliveryReceiver;
+import dev.quorate.coordinator.leader.home.HomeLeader;
+import dev.quorate.coordinator.leader.lock.AttachedResource;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.ClientSessions;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.state.DeliveryObserver;
@@ -15,7 +21,6 @@ import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.random.RandomGenerator;
 
 /**
  * One term of one group's leader. It changes the state only through the log, and holds nothing that
@@ -28,19 +33,11 @@ public final class Leader {
   private final ResourceLeader resource;
   private final DeliveryReceiver deliveries;
 
-  /** What every leader of one replica is created with. */
-  public record Environment(
-      int groupId,
-      int groupCount,
-      CoordinatorSettings settings,
-      GroupRuntime runtime,
-      RandomGenerator random,
-      Counters counters) {}
-
   /** Takes over {@code state}, to which every entry of earlier terms has been applied. */
-  public Leader(Environment environment, GroupState state, long term, long appliedIndex) {
+  public Leader(
+      LeaderContext.Environment environment, GroupState state, long term, long appliedIndex) {
     context = new LeaderContext(environment, state, term);
-    sessions = new ClientSessions(context, appliedIndex);
+    sessions = new ClientSessions(context.runtime, () -> context.nowMs, term, appliedIndex);
     home = new HomeLeader(context);
     resource = new ResourceLeader(context);
     deliveries = new DeliveryReceiver(context);
@@ -87,7 +84,7 @@ public final class Leader {
   public void handleConnectionClosed(ClientConnection connection) {
     if (sessions.remove(connection) instanceof ClientSession session) {
       session.close();
-      session.resources.values().forEach(each -> each.dispatcher.handleSessionClosed(session));
+      resource.resources.handleSessionClosed(session);
     }
   }
 
@@ -99,7 +96,7 @@ public final class Leader {
     }
     int sourceGroupId = message.getSourceGroupId();
     if (message.getSourceTerm() < context.state.getHomeTerm(sourceGroupId)) {
-      return; // A replaced leader still accepts syncs and votes from its memory (M3).
+      return; // A replaced leader still accepts enlistments and votes from its memory (M3).
     }
     GroupChannel channel = context.channels.get(sourceGroupId);
     for (Acknowledgement acknowledgement : message.getAcknowledgementsList()) {
@@ -117,7 +114,7 @@ public final class Leader {
     channel.setTargetDelayMs(message.getTargetDelayMs());
     home.getAdmission().recordBranchCongestion(message.getCongestion());
     // The sender repeats what is dropped here. Before its report, the log could mistake a member's
-    // sync or vote for that of a non-member (M2).
+    // enlistment or vote for that of a non-member (M2).
     if (!context.proposals.isFull() && !home.getScan().isAwaitingReport(sourceGroupId)) {
       message.getDeliveriesList().forEach(deliveries::handleDelivery);
     }
@@ -129,7 +126,7 @@ public final class Leader {
     home.getScan().requestReport(groupId);
   }
 
-  /** Ends the turn. The entry is appended before the syncs of its branches are sent (R1). */
+  /** Ends the turn. The entry is appended before the enlistments of its branches are sent (R1). */
   public void flush() {
     context.updateTime();
     resource.flush();

@@ -3,6 +3,19 @@ package dev.quorate.coordinator.leader;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.lock.AttachedResource;
+import dev.quorate.coordinator.leader.lock.AttachedResources;
+import dev.quorate.coordinator.leader.lock.CheckService;
+import dev.quorate.coordinator.leader.lock.DeadlockDetector;
+import dev.quorate.coordinator.leader.lock.LockService;
+import dev.quorate.coordinator.leader.lock.PriorityQueries;
+import dev.quorate.coordinator.leader.lock.WaitMonitor;
+import dev.quorate.coordinator.leader.member.OrphanSweep;
+import dev.quorate.coordinator.leader.member.ScanResponder;
+import dev.quorate.coordinator.leader.member.VoteRelay;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
@@ -32,23 +45,23 @@ final class ResourceLeader implements ResourceObserver {
     this.deadlockDetector = new DeadlockDetector(context, resources);
     this.waitMonitor = new WaitMonitor(context, resources, deadlockDetector);
     this.priorityQueries = new PriorityQueries(context);
-    this.locks = new LockService(context, waitMonitor, priorityQueries);
-    this.checks = new CheckService(context);
-    this.votes = new VoteRelay(context);
+    this.locks = new LockService(context, resources, waitMonitor, priorityQueries);
+    this.checks = new CheckService(context, resources);
+    this.votes = new VoteRelay(context, resources);
     this.orphanSweep = new OrphanSweep(context);
     this.scanResponder = new ScanResponder(context, votes);
   }
 
   void handlePoll(ClientSession session, PollRequest poll) {
     Request request = new Request(session, poll.getRequestId());
-    if (AttachedResources.authorize(request, poll.getResourceId())
-        instanceof AttachedResource resource) {
+    if (resources.authorize(request, poll.getResourceId()) instanceof AttachedResource resource) {
       resource.dispatcher.handlePoll(request);
     }
   }
 
   void handleReport(ClientSession session, OrderReport report) {
-    if (session.resources.get(report.getResourceId()) instanceof AttachedResource resource) {
+    if (resources.findAttached(session, report.getResourceId())
+        instanceof AttachedResource resource) {
       resource.dispatcher.handleReport(session, report);
     }
   }

@@ -32,7 +32,7 @@ public sealed interface Participation {
   /**
    * The outcome is not known here yet.
    *
-   * @param firstBranchId the branch that registered it, which a later sync names (R6)
+   * @param firstBranchId the branch that registered it, which a later enlistment names (R6)
    * @param grantedBranchIds the only branches that can have written
    */
   record Open(

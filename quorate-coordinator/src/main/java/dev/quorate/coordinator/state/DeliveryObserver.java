@@ -1,13 +1,13 @@
 package dev.quorate.coordinator.state;
 
 import dev.quorate.coordinator.format.Delivery;
-import dev.quorate.coordinator.home.SyncResult;
+import dev.quorate.coordinator.home.EnlistmentResult;
 
 /** Receives the exceptions that applying a delivery produces, and then the delivery. */
 public interface DeliveryObserver {
   DeliveryObserver NONE = new DeliveryObserver() {};
 
-  default void onSyncNotAccepted(int syncIndex, SyncResult result) {}
+  default void onEnlistmentNotAccepted(int enlistmentIndex, EnlistmentResult result) {}
 
   default void onLateVote(int voteIndex) {}
 

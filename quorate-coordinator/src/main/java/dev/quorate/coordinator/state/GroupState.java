@@ -6,9 +6,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.MemberList;
 import dev.quorate.coordinator.command.Resolve;
-import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CancelWait;
@@ -19,8 +19,8 @@ import dev.quorate.coordinator.format.Decide;
 import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.HomeTerm;
 import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.home.EnlistmentResult;
 import dev.quorate.coordinator.home.HomeObserver;
-import dev.quorate.coordinator.home.SyncResult;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.resource.EntryClock;
@@ -207,17 +207,17 @@ public final class GroupState {
   }
 
   private void applyDelivery(Delivery delivery) {
-    WordReader syncs = new WordReader(delivery.getSyncs());
-    for (int index = 0; syncs.hasNext(); index++) {
-      Sync sync = Sync.readFrom(syncs);
-      SyncResult result =
-          transactions.sync(
-              sync.transactionId(),
+    WordReader enlistments = new WordReader(delivery.getEnlistments());
+    for (int index = 0; enlistments.hasNext(); index++) {
+      Enlistment enlistment = Enlistment.readFrom(enlistments);
+      EnlistmentResult result =
+          transactions.enlistment(
+              enlistment.transactionId(),
               delivery.getSourceGroupId(),
-              sync.resourceId(),
-              sync.branchId());
-      if (result != SyncResult.ACCEPTED) {
-        deliveryObserver.onSyncNotAccepted(index, result);
+              enlistment.resourceId(),
+              enlistment.branchId());
+      if (result != EnlistmentResult.ACCEPTED) {
+        deliveryObserver.onEnlistmentNotAccepted(index, result);
       }
     }
     WordReader votes = new WordReader(delivery.getVotes());
@@ -230,7 +230,8 @@ public final class GroupState {
     WordReader resolves = new WordReader(delivery.getResolves());
     while (resolves.hasNext()) {
       Resolve outcome = Resolve.readFrom(resolves);
-      // A sync precedes the commit of its entry, so the registration may have been lost with it.
+      // An enlistment precedes the commit of its entry, so the registration may have been lost with
+      // it.
       if (findResource(outcome.resourceId()) instanceof Resource resource) {
         resource.resolve(outcome);
       }

@@ -3,9 +3,9 @@ package dev.quorate.coordinator.state;
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.Enlistment;
 import dev.quorate.coordinator.command.MemberList;
 import dev.quorate.coordinator.command.Resolve;
-import dev.quorate.coordinator.command.Sync;
 import dev.quorate.coordinator.command.WordWriter;
 import dev.quorate.coordinator.format.Branch;
 import dev.quorate.coordinator.format.CancelWait;
@@ -77,7 +77,8 @@ final class RandomLog {
               .setAllowsUnloggedMembers(random.nextBoolean());
       case 1 ->
           entry.addDeliveries(
-              delivery.setSyncs(encode(new Sync(RESOURCE_ID, homeId, branchId)::writeTo)));
+              delivery.setEnlistments(
+                  encode(new Enlistment(RESOURCE_ID, homeId, branchId)::writeTo)));
       case 2 ->
           entry.addDeliveries(
               delivery.setVotes(

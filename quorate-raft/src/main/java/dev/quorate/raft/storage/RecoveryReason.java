@@ -22,7 +22,7 @@ public enum RecoveryReason {
   }
 
   /** Returns the value that the log stores. */
-  byte getCode() {
+  public byte getCode() {
     return code;
   }
 }

@@ -24,7 +24,7 @@ public final class StorageException extends IOException {
 
   private final Kind kind;
 
-  StorageException(Kind kind, Path directory, String problem) {
+  public StorageException(Kind kind, Path directory, String problem) {
     this(kind, directory, problem, null);
   }
 
@@ -34,7 +34,7 @@ public final class StorageException extends IOException {
   }
 
   /** Classifies {@code cause}, which was thrown by an attempt to do {@code operation}. */
-  static StorageException wrapFailure(Path directory, String operation, Throwable cause) {
+  public static StorageException wrapFailure(Path directory, String operation, Throwable cause) {
     if (cause instanceof StorageException exception) {
       return exception;
     }

@@ -20,6 +20,9 @@ public record StorageSettings(
     long maxPendingBytes,
     int snapshotChunkBytes) {
 
+  /** The alignment of log batches and the size of snapshot blocks. It is part of the format. */
+  public static final int BLOCK_BYTES = 4096;
+
   /** The production settings. A restart holds up to 1.5 times maxLogBytes in the heap. */
   public static final StorageSettings DEFAULTS =
       new StorageSettings(1 << 20, 16 << 20, 64 << 20, 512 << 20, 64 << 20, 512 << 10);
@@ -29,16 +32,16 @@ public record StorageSettings(
       new StorageSettings(16 << 10, 64 << 10, 256 << 10, 16 << 20, 16 << 20, 4 << 10);
 
   public StorageSettings {
-    requireRange("maxSegmentBytes", maxSegmentBytes, BatchHeader.BLOCK_BYTES, 256 << 20);
-    requireRange("minSegmentBytes", minSegmentBytes, BatchHeader.BLOCK_BYTES, maxSegmentBytes);
+    requireRange("maxSegmentBytes", maxSegmentBytes, BLOCK_BYTES, 256 << 20);
+    requireRange("minSegmentBytes", minSegmentBytes, BLOCK_BYTES, maxSegmentBytes);
     requireRange("maxLogBytes", maxLogBytes, 2L * maxSegmentBytes, 1L << 40);
     requireRange("minLogBytes", minLogBytes, 1, maxLogBytes);
     requireRange("maxPendingBytes", maxPendingBytes, 1, 1 << 30);
-    requireRange("snapshotChunkBytes", snapshotChunkBytes, SnapshotCodec.BLOCK_BYTES, 1 << 20);
-    if (snapshotChunkBytes % SnapshotCodec.BLOCK_BYTES != 0) {
+    requireRange("snapshotChunkBytes", snapshotChunkBytes, BLOCK_BYTES, 1 << 20);
+    if (snapshotChunkBytes % BLOCK_BYTES != 0) {
       throw new IllegalArgumentException(
           "snapshotChunkBytes must be a multiple of %d, got %d"
-              .formatted(SnapshotCodec.BLOCK_BYTES, snapshotChunkBytes));
+              .formatted(BLOCK_BYTES, snapshotChunkBytes));
     }
   }
 

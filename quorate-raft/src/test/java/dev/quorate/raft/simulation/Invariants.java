@@ -91,8 +91,8 @@ final class Invariants {
     }
   }
 
-  /** {@code requiredIndex} is the history's length when the barrier was requested. */
-  void checkReadBarrier(int nodeId, long requiredIndex, long appliedIndex) {
+  /** {@code requiredIndex} is the history's length when the read was requested. */
+  void checkLinearizableRead(int nodeId, long requiredIndex, long appliedIndex) {
     if (!isLossExpected && appliedIndex < requiredIndex) {
       failInvariant(
           "LinearizableRead",

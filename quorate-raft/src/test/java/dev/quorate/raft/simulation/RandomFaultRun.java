@@ -109,9 +109,10 @@ final class RandomFaultRun {
     if (replica.isLeading()) {
       Invariants invariants = cluster.getInvariants();
       long requiredIndex = invariants.getHistoryLength();
-      replica.runAfterReadBarrier(
+      replica.runLinearizableRead(
           () ->
-              invariants.checkReadBarrier(node.getId(), requiredIndex, replica.getAppliedIndex()));
+              invariants.checkLinearizableRead(
+                  node.getId(), requiredIndex, replica.getAppliedIndex()));
     }
   }
 

@@ -43,7 +43,7 @@ class ReplicationTest {
   }
 
   @Property(seed = "4")
-  void entryAndReadBarrierShareTwoMessagesPerFollower(@ForAll long seed) {
+  void entryAndReadShareTwoMessagesPerFollower(@ForAll long seed) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
     AtomicInteger passedCount = new AtomicInteger();
     cluster.commitEntries(1);
@@ -52,7 +52,7 @@ class ReplicationTest {
 
     for (int count = 0; count < 20; count++) {
       cluster.proposeEntry(cluster.getNode(1), 10);
-      cluster.getNode(1).submit(leader -> leader.runAfterReadBarrier(passedCount::incrementAndGet));
+      cluster.getNode(1).submit(leader -> leader.runLinearizableRead(passedCount::incrementAndGet));
       cluster.runFor(10);
     }
 
@@ -61,18 +61,18 @@ class ReplicationTest {
   }
 
   @Property(seed = "5")
-  void readBarrierNeedsQuorumButNoDisk(@ForAll long seed) {
+  void linearizableReadNeedsQuorumButNoDisk(@ForAll long seed) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
     cluster.getNodes().forEach(node -> node.setFsyncDelayMs(500, 500));
     AtomicInteger passedCount = new AtomicInteger();
 
     cluster.proposeEntry(cluster.getNode(1), 10);
-    cluster.getNode(1).submit(leader -> leader.runAfterReadBarrier(passedCount::incrementAndGet));
-    assertThat(cluster.waitUntil("the barrier passes", () -> passedCount.get() == 1))
+    cluster.getNode(1).submit(leader -> leader.runLinearizableRead(passedCount::incrementAndGet));
+    assertThat(cluster.waitUntil("the read is confirmed", () -> passedCount.get() == 1))
         .isLessThan(25);
 
     cluster.isolateNode(1);
-    cluster.getNode(1).submit(leader -> leader.runAfterReadBarrier(passedCount::incrementAndGet));
+    cluster.getNode(1).submit(leader -> leader.runLinearizableRead(passedCount::incrementAndGet));
     cluster.runFor(2_000);
     assertThat(passedCount).hasValue(1);
   }

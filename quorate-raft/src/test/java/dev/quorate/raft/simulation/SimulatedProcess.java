@@ -8,7 +8,7 @@ import dev.quorate.raft.Role;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.storage.GroupStorage;
 import dev.quorate.raft.storage.LogChannel;
-import dev.quorate.raft.storage.NodeStorage;
+import dev.quorate.raft.storage.node.NodeStorage;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

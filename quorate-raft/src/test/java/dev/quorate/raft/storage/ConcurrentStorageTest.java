@@ -2,6 +2,7 @@ package dev.quorate.raft.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.raft.storage.directory.DataDirectory;
 import dev.quorate.raft.storage.disk.FileSystemDisk;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,6 +4,8 @@ import static dev.quorate.raft.storage.TestNode.DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.raft.storage.StorageException.Kind;
+import dev.quorate.raft.storage.directory.DataDirectory;
+import dev.quorate.raft.storage.node.NodeStorage;
 import dev.quorate.raft.storage.simulation.SimulatedDisk;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

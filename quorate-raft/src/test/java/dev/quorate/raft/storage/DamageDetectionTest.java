@@ -8,7 +8,11 @@ import static dev.quorate.raft.storage.TestNode.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.raft.storage.directory.DataDirectory;
+import dev.quorate.raft.storage.directory.NumberedFiles;
 import dev.quorate.raft.storage.disk.DiskFile;
+import dev.quorate.raft.storage.log.BatchHeader;
+import dev.quorate.raft.storage.log.SegmentWriter;
 import dev.quorate.raft.storage.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -8,8 +8,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.storage.StorageException.Kind;
+import dev.quorate.raft.storage.directory.Checksums;
+import dev.quorate.raft.storage.directory.DataDirectory;
+import dev.quorate.raft.storage.directory.NumberedFiles;
 import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.disk.FileSystemDisk;
+import dev.quorate.raft.storage.log.BatchHeader;
+import dev.quorate.raft.storage.node.NodeStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

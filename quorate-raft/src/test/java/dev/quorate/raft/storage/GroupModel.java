@@ -5,6 +5,7 @@ import static dev.quorate.raft.storage.TestNode.createDescriptor;
 import static dev.quorate.raft.storage.TestNode.createEntry;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.raft.storage.snapshot.SnapshotCodec;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.storage.IncomingSnapshot.Status;
+import dev.quorate.raft.storage.directory.DataDirectory;
 import dev.quorate.raft.storage.simulation.SimulatedDisk;
+import dev.quorate.raft.storage.snapshot.SnapshotCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

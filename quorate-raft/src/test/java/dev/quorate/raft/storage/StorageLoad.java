@@ -3,6 +3,7 @@ package dev.quorate.raft.storage;
 import static dev.quorate.raft.storage.TestNode.FOUNDER;
 
 import dev.quorate.raft.storage.disk.FileSystemDisk;
+import dev.quorate.raft.storage.node.NodeStorage;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.storage.disk.Disk;
+import dev.quorate.raft.storage.node.NodeStorage;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -15,7 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** An open {@link NodeStorage} whose loop, writer and background tasks the test runs by hand. */
-final class TestNode implements AutoCloseable {
+public final class TestNode implements AutoCloseable {
   static final Path DIRECTORY = Path.of("/data");
   static final NodeIdentity FOUNDER = new NodeIdentity("cluster-a", 1, true);
 
@@ -51,12 +52,12 @@ final class TestNode implements AutoCloseable {
         index, term, 10 * index, (int) (index % 256), createBytes(31 * index + term, payloadBytes));
   }
 
-  static SnapshotDescriptor createDescriptor(long index, long term) {
+  public static SnapshotDescriptor createDescriptor(long index, long term) {
     return new SnapshotDescriptor(index, term, 10 * index, ByteString.copyFromUtf8("at " + index));
   }
 
   /** Returns bytes that depend only on {@code seed}, also across JDK releases. */
-  static byte[] createBytes(long seed, int length) {
+  public static byte[] createBytes(long seed, int length) {
     byte[] bytes = new byte[length];
     new Random(seed).nextBytes(bytes);
     return bytes;

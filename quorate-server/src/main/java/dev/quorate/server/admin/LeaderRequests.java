@@ -71,7 +71,7 @@ final class LeaderRequests {
     CompletableFuture<Object> result = new CompletableFuture<>();
     group
         .getReplica()
-        .runAfterReadBarrier(
+        .runLinearizableRead(
             () -> result.complete(reader.apply(group.getCoordinator().getInspector())));
     return result;
   }

@@ -1,6 +1,6 @@
 package dev.quorate.server.core;
 
-import dev.quorate.coordinator.GroupCoordinator;
+import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.ReplyBatch;

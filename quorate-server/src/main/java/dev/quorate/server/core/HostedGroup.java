@@ -1,8 +1,8 @@
 package dev.quorate.server.core;
 
-import dev.quorate.coordinator.GroupCoordinator;
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.MemoryBudget;
+import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.ReplicaHost;
@@ -147,8 +147,8 @@ public final class HostedGroup {
     }
 
     @Override
-    public void runAfterReadBarrier(Runnable action) {
-      replica.runAfterReadBarrier(action);
+    public void runLinearizableRead(Runnable action) {
+      replica.runLinearizableRead(action);
     }
 
     @Override

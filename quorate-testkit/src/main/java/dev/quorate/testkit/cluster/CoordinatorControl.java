@@ -1,6 +1,6 @@
 package dev.quorate.testkit.cluster;
 
-import dev.quorate.testkit.fault.NetworkFault;
+import dev.quorate.testkit.fault.inprocess.NetworkFault;
 import java.util.Set;
 
 /** What a coordinator process does for its parent. The fault methods need the matching wrapper. */
@@ -27,6 +27,6 @@ public interface CoordinatorControl {
   /** Blocks all traffic and discards unsynced writes. The parent must then kill the process. */
   void losePower();
 
-  /** Needs the JVM options of {@link dev.quorate.testkit.fault.ClockStepAgent}. */
+  /** Needs the JVM options of {@link dev.quorate.testkit.fault.inprocess.ClockStepAgent}. */
   void stepClock(long offsetMs);
 }

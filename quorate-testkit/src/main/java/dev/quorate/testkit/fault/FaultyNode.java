@@ -4,6 +4,7 @@ import dev.quorate.testkit.cluster.CoordinatorControl;
 import dev.quorate.testkit.cluster.CoordinatorProcess;
 import dev.quorate.testkit.cluster.Directories;
 import dev.quorate.testkit.cluster.ManagedProcess;
+import dev.quorate.testkit.fault.inprocess.NetworkFault;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.workload.Fault;
 import dev.quorate.testkit.workload.FaultKind;

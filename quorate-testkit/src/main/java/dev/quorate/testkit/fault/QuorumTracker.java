@@ -2,6 +2,7 @@ package dev.quorate.testkit.fault;
 
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupStatus;
+import dev.quorate.testkit.fault.inprocess.NetworkFault;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.report.FaultEvent;
 import dev.quorate.testkit.report.Interval;

@@ -6,7 +6,7 @@ import dev.quorate.testkit.bench.worker.RunSpec;
 import dev.quorate.testkit.bench.worker.WorkerSpec;
 import dev.quorate.testkit.cluster.ManagedProcess;
 import dev.quorate.testkit.cluster.Workspace;
-import dev.quorate.testkit.fault.ClockStepAgent;
+import dev.quorate.testkit.fault.inprocess.ClockStepAgent;
 import dev.quorate.testkit.history.Catalog;
 import dev.quorate.testkit.history.HistoryClock;
 import dev.quorate.testkit.participant.sql.DatabaseSync;

@@ -1,7 +1,7 @@
 package dev.quorate.testkit.bench.worker;
 
-import dev.quorate.testkit.fault.ClockStepAgent;
 import dev.quorate.testkit.fault.InstanceState;
+import dev.quorate.testkit.fault.inprocess.ClockStepAgent;
 import dev.quorate.testkit.participant.InstanceFaults;
 import dev.quorate.testkit.participant.ParticipantHost;
 import java.util.List;

@@ -1,0 +1,259 @@
+package dev.quorate.coordinator.leader.binding;
+
+import static dev.quorate.coordinator.leader.binding.Attachments.NO_SERVER;
+
+import dev.quorate.coordinator.format.DatabaseBinding;
+import dev.quorate.coordinator.leader.context.AlertLog;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.wire.AttachRequest;
+import dev.quorate.protocol.wire.DatabaseClaim.Role;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which database server a resource's name stands for.
+ *
+ * <p>A copy has everything that is stored in the original, so the log names the running server.
+ * Another one takes over, as after a restart or a failover, only if it is writable, is reached
+ * through an address that led to the bound one, and has the latest checkpoint while the bound one
+ * stores no later one. A checkpoint is a log index, so none is issued twice.
+ */
+public final class DatabaseBinder {
+
+  /** A copy of a database in use is recognized once it is this old. */
+  private static final long CHECKPOINT_INTERVAL_MS = 1_000;
+
+  private static final long TAKEOVER_DELAY_MS = Limits.TAKEOVER_DELAY.toMillis();
+
+  private static final int MAX_ENDPOINT_COUNT = 16;
+
+  private record PendingClaim(Request request, AttachRequest message, long arrivalMs) {}
+
+  private final LeaderContext context;
+  private final Resource resource;
+  private final Attachments attachments;
+  private final List<PendingClaim> claims = new ArrayList<>();
+
+  /** Includes the commands that are not applied yet. */
+  private DatabaseBinding binding;
+
+  private long boundSinceMs;
+  private long nextCheckpointMs;
+  private boolean hasWritesSinceCheckpoint = true;
+
+  public DatabaseBinder(LeaderContext context, Resource resource, Attachments attachments) {
+    this.context = context;
+    this.attachments = attachments;
+    this.resource = resource;
+    this.binding = resource.getBinding();
+    this.boundSinceMs = context.nowMs;
+  }
+
+  public long getServerId() {
+    return binding.getServerId();
+  }
+
+  public boolean hasSession(ClientSession session) {
+    return attachments.hasSession(session);
+  }
+
+  /** Returns whether {@code session} may get orders. */
+  public boolean isOnBoundServer(ClientSession session) {
+    return attachments.getServerId(session) == getServerId();
+  }
+
+  /** Returns whether the session may start a branch, and otherwise refuses {@code request}. */
+  public boolean checkServer(Request request) {
+    long serverId = attachments.getServerId(request.session());
+    boolean isAllowed = serverId == NO_SERVER || serverId == getServerId();
+    if (!isAllowed) {
+      request.refuse(Status.WRONG_DATABASE, describeBinding());
+    }
+    return isAllowed;
+  }
+
+  public void removeSession(ClientSession session) {
+    attachments.removeSession(session);
+    claims.removeIf(claim -> claim.request.session().equals(session));
+  }
+
+  public void handleClaim(Request request, AttachRequest message) {
+    if (message.getServerId() == NO_SERVER) {
+      request.refuse(Status.INVALID_REQUEST, "server_id must not be " + NO_SERVER);
+    } else {
+      claims.add(new PendingClaim(request, message, context.nowMs));
+    }
+  }
+
+  /**
+   * Binds the resource to a server whatever it has stored. Returns whether the operator's command
+   * with {@code commandId} has been applied.
+   */
+  public boolean bindServer(long serverId, long commandId) {
+    if (binding.getRebindId() != commandId) {
+      logBinding(DatabaseBinding.newBuilder().setServerId(serverId).setRebindId(commandId));
+      requestCheckpoint();
+    }
+    return resource.getBinding().getRebindId() == commandId;
+  }
+
+  /** Answers the claims that can be decided, and returns whether it accepted any. */
+  public boolean flush() {
+    hasWritesSinceCheckpoint |= resource.getOpenCount() > 0 || resource.getBacklogCount() > 0;
+    if (claims.isEmpty()) {
+      return false;
+    }
+    boolean isUncontested =
+        context.nowMs - boundSinceMs >= TAKEOVER_DELAY_MS && !hasInstanceOnBoundServer();
+    boolean hasAccepted = false;
+    for (PendingClaim claim : List.copyOf(claims)) {
+      if (tryRefuse(claim)) {
+        claims.remove(claim);
+      } else if (tryAccept(claim, isUncontested)) {
+        claims.remove(claim);
+        hasAccepted = true;
+      }
+    }
+    return hasAccepted;
+  }
+
+  public boolean isCheckpointDue() {
+    return getServerId() != NO_SERVER
+        && resource.getBinding().equals(binding)
+        && context.nowMs >= nextCheckpointMs
+        && hasWritesSinceCheckpoint;
+  }
+
+  /** Returns the value for an empty batch to store, or 0 without a database. */
+  public long getNewCheckpoint() {
+    return getServerId() == NO_SERVER ? 0 : context.state.getAppliedIndex();
+  }
+
+  /** Adds what the instance must find in its database. */
+  public OrderBatch.Builder addBinding(OrderBatch.Builder batch) {
+    return batch.setServerId(getServerId()).setMinCheckpoint(binding.getCheckpoint());
+  }
+
+  public void onCheckpointStored(long checkpoint) {
+    if (checkpoint > binding.getCheckpoint()) {
+      hasWritesSinceCheckpoint = false;
+      nextCheckpointMs = context.nowMs + CHECKPOINT_INTERVAL_MS;
+      logBinding(binding.toBuilder().setCheckpoint(checkpoint));
+    }
+  }
+
+  private boolean tryRefuse(PendingClaim claim) {
+    AttachRequest message = claim.message;
+    String description = AlertLog.truncate(message.getClaim().getDescription());
+    if (findObjection(message) instanceof String objection) {
+      String refusal =
+          "%s. %s is refused because %s. If that is the right database, run `quorate resources rebind %s %016x`"
+              .formatted(
+                  describeBinding(),
+                  description,
+                  objection,
+                  resource.getName(),
+                  message.getServerId());
+      // A checkpoint can overtake a claim of the bound server, which its instance then repeats.
+      if (message.getServerId() != getServerId()) {
+        context.alerts.raise(context.nowMs, refusal);
+      }
+      claim.request.refuse(Status.WRONG_DATABASE, refusal);
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns false while {@code claim} waits for its takeover, or for the log. */
+  private boolean tryAccept(PendingClaim claim, boolean isUncontested) {
+    AttachRequest message = claim.message;
+    boolean isTakeover = getServerId() != NO_SERVER && getServerId() != message.getServerId();
+    if (isTakeover && !isUncontested && context.nowMs - claim.arrivalMs < TAKEOVER_DELAY_MS) {
+      requestCheckpoint();
+      return false;
+    }
+    if (getServerId() != message.getServerId() || !hasEndpoint(message)) {
+      List<Long> endpointIds =
+          Stream.concat(
+                  Stream.of(message.getClaim().getEndpointId()),
+                  binding.getEndpointIdsList().stream())
+              .distinct()
+              .limit(MAX_ENDPOINT_COUNT)
+              .toList();
+      logBinding(
+          binding.toBuilder()
+              .setServerId(message.getServerId())
+              .setDescription(AlertLog.truncate(message.getClaim().getDescription()))
+              .clearEndpointIds()
+              .addAllEndpointIds(endpointIds));
+    }
+    if (resource.getBinding().getServerId() != message.getServerId()) {
+      return false;
+    }
+    attachments.setServerId(claim.request.session(), message.getServerId());
+    claim.request.reply(Status.OK);
+    return true;
+  }
+
+  private @Nullable String findObjection(AttachRequest attach) {
+    if (attach.getClaim().getCheckpoint() < binding.getCheckpoint()) {
+      return "it has checkpoint %d instead of %d, so it is another database or lacks commits"
+          .formatted(attach.getClaim().getCheckpoint(), binding.getCheckpoint());
+    } else if (attach.getServerId() == getServerId()) {
+      return null;
+    } else if (attach.getClaim().getRole() == Role.READ_ONLY) {
+      return "it is read-only";
+    } else if (getServerId() == NO_SERVER) {
+      return attach.getClaim().getRole() == Role.PRIMARY ? null : "it is a replica";
+    }
+    return hasEndpoint(attach)
+        ? null
+        : "it is another server at another address, such as a replica or a copy";
+  }
+
+  private boolean hasEndpoint(AttachRequest attach) {
+    return binding.getEndpointIdsList().contains(attach.getClaim().getEndpointId());
+  }
+
+  private boolean hasInstanceOnBoundServer() {
+    Set<ClientSession> sessions = new HashSet<>(attachments.listSessionsOnServer(getServerId()));
+    claims.forEach(claim -> sessions.remove(claim.request.session()));
+    return !sessions.isEmpty();
+  }
+
+  private void requestCheckpoint() {
+    hasWritesSinceCheckpoint = true;
+    nextCheckpointMs = 0;
+  }
+
+  private void logBinding(DatabaseBinding.Builder next) {
+    long previousServerId = getServerId();
+    binding = next.setResourceId(resource.getId()).build();
+    context.proposals.add(binding.getSerializedSize()).addDatabaseBindings(binding);
+    if (previousServerId != getServerId()) {
+      boundSinceMs = context.nowMs;
+      requestCheckpoint();
+      if (previousServerId != NO_SERVER) {
+        context.alerts.raise(context.nowMs, describeBinding() + " from now on");
+      }
+    }
+  }
+
+  private String describeBinding() {
+    return getServerId() == NO_SERVER
+        ? "Resource " + resource.getName() + " has no database yet"
+        : "Resource %s is bound to server %016x %s"
+            .formatted(resource.getName(), getServerId(), binding.getDescription())
+            .strip();
+  }
+}

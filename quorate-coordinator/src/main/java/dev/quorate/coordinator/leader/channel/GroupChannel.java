@@ -1,0 +1,277 @@
+package dev.quorate.coordinator.leader.channel;
+
+import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.command.BranchVote;
+import dev.quorate.coordinator.command.Enlistment;
+import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.command.WordWriter;
+import dev.quorate.coordinator.format.Acknowledgement;
+import dev.quorate.coordinator.format.CongestionReport;
+import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.home.EnlistmentResult;
+import dev.quorate.protocol.CongestionMeter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets commands to the leader of another group, at least once. Commands are batched into
+ * deliveries, a few deliveries are in flight, and each is repeated until that group has answered
+ * it. The channel ends with its leader's term; the next leader derives what is owed from the
+ * replicated state.
+ */
+public final class GroupChannel {
+  /** A transaction meets this wait for an event loop about twenty times. */
+  public static final int MAX_TARGET_DELAY_MS = 40;
+
+  private static final int MAX_IN_FLIGHT_COUNT = 8;
+  private static final int MAX_COMMANDS_PER_DELIVERY = 1_024;
+  private static final int MAX_QUEUED_DELIVERY_COUNT = 256;
+  private static final long RETRANSMIT_TIMEOUT_MS = 250;
+
+  private final int sourceGroupId;
+  private final long term;
+  private final int targetGroupId;
+  private final GroupRuntime runtime;
+  private final Consumer<GroupChannel> onActive;
+  private final WordWriter enlistments = new WordWriter();
+  private final WordWriter votes = new WordWriter();
+  private final WordWriter resolves = new WordWriter();
+  private Batch openBatch = new Batch();
+  private final ArrayDeque<Sealed> queued = new ArrayDeque<>();
+  private final List<Sealed> inFlight = new ArrayList<>();
+  private final RecentDeliveries receivedDeliveries = new RecentDeliveries();
+  private final CongestionMeter branchMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
+  private GroupMessage.@Nullable Builder message;
+  private long nextSequence;
+  private long retransmitMs;
+  private long targetTerm;
+  private boolean isActive;
+
+  public enum VoteResult {
+    LOGGED,
+    /** Only the home leader's memory has the vote (M4). */
+    UNLOGGED,
+    /** A rollback may have been decided without the vote (R3). */
+    LATE
+  }
+
+  /** The callbacks of one delivery's commands, in their order. */
+  private static final class Batch {
+    final List<Consumer<EnlistmentResult>> enlistmentCallbacks = new ArrayList<>();
+    final List<Consumer<VoteResult>> voteCallbacks = new ArrayList<>();
+    final List<Runnable> resolveCallbacks = new ArrayList<>();
+    int commandCount;
+  }
+
+  private record Sealed(Delivery delivery, Batch batch) {}
+
+  GroupChannel(
+      int sourceGroupId,
+      long term,
+      int targetGroupId,
+      GroupRuntime runtime,
+      Consumer<GroupChannel> onActive) {
+    this.sourceGroupId = sourceGroupId;
+    this.term = term;
+    this.targetGroupId = targetGroupId;
+    this.runtime = runtime;
+    this.onActive = onActive;
+  }
+
+  public void sendEnlistment(Enlistment enlistment, Consumer<EnlistmentResult> onResult) {
+    Batch batch = addCommand();
+    enlistment.writeTo(enlistments);
+    batch.enlistmentCallbacks.add(onResult);
+  }
+
+  public void sendVote(BranchVote vote, Consumer<VoteResult> onResult) {
+    Batch batch = addCommand();
+    vote.writeTo(votes);
+    batch.voteCallbacks.add(onResult);
+  }
+
+  public void sendResolve(Resolve outcome, Runnable onLogged) {
+    Batch batch = addCommand();
+    outcome.writeTo(resolves);
+    batch.resolveCallbacks.add(onLogged);
+  }
+
+  /** Returns the message of this turn, for content that is sent once and may be lost. */
+  public GroupMessage.Builder getMessage() {
+    if (message == null) {
+      message = GroupMessage.newBuilder().setSourceGroupId(sourceGroupId).setSourceTerm(term);
+      activate();
+    }
+    return message;
+  }
+
+  public void setTargetDelayMs(int targetDelayMs) {
+    branchMeter.setTargetDelayMs(Math.max(1, targetDelayMs));
+  }
+
+  /** Records the wait of a lock request, which the next message reports to its home group. */
+  public void recordQueueDelay(long delayMs) {
+    branchMeter.recordDelay(delayMs, 1);
+  }
+
+  /** Returns whether so much awaits the target that requests which add more should be refused. */
+  public boolean isFull() {
+    return queued.size() >= MAX_QUEUED_DELIVERY_COUNT;
+  }
+
+  /** Notes the term of a message from the target. Returns whether it has a new leader. */
+  public boolean raiseTargetTerm(long observedTerm) {
+    boolean isHigher = observedTerm > targetTerm;
+    targetTerm = Math.max(targetTerm, observedTerm);
+    return isHigher;
+  }
+
+  public void scheduleRetransmission() {
+    retransmitMs = 0;
+  }
+
+  /**
+   * Returns whether {@code delivery}, which the other group sent, must be appended. Logging its
+   * retransmissions would multiply the load of a leader that is already slow. See
+   * journal/delivery-retransmission.md.
+   */
+  public boolean receiveDelivery(Delivery delivery) {
+    RecentDeliveries.Receipt receipt = receivedDeliveries.findReceipt(delivery);
+    if (receipt == null) {
+      receivedDeliveries.recordReceipt(delivery, null);
+    } else if (receipt.acknowledgement() != null) {
+      getMessage().addAcknowledgements(receipt.acknowledgement());
+    }
+    return receipt == null;
+  }
+
+  public void sendAcknowledgement(Delivery delivery, Acknowledgement acknowledgement) {
+    receivedDeliveries.recordReceipt(delivery, acknowledgement);
+    getMessage().addAcknowledgements(acknowledgement);
+  }
+
+  public void handleAcknowledgement(Acknowledgement acknowledgement, long nowMs) {
+    // An answer to an earlier leader may precede this leader's entry for the branch (R1).
+    if (acknowledgement.getDeliveryTerm() != term) {
+      return;
+    }
+    for (int index = 0; index < inFlight.size(); index++) {
+      if (inFlight.get(index).delivery().getSequence() == acknowledgement.getDeliverySequence()) {
+        if (acknowledgement.getIsPartial()) {
+          acceptEnlistments(inFlight.get(index).batch(), acknowledgement);
+          return;
+        }
+        // Only the oldest delivery restarts the timeout, so a lost one is not overlooked.
+        if (index == 0 && retransmitMs != 0) {
+          retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
+        }
+        runCallbacks(inFlight.remove(index).batch(), acknowledgement);
+        return;
+      }
+    }
+  }
+
+  /** Sends what is due. Returns true if the channel is now idle and needs no further flush. */
+  boolean flush(long nowMs, int targetDelayMs) {
+    if (inFlight.isEmpty() || nowMs >= retransmitMs) {
+      retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
+      inFlight.forEach(sent -> getMessage().addDeliveries(sent.delivery()));
+    }
+    if (openBatch.commandCount > 0 && inFlight.size() + queued.size() < MAX_IN_FLIGHT_COUNT) {
+      sealBatch();
+    }
+    while (!queued.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_COUNT) {
+      inFlight.add(queued.remove());
+      getMessage().addDeliveries(inFlight.getLast().delivery());
+    }
+    if (message != null) {
+      if (branchMeter.getSampleCount() > 0) {
+        message.setCongestion(
+            CongestionReport.newBuilder()
+                .setRequestCount(branchMeter.getSampleCount())
+                .setLevel((float) branchMeter.takeLevel()));
+      }
+      runtime.sendToGroup(
+          targetGroupId, message.setTargetDelayMs(targetDelayMs).build().toByteArray());
+      message = null;
+    }
+    isActive = !inFlight.isEmpty();
+    return !isActive;
+  }
+
+  private Batch addCommand() {
+    if (openBatch.commandCount == MAX_COMMANDS_PER_DELIVERY) {
+      sealBatch();
+    }
+    openBatch.commandCount++;
+    activate();
+    return openBatch;
+  }
+
+  private void sealBatch() {
+    Delivery delivery =
+        Delivery.newBuilder()
+            .setSourceGroupId(sourceGroupId)
+            .setSourceTerm(term)
+            .setSequence(nextSequence++)
+            .setEnlistments(enlistments.takeWords())
+            .setVotes(votes.takeWords())
+            .setResolves(resolves.takeWords())
+            .build();
+    queued.add(new Sealed(delivery, openBatch));
+    openBatch = new Batch();
+  }
+
+  private void activate() {
+    if (!isActive) {
+      isActive = true;
+      onActive.accept(this);
+    }
+  }
+
+  /** Runs the callbacks of the enlistments that {@code partial} accepts, each at most once. */
+  private static void acceptEnlistments(Batch batch, Acknowledgement partial) {
+    BitSet pendingIndexes = new BitSet();
+    partial.getPendingEnlistmentIndexesList().forEach(pendingIndexes::set);
+    for (int index = 0; index < batch.enlistmentCallbacks.size(); index++) {
+      if (!pendingIndexes.get(index)) {
+        batch.enlistmentCallbacks.set(index, _ -> {}).accept(EnlistmentResult.ACCEPTED);
+      }
+    }
+  }
+
+  private static void runCallbacks(Batch batch, Acknowledgement acknowledgement) {
+    EnlistmentResult[] enlistmentResults = new EnlistmentResult[batch.enlistmentCallbacks.size()];
+    Arrays.fill(enlistmentResults, EnlistmentResult.ACCEPTED);
+    for (int index : acknowledgement.getRefusedEnlistmentIndexesList()) {
+      enlistmentResults[index] = EnlistmentResult.REFUSED;
+    }
+    for (int index : acknowledgement.getNonMemberEnlistmentIndexesList()) {
+      enlistmentResults[index] = EnlistmentResult.NOT_MEMBER;
+    }
+    for (int index : acknowledgement.getOverLimitEnlistmentIndexesList()) {
+      enlistmentResults[index] = EnlistmentResult.OVER_LIMIT;
+    }
+    VoteResult[] voteResults = new VoteResult[batch.voteCallbacks.size()];
+    Arrays.fill(voteResults, VoteResult.LOGGED);
+    for (int index : acknowledgement.getUnloggedVoteIndexesList()) {
+      voteResults[index] = VoteResult.UNLOGGED;
+    }
+    for (int index : acknowledgement.getLateVoteIndexesList()) {
+      voteResults[index] = VoteResult.LATE;
+    }
+    for (int index = 0; index < enlistmentResults.length; index++) {
+      batch.enlistmentCallbacks.get(index).accept(enlistmentResults[index]);
+    }
+    for (int index = 0; index < voteResults.length; index++) {
+      batch.voteCallbacks.get(index).accept(voteResults[index]);
+    }
+    batch.resolveCallbacks.forEach(Runnable::run);
+  }
+}

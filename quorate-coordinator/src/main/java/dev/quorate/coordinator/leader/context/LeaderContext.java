@@ -1,0 +1,69 @@
+package dev.quorate.coordinator.leader.context;
+
+import dev.quorate.coordinator.CoordinatorSettings;
+import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.leader.channel.GroupChannel;
+import dev.quorate.coordinator.leader.channel.GroupChannels;
+import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.TransactionIds;
+import java.util.random.RandomGenerator;
+
+/** What the parts of one leader share for the length of its term. */
+public final class LeaderContext {
+  public final int groupId;
+  public final int groupCount;
+  public final long term;
+  public final CoordinatorSettings settings;
+  public final GroupRuntime runtime;
+  final RandomGenerator random;
+  public final Counters counters;
+  public final GroupState state;
+  public final Proposals proposals;
+  public final UnloggedMembers members;
+  public final GroupChannels channels;
+  public final MemoryAdmission memory;
+  public final ContentionSignal contention = new ContentionSignal(this);
+  public final AlertLog alerts = new AlertLog();
+
+  /** The group time, read once per batch of work. */
+  public long nowMs;
+
+  /** What every leader of one replica is created with. */
+  public record Environment(
+      int groupId,
+      int groupCount,
+      CoordinatorSettings settings,
+      GroupRuntime runtime,
+      RandomGenerator random,
+      Counters counters) {}
+
+  public LeaderContext(Environment environment, GroupState state, long term) {
+    this.groupId = environment.groupId();
+    this.groupCount = environment.groupCount();
+    this.term = term;
+    this.settings = environment.settings();
+    this.runtime = environment.runtime();
+    this.random = environment.random();
+    this.counters = environment.counters();
+    this.state = state;
+    this.proposals = new Proposals(runtime);
+    this.members = new UnloggedMembers(proposals);
+    this.channels = new GroupChannels(groupId, groupCount, term, runtime);
+    this.memory = new MemoryAdmission(this, runtime.getMemoryBudget());
+    this.nowMs = runtime.getTimeMs();
+  }
+
+  public void updateTime() {
+    nowMs = runtime.getTimeMs();
+  }
+
+  /** Returns whether some group of this cluster could have issued {@code transactionId}. */
+  public boolean isWellFormed(long transactionId) {
+    return TransactionIds.getGroupId(transactionId) < groupCount
+        && TransactionIds.getSequence(transactionId) > 0;
+  }
+
+  public GroupChannel getHomeChannel(long transactionId) {
+    return channels.get(TransactionIds.getGroupId(transactionId));
+  }
+}

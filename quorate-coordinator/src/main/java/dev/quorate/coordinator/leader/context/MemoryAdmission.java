@@ -1,0 +1,113 @@
+package dev.quorate.coordinator.leader.context;
+
+import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.MemoryBudget;
+import dev.quorate.coordinator.format.MemoryReport;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.wire.Status;
+
+/**
+ * Refuses the requests that would exceed the {@link MemoryBudget} of the group's fullest node. As
+ * that fills, it refuses the branches of resources with large backlogs, then begins, and then all
+ * lock requests. It refuses nothing that frees memory.
+ */
+public final class MemoryAdmission {
+  /** The rest of the budget lets the open transactions finish. */
+  private static final double BEGIN_SHARE = 0.9;
+
+  /** A backlog stops growing before begins are refused, however many databases are down. */
+  private static final int MAX_BACKLOG_PER_FREE_BYTE = 16;
+
+  /** A key is 8 bytes in the log, and its request stays in memory until it is answered. */
+  private static final int HEAP_BYTES_PER_LOG_BYTE = 24;
+
+  private static final int BEGIN_LOG_BYTES = Integer.BYTES + Long.BYTES;
+  private static final long REPORT_LIFETIME_MS = 1_000;
+
+  private final LeaderContext context;
+  private final MemoryBudget budget;
+  private MemoryReport followerReport = MemoryReport.getDefaultInstance();
+  private long reportExpiryMs = Long.MIN_VALUE;
+
+  MemoryAdmission(LeaderContext context, MemoryBudget budget) {
+    this.context = context;
+    this.budget = budget;
+  }
+
+  /** Keeps the report of the follower that has the least memory left. */
+  public void handleReport(MemoryReport report) {
+    if (context.nowMs >= reportExpiryMs
+        || report.getNodeId() == followerReport.getNodeId()
+        || computeFreeBytes(report, 1) < computeFreeBytes(followerReport, 1)) {
+      followerReport = report;
+      reportExpiryMs = context.nowMs + REPORT_LIFETIME_MS;
+    }
+  }
+
+  /**
+   * Refuses {@code begin} and returns false, unless it fits after {@code waitingCount} earlier
+   * ones.
+   */
+  public boolean checkBegin(Request begin, int waitingCount) {
+    return checkShare(
+        begin, BEGIN_SHARE, (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
+  }
+
+  /** Refuses {@code acquire} and returns false, unless there is memory for more locks. */
+  public boolean checkAcquire(Request acquire, Resource resource, long transactionId) {
+    long freeBytes = computeFreeBytes(BEGIN_SHARE);
+    if (freeBytes > 0
+        && resource.estimateBacklogBytes() > MAX_BACKLOG_PER_FREE_BYTE * freeBytes
+        && resource.find(transactionId) == null) {
+      context.counters.increment(Counter.BACKLOG_REFUSALS);
+      acquire.refuse(
+          Status.BACKLOG_FULL,
+          describeLimit(BEGIN_SHARE)
+              + ", and "
+              + resource.getName()
+              + " has "
+              + resource.getBacklogCount()
+              + " orders that await phase two");
+      return false;
+    }
+    return freeBytes > 0 || checkShare(acquire, 1, /* reservedBytes= */ 0);
+  }
+
+  private boolean checkShare(Request request, double share, long reservedBytes) {
+    boolean hasFreeMemory = computeFreeBytes(share) > reservedBytes;
+    if (!hasFreeMemory) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      request.refuse(Status.OVERLOADED, describeLimit(share));
+    }
+    return hasFreeMemory;
+  }
+
+  private String describeLimit(double share) {
+    boolean isFollower = computeFollowerFreeBytes(share) < computeLocalFreeBytes(share);
+    return "Node "
+        + (isFollower ? followerReport.getNodeId() : budget.getNodeId())
+        + " is at its memory budget of "
+        + ((isFollower ? followerReport.getLimitBytes() : budget.getLimitBytes()) >> 20)
+        + " MiB, which follows its heap size";
+  }
+
+  private long computeFreeBytes(double share) {
+    return Math.min(computeLocalFreeBytes(share), computeFollowerFreeBytes(share))
+        - HEAP_BYTES_PER_LOG_BYTE * context.proposals.getUnappliedBytes();
+  }
+
+  private long computeLocalFreeBytes(double share) {
+    return (long) (share * budget.getLimitBytes()) - budget.getUsedBytes();
+  }
+
+  private long computeFollowerFreeBytes(double share) {
+    return context.nowMs < reportExpiryMs
+        ? computeFreeBytes(followerReport, share)
+        : Long.MAX_VALUE;
+  }
+
+  private static long computeFreeBytes(MemoryReport report, double share) {
+    return (long) (share * report.getLimitBytes()) - report.getUsedBytes();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.quorate.coordinator.leader.context;
+
+import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.MemberList;
+import dev.quorate.coordinator.command.WordWriter;
+import dev.quorate.coordinator.format.Branch;
+import dev.quorate.coordinator.format.CommandBatch;
+import dev.quorate.coordinator.format.ConflictResolution;
+import dev.quorate.coordinator.format.Decide;
+import dev.quorate.coordinator.format.Delivery;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.resource.AcquireOutcome;
+import dev.quorate.coordinator.state.CommandCallbacks;
+import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.wire.Status;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Gathers the commands of one turn into one log entry, and keeps each entry until it is applied.
+ *
+ * <p>A command with a result is added by its own method, together with the recipient of that
+ * result.
+ */
+public final class Proposals {
+  /** An upper bound for a command without lists. */
+  private static final int SMALL_COMMAND_BYTES = 40;
+
+  private static final int TARGET_ENTRY_BYTES = 1 << 20;
+  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+
+  private final GroupRuntime runtime;
+  private final ArrayDeque<Entry> unapplied = new ArrayDeque<>();
+  private final WordWriter acquires = new WordWriter();
+  private final WordWriter memberLists = new WordWriter();
+  private CommandBatch.Builder commands = CommandBatch.newBuilder();
+  private CommandCallbacks callbacks = new CommandCallbacks();
+  private int estimatedBytes;
+  private long unappliedBytes;
+  private int deferrableBytes;
+  private long lastAppendMs;
+  private long lastDecideIndex;
+
+  public record Entry(
+      long index, CommandBatch commands, CommandCallbacks callbacks, int sizeBytes) {}
+
+  Proposals(GroupRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  /** Returns the batch to which the caller adds one small command. */
+  public CommandBatch.Builder add() {
+    return add(SMALL_COMMAND_BYTES);
+  }
+
+  /** Returns the batch to which the caller adds a command of about {@code sizeBytes}. */
+  public CommandBatch.Builder add(int sizeBytes) {
+    reserveBytes(sizeBytes);
+    return commands;
+  }
+
+  /**
+   * Like {@link #add(int)}, for a command that only a waiting lock or commit request can need soon.
+   */
+  public CommandBatch.Builder addDeferrable(int sizeBytes) {
+    reserveBytes(sizeBytes);
+    deferrableBytes += sizeBytes;
+    return commands;
+  }
+
+  /** Returns whether the commands may wait for others, which saves an fsync on every replica. */
+  public boolean mayDeferFlush(long nowMs) {
+    boolean isDecideUnapplied =
+        !unapplied.isEmpty() && unapplied.element().index() <= lastDecideIndex;
+    return !isEmpty()
+        && deferrableBytes == estimatedBytes
+        && !isDecideUnapplied
+        && TimeUnit.MILLISECONDS.toNanos(nowMs - lastAppendMs)
+            < Batching.computeDeferralNanos(runtime.getRoundTripUs());
+  }
+
+  public void addDelivery(Delivery delivery) {
+    int sizeBytes = delivery.getSerializedSize();
+    (delivery.getEnlistments().isEmpty() ? addDeferrable(sizeBytes) : add(sizeBytes))
+        .addDeliveries(delivery);
+  }
+
+  public void addBegin(int timeoutMs, long initiatorToken, Consumer<Transaction> onResult) {
+    add()
+        .addBeginTimeoutsMs(timeoutMs)
+        .addBeginInitiatorTokens(initiatorToken)
+        .setAllowsUnloggedMembers(true);
+    callbacks.begins().add(onResult);
+  }
+
+  public void addMemberList(MemberList list) {
+    reserveBytes(list.computeSizeBytes());
+    list.writeTo(memberLists);
+  }
+
+  /** Runs {@code action} once every command that was added so far is applied. */
+  public void runAfterApply(Runnable action) {
+    reserveBytes(1);
+    callbacks.completions().add(action);
+  }
+
+  public void addDecide(Decide decide, Consumer<Status> onResult) {
+    add().addDecides(decide);
+    callbacks.decides().add(onResult);
+  }
+
+  /** {@code onResult} receives whether the transaction was parked. */
+  public void addConflictResolution(ConflictResolution resolution, Consumer<Boolean> onResult) {
+    add(resolution.getSerializedSize()).addConflictResolutions(resolution);
+    callbacks.conflictResolutions().add(onResult);
+  }
+
+  public void addEndedBranch(Branch branch, Runnable onApplied) {
+    add().addEndedBranches(branch);
+    callbacks.completions().add(onApplied);
+  }
+
+  public void addAcquire(Acquire acquire, Consumer<AcquireOutcome> onResult) {
+    int keyCount =
+        acquire.writeKeys().length + acquire.reservationKeys().length + acquire.marks().length;
+    reserveBytes(SMALL_COMMAND_BYTES + keyCount * Long.BYTES);
+    acquire.writeTo(acquires);
+    callbacks.acquires().add(onResult);
+  }
+
+  public boolean isEmpty() {
+    return estimatedBytes == 0;
+  }
+
+  /** Appends the commands that were added. */
+  public void flush() {
+    if (isEmpty()) {
+      return;
+    }
+    CommandBatch batch =
+        commands
+            .setFormatVersion(GroupState.FORMAT_VERSION)
+            .setMemberLists(memberLists.takeWords())
+            .setAcquires(acquires.takeWords())
+            .build();
+    byte[] payload = batch.toByteArray();
+    unapplied.add(new Entry(runtime.append(payload), batch, callbacks, payload.length));
+    unappliedBytes += payload.length;
+    lastAppendMs = runtime.getTimeMs();
+    if (batch.getDecidesCount() > 0) {
+      lastDecideIndex = unapplied.getLast().index();
+    }
+    commands = CommandBatch.newBuilder();
+    callbacks = new CommandCallbacks();
+    estimatedBytes = 0;
+    deferrableBytes = 0;
+  }
+
+  /** Returns the entry at {@code index}, which saves the leader parsing its commands. */
+  public Entry take(long index) {
+    Entry entry = unapplied.poll();
+    if (entry == null || entry.index() != index) {
+      throw new IllegalStateException("This leader did not append entry " + index + " next");
+    }
+    unappliedBytes -= entry.sizeBytes();
+    return entry;
+  }
+
+  /** Returns the size of the commands that were added and are not applied yet. */
+  long getUnappliedBytes() {
+    return unappliedBytes + estimatedBytes;
+  }
+
+  /** Returns whether the group should refuse even the work of transactions in progress. */
+  public boolean isFull() {
+    return unappliedBytes >= MAX_UNAPPLIED_BYTES;
+  }
+
+  private void reserveBytes(int sizeBytes) {
+    if (estimatedBytes >= TARGET_ENTRY_BYTES) {
+      flush();
+    }
+    estimatedBytes += sizeBytes;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.quorate.coordinator.leader.home;
+
+import static dev.quorate.coordinator.leader.channel.GroupChannel.MAX_TARGET_DELAY_MS;
+
+import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.format.CongestionReport;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.protocol.AdmissionWindow;
+import dev.quorate.protocol.CongestionMeter;
+import dev.quorate.protocol.wire.BeginRequest;
+import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Decides when a home leader begins a transaction. Its window shrinks while most begins or most
+ * branches wait in queues, or while transactions finish later and later.
+ *
+ * <p>A begin does not name its databases, so the window ignores a queue that only some branches
+ * meet. The client of that database limits those. See journal/overload.md.
+ */
+public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmission.PendingBegin> {
+  private static final int MIN_TARGET_DELAY_MS = 10;
+
+  record PendingBegin(Request request, BeginRequest message) {}
+
+  private final LeaderContext context;
+  private final ObjLongConsumer<PendingBegin> beginHandler;
+  private final AdmissionWindow<PendingBegin> window;
+  private final CongestionMeter beginMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
+  private final CongestionMeter branchMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
+  private final CompletionMeter completionMeter = new CompletionMeter();
+
+  /** {@code beginHandler} receives each admitted begin, and the milliseconds that it has waited. */
+  BeginAdmission(LeaderContext context, ObjLongConsumer<PendingBegin> beginHandler) {
+    this.context = context;
+    this.beginHandler = beginHandler;
+    window = new AdmissionWindow<>(this, context.nowMs);
+  }
+
+  void addBegin(Request request, BeginRequest message) {
+    window.addRequest(new PendingBegin(request, message), context.nowMs);
+  }
+
+  int getWaitingCount() {
+    return window.getWaiterCount();
+  }
+
+  /** Serves the waiting begins. It follows all other requests of a turn. */
+  void flush() {
+    window.serveRequests(context.nowMs);
+  }
+
+  /**
+   * The target falls with the square root of the window, as in Swift. A delay at a small window is
+   * more often a busy machine than a queue of transactions, and a large window lengthens collection
+   * pauses.
+   */
+  public int computeTargetDelayMs() {
+    double scale = Math.sqrt(4.0 * AdmissionWindow.MIN_LIMIT / window.getLimit());
+    return Math.clamp(
+        Math.round(scale * MAX_TARGET_DELAY_MS), MIN_TARGET_DELAY_MS, MAX_TARGET_DELAY_MS);
+  }
+
+  public void recordRequests(RequestBatch batch, long queueDelayMs) {
+    beginMeter.recordDelay(queueDelayMs, batch.getBeginsCount());
+  }
+
+  void recordLateDecision() {
+    completionMeter.recordLateDecision();
+  }
+
+  public void recordBranchCongestion(CongestionReport report) {
+    branchMeter.recordLevel(report.getLevel(), report.getRequestCount());
+  }
+
+  void recordInheritedTransaction(Transaction transaction) {
+    window.recordStart(transaction.getBeginMs());
+  }
+
+  void recordDecision(Transaction transaction) {
+    window.recordEnd(transaction.getBeginMs());
+    if (transaction.getPhase() == Transaction.Phase.COMMITTED) {
+      completionMeter.recordCommit(
+          context.nowMs - transaction.getBeginMs(), transaction.getDeadlineMs() - context.nowMs);
+    }
+  }
+
+  @Override
+  public double takeCongestionLevel() {
+    if (window.getLimit() == AdmissionWindow.MIN_LIMIT) {
+      completionMeter.raiseBase();
+    }
+    double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
+    beginMeter.setTargetDelayMs(computeTargetDelayMs());
+    return Math.max(queueLevel, completionMeter.takeLevel());
+  }
+
+  @Override
+  public void startRequest(PendingBegin begin, long waitMs) {
+    // Other groups of the node may have used the memory meanwhile.
+    if (context.memory.checkBegin(begin.request(), /* waitingCount= */ 0)) {
+      beginHandler.accept(begin, waitMs);
+    }
+  }
+
+  @Override
+  public void refuseRequest(PendingBegin begin) {
+    context.counters.increment(Counter.OVERLOAD_REFUSALS);
+    begin
+        .request()
+        .refuse(
+            Status.OVERLOADED,
+            "The admission window of " + window.getLimit() + " transactions is full");
+  }
+}

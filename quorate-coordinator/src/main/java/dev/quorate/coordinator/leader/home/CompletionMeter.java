@@ -1,0 +1,59 @@
+package dev.quorate.coordinator.leader.home;
+
+import dev.quorate.protocol.CongestionMeter;
+
+/**
+ * Derives a congestion level from how transactions finish. That reveals the queues that no event
+ * loop measures, such as those of a web server, a network or a disk.
+ *
+ * <p>It watches the fastest commit of each interval, which slow transactions and one slow database
+ * do not affect. A queue lengthens that gradually. A jump means that the work itself has changed,
+ * and becomes part of the base. See journal/overload.md.
+ */
+final class CompletionMeter {
+  private static final int TARGET_EXCESS_MS = 500;
+  private static final long NO_COMMIT = Long.MAX_VALUE;
+
+  private final CongestionMeter meter = new CongestionMeter(TARGET_EXCESS_MS);
+  private long minDurationMs = NO_COMMIT;
+  private long previousMinDurationMs;
+  private long baseDurationMs = NO_COMMIT;
+  private long lateDecisionCount;
+  private long commitCount;
+  private boolean hasTimelyCommit;
+
+  void recordCommit(long durationMs, long remainingMs) {
+    minDurationMs = Math.min(minDurationMs, durationMs);
+    commitCount++;
+    hasTimelyCommit |= durationMs < remainingMs;
+  }
+
+  /** Records an initiator that finished after its timeout. An abandoned transaction has none. */
+  void recordLateDecision() {
+    lateDecisionCount++;
+  }
+
+  /** Attributes a little of the excess to the work itself, because less load has not removed it. */
+  void raiseBase() {
+    if (baseDurationMs != NO_COMMIT) {
+      baseDurationMs += TARGET_EXCESS_MS / 50;
+    }
+  }
+
+  /** Returns the level since the previous call. */
+  double takeLevel() {
+    if (minDurationMs != NO_COMMIT) {
+      long increaseMs = minDurationMs - previousMinDurationMs;
+      baseDurationMs =
+          increaseMs > TARGET_EXCESS_MS ? minDurationMs : Math.min(baseDurationMs, minDurationMs);
+      meter.recordDelay(minDurationMs - baseDurationMs, 1);
+      previousMinDurationMs = minDurationMs;
+    }
+    boolean areMostLate = lateDecisionCount > commitCount && !hasTimelyCommit;
+    minDurationMs = NO_COMMIT;
+    lateDecisionCount = 0;
+    commitCount = 0;
+    hasTimelyCommit = false;
+    return Math.max(meter.takeLevel(), areMostLate ? 1 : 0);
+  }
+}

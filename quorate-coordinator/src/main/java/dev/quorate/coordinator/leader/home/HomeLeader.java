@@ -1,0 +1,282 @@
+package dev.quorate.coordinator.leader.home;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.format.Decide;
+import dev.quorate.coordinator.home.HomeObserver;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.context.SliceBudget;
+import dev.quorate.coordinator.leader.context.UnloggedMembers;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.BeginRequest;
+import dev.quorate.protocol.wire.DecideRequest;
+import dev.quorate.protocol.wire.OutcomeRequest;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.RollbackCause;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The leader in its home role: it serves initiators and enforces deadlines. */
+public final class HomeLeader implements HomeObserver {
+  private static final long RETENTION_CHECK_INTERVAL_MS = 5_000;
+
+  private final LeaderContext context;
+  private final TransactionTable table;
+  private final OutcomeSender outcomeSender;
+  private final MemberScan scan;
+  private final BeginAdmission admission;
+  private final Long2ObjectMap<List<Request>> commitsAwaitingVotes =
+      new Long2ObjectOpenHashMap<>(256);
+  private final DeadlineQueue deadlines = new DeadlineQueue();
+  private final SliceBudget expiryBudget = new SliceBudget();
+  private int unappliedBeginCount;
+  private long nextRetentionCheckMs;
+
+  public HomeLeader(LeaderContext context) {
+    this.context = context;
+    this.table = context.state.getTransactions();
+    this.outcomeSender = new OutcomeSender(context);
+    this.scan = new MemberScan(context, outcomeSender);
+    this.admission = new BeginAdmission(context, this::proposeBegin);
+    for (Transaction transaction : table.streamTransactions().toList()) {
+      if (!transaction.hasAllMembers()) {
+        scan.addTransaction(transaction.getId());
+      } else if (transaction.isDecided()) {
+        outcomeSender.sendToAllMembers(transaction);
+      }
+      if (!transaction.isDecided()) {
+        deadlines.add(transaction.getId(), transaction.getDeadlineMs());
+        admission.recordInheritedTransaction(transaction);
+      }
+    }
+  }
+
+  public void handleBegin(ClientSession session, BeginRequest begin) {
+    Request request = new Request(session, begin.getRequestId());
+    int openCount = table.getUndecidedCount() + admission.getWaitingCount() + unappliedBeginCount;
+    if (begin.getTimeoutMs() < 1 || begin.getTimeoutMs() > Limits.MAX_TIMEOUT_MS) {
+      request.refuse(
+          Status.LIMIT_EXCEEDED,
+          "The timeout is %s ms; it must be from 1 to %d ms"
+              .formatted(Integer.toUnsignedString(begin.getTimeoutMs()), Limits.MAX_TIMEOUT_MS));
+    } else if (openCount >= context.settings.maxOpenTransactionCount()) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      request.refuse(
+          Status.OVERLOADED,
+          "The group has reached its limit of "
+              + context.settings.maxOpenTransactionCount()
+              + " undecided transactions");
+    } else if (context.proposals.isFull()) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      request.refuse(
+          Status.OVERLOADED, "The group has reached its limit on entries that await a quorum");
+    } else if (context.memory.checkBegin(request, admission.getWaitingCount())) {
+      admission.addBegin(request, begin);
+    }
+  }
+
+  public boolean isAnyCommitWaiting() {
+    return !commitsAwaitingVotes.isEmpty();
+  }
+
+  public BeginAdmission getAdmission() {
+    return admission;
+  }
+
+  public MemberScan getScan() {
+    return scan;
+  }
+
+  public void handleDecide(ClientSession session, DecideRequest decide) {
+    Request request = new Request(session, decide.getRequestId());
+    if (!checkIsHome(request, decide.getTransactionId())) {
+      return;
+    }
+    if (!decide.hasRollbackCause() && !mayCommit(decide)) {
+      request.refuse(
+          Status.PERMISSION_DENIED,
+          "Only the client that began transaction %s can commit it"
+              .formatted(TransactionIds.format(decide.getTransactionId())));
+      return;
+    }
+    if (decide.getIsLate()) {
+      admission.recordLateDecision();
+    }
+    Decide.Builder command = Decide.newBuilder().setTransactionId(decide.getTransactionId());
+    if (decide.hasRollbackCause()) {
+      boolean isKnownCause = decide.getRollbackCause() != RollbackCause.UNRECOGNIZED;
+      command.setRollbackCause(
+          isKnownCause ? decide.getRollbackCauseValue() : RollbackCause.REQUESTED_VALUE);
+    }
+    proposeDecide(request, command.build());
+  }
+
+  public void handleOutcomeQuery(ClientSession session, OutcomeRequest query) {
+    Request request = new Request(session, query.getRequestId());
+    if (checkIsHome(request, query.getTransactionId())) {
+      context.runtime.runLinearizableRead(() -> answerQuery(request, query.getTransactionId()));
+    }
+  }
+
+  public void flush() {
+    expireTransactions();
+    if (context.nowMs >= nextRetentionCheckMs) {
+      nextRetentionCheckMs = context.nowMs + RETENTION_CHECK_INTERVAL_MS;
+      long retentionMs = context.settings.outcomeRetention().toMillis();
+      if (table.getOutcomes().hasDecisionsOnlyBefore(context.nowMs - retentionMs)) {
+        context.proposals.add().setOutcomeRetentionMs(retentionMs);
+      }
+    }
+    admission.flush();
+    scan.flush();
+    outcomeSender.flush();
+  }
+
+  @Override
+  public void onDecision(Transaction transaction) {
+    countDecision(transaction);
+    admission.recordDecision(transaction);
+    if (commitsAwaitingVotes.remove(transaction.getId()) instanceof List<Request> requests) {
+      requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
+    }
+    if (transaction.hasAllMembers()) {
+      outcomeSender.sendToAllMembers(transaction);
+    } else {
+      // A rollback that was appended before its begin was applied did not append the members.
+      context.members.appendMembers(transaction.getId());
+      scan.sendToScannedGroups(transaction);
+    }
+  }
+
+  @Override
+  public void onMembersComplete(Transaction transaction) {
+    context.members.removeTransaction(transaction.getId());
+    if (transaction.isDecided()) {
+      outcomeSender.sendToAllMembers(transaction);
+    }
+  }
+
+  @Override
+  public void onEnlistmentAfterDecision(Transaction transaction, long resourceId) {
+    outcomeSender.sendAgain(transaction, resourceId);
+  }
+
+  /** The timeout counts from the request, so {@code waitMs} does not extend it. */
+  private void proposeBegin(BeginAdmission.PendingBegin begin, long waitMs) {
+    unappliedBeginCount++;
+    context.proposals.addBegin(
+        (int) Math.max(1, begin.message().getTimeoutMs() - waitMs),
+        begin.message().getInitiatorToken(),
+        transaction -> finishBegin(begin.request(), transaction));
+  }
+
+  private void finishBegin(Request request, Transaction transaction) {
+    unappliedBeginCount--;
+    context.counters.increment(Counter.TRANSACTIONS_BEGUN);
+    request.reply(Reply.newBuilder().setTransactionId(transaction.getId()));
+    context.members.addTransaction(transaction);
+    // Most transactions end before this first check, so long timeouts cost no memory for them.
+    deadlines.add(
+        transaction.getId(),
+        Math.min(
+            transaction.getDeadlineMs(), transaction.getBeginMs() + UnloggedMembers.MAX_AGE_MS));
+  }
+
+  private void proposeDecide(Request request, Decide command) {
+    context.members.appendMembers(command.getTransactionId());
+    context.proposals.addDecide(
+        command, outcome -> finishDecide(request, command.getTransactionId(), outcome));
+  }
+
+  private void finishDecide(Request request, long transactionId, Status outcome) {
+    if (outcome == Status.UNDECIDED) {
+      commitsAwaitingVotes.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(request);
+      deadlines.add(transactionId, requireNonNull(table.find(transactionId)).getDeadlineMs());
+    } else {
+      replyWithOutcome(request, transactionId);
+    }
+  }
+
+  /** A query can overtake the expiry of a transaction, so an overdue one is decided first. */
+  private void answerQuery(Request request, long transactionId) {
+    context.updateTime();
+    if (table.find(transactionId) instanceof Transaction open
+        && !open.isDecided()
+        && open.getDeadlineMs() <= context.nowMs) {
+      proposeDecide(
+          request,
+          Decide.newBuilder()
+              .setTransactionId(transactionId)
+              .setRollbackCause(RollbackCause.TIMED_OUT_VALUE)
+              .build());
+    } else {
+      replyWithOutcome(request, transactionId);
+    }
+  }
+
+  private void expireTransactions() {
+    while (deadlines.hasDue(context.nowMs)) {
+      long transactionId = deadlines.removeNext();
+      if (table.find(transactionId) instanceof Transaction open && !open.isDecided()) {
+        context.members.appendMembers(transactionId);
+        if (open.getDeadlineMs() > context.nowMs) {
+          deadlines.add(transactionId, open.getDeadlineMs());
+        } else {
+          context.proposals.add().addExpiredTransactionIds(transactionId);
+          if (!expiryBudget.tryConsume(context.nowMs)) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** A commit of an id that is not issued yet could be applied after another client's begin. */
+  private boolean mayCommit(DecideRequest commit) {
+    return table.find(commit.getTransactionId()) instanceof Transaction transaction
+        ? transaction.getInitiatorToken() == commit.getInitiatorToken()
+        : TransactionIds.getSequence(commit.getTransactionId()) < table.getNextSequence();
+  }
+
+  private boolean checkIsHome(Request request, long transactionId) {
+    boolean isHome = TransactionIds.getGroupId(transactionId) == context.groupId;
+    if (!isHome) {
+      request.refuse(
+          Status.INVALID_REQUEST,
+          "Group %d is not the home of transaction %s"
+              .formatted(context.groupId, TransactionIds.format(transactionId)));
+    }
+    return isHome;
+  }
+
+  /** Answers from applied state, so a client learns an outcome only from the log (R9). */
+  private void replyWithOutcome(Request request, long transactionId) {
+    Reply.Builder reply = Reply.newBuilder().setStatus(table.getOutcome(transactionId));
+    if (reply.getStatus() == Status.ROLLED_BACK
+        && table.find(transactionId) instanceof Transaction transaction) {
+      reply.setRollbackCause(transaction.getRollbackCause());
+    }
+    request.reply(reply);
+  }
+
+  private void countDecision(Transaction transaction) {
+    if (transaction.getPhase() == Transaction.Phase.COMMITTED) {
+      context.counters.increment(Counter.TRANSACTIONS_COMMITTED);
+      context.counters.recordCommitDuration(table.getTimeMs() - transaction.getBeginMs());
+    } else {
+      context.counters.increment(Counter.TRANSACTIONS_ROLLED_BACK);
+      if (table.getTimeMs() >= transaction.getDeadlineMs()) {
+        context.counters.increment(Counter.TRANSACTIONS_TIMED_OUT);
+      }
+    }
+  }
+}

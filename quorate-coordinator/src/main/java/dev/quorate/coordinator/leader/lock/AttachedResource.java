@@ -1,0 +1,49 @@
+package dev.quorate.coordinator.leader.lock;
+
+import dev.quorate.coordinator.leader.binding.Attachments;
+import dev.quorate.coordinator.leader.binding.DatabaseBinder;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.phasetwo.PhaseTwoDispatcher;
+import dev.quorate.coordinator.resource.Resource;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
+
+/** What a leader keeps beside the state of a resource. */
+public final class AttachedResource {
+  public final Resource state;
+  final long id;
+  public final QueueAdmission admission = new QueueAdmission();
+  public final DependencyWaits dependencies;
+  final Attachments attachments = new Attachments();
+  public final DatabaseBinder binder;
+  public final PhaseTwoDispatcher dispatcher;
+
+  /** The unanswered requests that are queued in the lock table, by waiter id. */
+  public final Long2ObjectMap<PendingAcquire> waiting = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The unanswered requests that have had to wait, for keys or for dependencies. */
+  public final Long2ObjectMap<List<PendingAcquire>> waitsByTransaction =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  AttachedResource(LeaderContext context, Resource state) {
+    this.state = state;
+    this.id = state.getId();
+    this.dependencies = new DependencyWaits(state.getLocks());
+    this.binder = new DatabaseBinder(context, state, attachments);
+    this.dispatcher = new PhaseTwoDispatcher(context, state, binder);
+  }
+
+  public int countDependencyWaits() {
+    long queuedCount =
+        waiting.values().stream().filter(PendingAcquire::isAwaitingDependencies).count();
+    return dependencies.getWaitCount() - (int) queuedCount;
+  }
+
+  /** Returns a copy of the transaction's requests that wait now. */
+  public List<PendingAcquire> listWaits(long transactionId) {
+    return waitsByTransaction.getOrDefault(transactionId, List.of()).stream()
+        .filter(PendingAcquire::isWaiting)
+        .toList();
+  }
+}

@@ -1,0 +1,139 @@
+package dev.quorate.coordinator.leader.lock;
+
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.AttachRequest;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes sessions for resources, and registers a resource when it is first attached. */
+public final class AttachedResources {
+  private static final int MAX_RESOURCE_COUNT = 4_096;
+
+  private final LeaderContext context;
+  private final Long2ObjectMap<AttachedResource> resourcesById = new Long2ObjectOpenHashMap<>();
+  private final List<AttachedResource> resources = new ArrayList<>();
+
+  public AttachedResources(LeaderContext context) {
+    this.context = context;
+    context.state.getResources().forEach(this::addResource);
+  }
+
+  /** Returns the resource if {@code request}'s session attached it, and otherwise refuses. */
+  public @Nullable AttachedResource authorize(Request request, long resourceId) {
+    AttachedResource resource = findAttached(request.session(), resourceId);
+    if (resource == null) {
+      request.refuse(Status.PERMISSION_DENIED, "The connection has not attached the resource");
+    }
+    return resource;
+  }
+
+  public @Nullable AttachedResource findAttached(ClientSession session, long resourceId) {
+    return session.resourceIds.contains(resourceId) ? find(resourceId) : null;
+  }
+
+  public void handleSessionClosed(ClientSession session) {
+    for (long resourceId : session.resourceIds.toLongArray()) {
+      if (find(resourceId) instanceof AttachedResource resource) {
+        resource.dispatcher.handleSessionClosed(session);
+      }
+    }
+  }
+
+  public @Nullable AttachedResource find(long resourceId) {
+    return resourcesById.get(resourceId);
+  }
+
+  /** Returns a live view, in the order of registration. */
+  public List<AttachedResource> getAll() {
+    return resources;
+  }
+
+  /** Starts to remove a resource from the state. Returns why it must stay, or null. */
+  public @Nullable String retireResource(AttachedResource resource, boolean discardsOrders) {
+    Resource state = resource.state;
+    if (resource.attachments.getSessionCount() > 0 || state.getOpenCount() > 0) {
+      return "%s has %d connected clients and %d undecided transactions; stop its service first"
+          .formatted(state.getName(), resource.attachments.getSessionCount(), state.getOpenCount());
+    }
+    if (state.getBacklogCount() > 0 && !discardsOrders) {
+      return "%s has %d pending orders, of which %d are undos or confirms; let an instance apply them, or pass --discard-orders"
+          .formatted(state.getName(), state.getBacklogCount(), state.getPendingCount());
+    }
+    context.proposals.add().addRetiredResourceIds(resource.id);
+    resourcesById.remove(resource.id);
+    resources.remove(resource);
+    context.alerts.raise(
+        context.nowMs,
+        "Resource %s is retired with %d pending orders"
+            .formatted(state.getName(), state.getBacklogCount()));
+    return null;
+  }
+
+  public void handleAttach(ClientSession session, AttachRequest attach) {
+    Request request = new Request(session, attach.getRequestId());
+    ResourceName name;
+    try {
+      name = new ResourceName(attach.getResourceName());
+    } catch (IllegalArgumentException e) {
+      request.refuse(Status.INVALID_REQUEST, String.valueOf(e.getMessage()));
+      return;
+    }
+    if (name.computeGroupId(context.groupCount) != context.groupId) {
+      request.refuse(Status.INVALID_REQUEST, "Group " + context.groupId + " does not own " + name);
+    } else if (!session.connection.isAuthorized(name)) {
+      request.refuse(Status.PERMISSION_DENIED, "The client's certificate does not cover " + name);
+    } else {
+      attachResource(request, name, attach);
+    }
+  }
+
+  private void attachResource(Request request, ResourceName name, AttachRequest attach) {
+    long id = name.computeId();
+    AttachedResource resource = resourcesById.get(id);
+    if (resource == null && resources.size() >= MAX_RESOURCE_COUNT) {
+      request.refuse(
+          Status.LIMIT_EXCEEDED,
+          "A group has at most "
+              + MAX_RESOURCE_COUNT
+              + " resources; see `quorate resources retire`");
+      return;
+    }
+    if (resource == null) {
+      context.proposals.add(name.value().length()).addRegisteredResourceNames(name.value());
+      resource = addResource(context.state.prepareResource(name));
+    } else if (!resource.state.getName().equals(name)) {
+      request.refuse(
+          Status.INVALID_REQUEST, "The id of " + name + " is taken; choose another name");
+      return;
+    }
+    if (resource.attachments.isSuperseded(attach)) {
+      request.refuse(Status.PERMISSION_DENIED, "The client has a later connection");
+      return;
+    }
+    for (ClientSession superseded : resource.attachments.addSession(request.session(), attach)) {
+      superseded.resourceIds.remove(id);
+      resource.dispatcher.handleSessionClosed(superseded);
+    }
+    request.session().resourceIds.add(id);
+    if (attach.hasClaim()) {
+      resource.binder.handleClaim(request, attach);
+    } else {
+      request.reply(Status.OK);
+    }
+  }
+
+  private AttachedResource addResource(Resource state) {
+    AttachedResource resource = new AttachedResource(context, state);
+    resourcesById.put(resource.id, resource);
+    resources.add(resource);
+    return resource;
+  }
+}

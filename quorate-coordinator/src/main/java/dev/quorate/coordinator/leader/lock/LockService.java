@@ -1,0 +1,277 @@
+package dev.quorate.coordinator.leader.lock;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.command.Enlistment;
+import dev.quorate.coordinator.home.EnlistmentResult;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.AcquireOutcome;
+import dev.quorate.coordinator.resource.LockTable;
+import dev.quorate.coordinator.resource.LongArraySets;
+import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
+import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** Serves lock requests: admits or refuses them, appends them, and matches the results to them. */
+public final class LockService {
+  private final LeaderContext context;
+  private final AttachedResources resources;
+  private final WaitMonitor waitMonitor;
+  private final PriorityQueries priorityQueries;
+  private long nextAcquireId;
+
+  public LockService(
+      LeaderContext context,
+      AttachedResources resources,
+      WaitMonitor waitMonitor,
+      PriorityQueries priorityQueries) {
+    this.context = context;
+    this.resources = resources;
+    this.waitMonitor = waitMonitor;
+    this.priorityQueries = priorityQueries;
+  }
+
+  public void handleAcquire(ClientSession session, AcquireRequest acquire) {
+    Request request = new Request(session, acquire.getRequestId());
+    AttachedResource resource = resources.authorize(request, acquire.getResourceId());
+    if (resource == null
+        || !RequestLimits.checkSize(
+            request,
+            acquire.getWriteKeysList(),
+            acquire.getReservationKeysList(),
+            acquire.getMarksCount(),
+            acquire.getReadsList())
+        || !resource.binder.checkServer(request)
+        || !checkMarkCount(request, resource, acquire)
+        || !checkCapacity(request, resource, acquire.getTransactionId())) {
+      return;
+    }
+    PendingAcquire pending =
+        new PendingAcquire(nextAcquireId++, request, resource, acquire, context);
+    ReadValidation validation = pending.validation;
+    if (validation == null || validation.isValid()) {
+      requestKeys(pending);
+    } else if (acquire.getWaitMs() == 0 || validation.isAnyReadStale()) {
+      context.runtime.runLinearizableRead(() -> pending.setLockStatus(Status.LOCK_CONFLICT));
+      sendEnlistment(pending);
+    } else if (RequestLimits.checkWaitCount(request, resource)) {
+      validation.startWait(pending::answerIfComplete);
+      waitMonitor.watch(pending);
+      requestKeys(pending);
+    }
+  }
+
+  private void requestKeys(PendingAcquire pending) {
+    AcquireRequest acquire = pending.message;
+    long[] writeKeys = KeyHashes.hashAll(acquire.getWriteKeysList(), LongArrays.EMPTY_ARRAY);
+    if (acquire.getWaitMs() != 0 && isContended(pending, writeKeys)) {
+      priorityQueries.findPriority(
+          acquire.getTransactionId(), priority -> handlePriority(pending, writeKeys, priority));
+    } else {
+      submitAcquire(pending, writeKeys);
+    }
+  }
+
+  private void handlePriority(PendingAcquire pending, long[] writeKeys, int priority) {
+    if (pending.isAnswered()) {
+      return; // Its wait for dependencies has timed out.
+    }
+    pending.priority = priority;
+    if (!pending.isSessionAttached()) {
+      pending.refuse(Status.PERMISSION_DENIED, "The connection was closed or superseded");
+    } else if (admitToQueues(pending, writeKeys)) {
+      submitAcquire(pending, writeKeys);
+    } else {
+      context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
+      pending.refuse(Status.LOCK_QUEUE_FULL, "The predicted wait for a contended key is too long");
+    }
+  }
+
+  private void submitAcquire(PendingAcquire pending, long[] writeKeys) {
+    AcquireRequest acquire = pending.message;
+    int homeGroupId = TransactionIds.getGroupId(acquire.getTransactionId());
+    long homeTerm = context.state.getHomeTerm(homeGroupId);
+    context.proposals.addAcquire(
+        new Acquire(
+            acquire.getResourceId(),
+            acquire.getTransactionId(),
+            acquire.getBranchId(),
+            writeKeys,
+            KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys),
+            acquire.getDeclaresMarks()
+                ? LongArraySets.copyElements(acquire.getMarksCount(), acquire::getMarks)
+                : Acquire.UNDECLARED_MARKS,
+            acquire.getWaitMs() != 0,
+            pending.priority),
+        outcome -> {
+          if (context.state.getHomeTerm(homeGroupId) != homeTerm) {
+            // A scan missed the branch, and a replaced leader may have accepted it (M3).
+            pending.clearAcceptance();
+            sendEnlistment(pending);
+          }
+          handleOutcome(pending, outcome);
+        });
+    // The enlistment leaves after the append and does not wait for the commit. Any outcome that
+    // follows
+    // its acceptance therefore comes later in this log than the branch does (R1).
+    sendEnlistment(pending);
+  }
+
+  private void sendEnlistment(PendingAcquire pending) {
+    AcquireRequest acquire = pending.message;
+    Enlistment enlistment =
+        new Enlistment(acquire.getResourceId(), acquire.getTransactionId(), acquire.getBranchId());
+    context
+        .getHomeChannel(acquire.getTransactionId())
+        .sendEnlistment(enlistment, result -> handleEnlistmentResult(pending, enlistment, result));
+  }
+
+  private void handleOutcome(PendingAcquire pending, AcquireOutcome outcome) {
+    switch (outcome) {
+      case AcquireOutcome.Answer(Status status) -> handleAnswer(pending, status);
+      case Waiter waiter -> handleQueued(pending, waiter);
+    }
+  }
+
+  private static void handleAnswer(PendingAcquire pending, Status status) {
+    switch (status) {
+      case OK, LOCK_CONFLICT -> pending.setLockStatus(status);
+      case LOCK_QUEUE_FULL -> pending.refuse(status, RequestLimits.WAITER_LIMIT_DETAIL);
+      case LIMIT_EXCEEDED ->
+          pending.refuse(status, describeHoldingLimit(Limits.MAX_KEY_COUNT, "keys"));
+      default -> pending.refuse(status);
+    }
+  }
+
+  private void handleQueued(PendingAcquire pending, Waiter waiter) {
+    if (pending.isAnswered()) {
+      return; // The branch has failed, so a resolve or a discard removes the waiter.
+    }
+    AttachedResource resource = pending.resource;
+    pending.waiter = waiter;
+    resource.waiting.put(waiter.id(), pending);
+    LockTable locks = resource.state.getLocks();
+    if (pending.hotKey == null
+        && pending.findBlockedKey(locks, waiter, /* isWrite= */ true) instanceof ByteString key) {
+      pending.hotKey =
+          resource.admission.join(KeyHashes.hash(key), key, pending.priority, context.nowMs);
+    }
+    waitMonitor.watch(pending);
+  }
+
+  public void onWaitEnded(AttachedResource resource, Waiter waiter, WaitResult result) {
+    // A waiter of an earlier leader, an answered one, or one that its own command grants is not
+    // listed.
+    PendingAcquire pending = resource.waiting.get(waiter.id());
+    if (pending == null) {
+      return;
+    }
+    if (result != WaitResult.GRANTED) {
+      pending.refuse(Status.TRANSACTION_CLOSED);
+      return;
+    }
+    if (pending.hotKey != null) {
+      pending.hotKey.recordGrant(context.nowMs);
+    }
+    context.contention.recordGrant(resource.waiting.size());
+    pending.setLockStatus(Status.OK);
+  }
+
+  private void handleEnlistmentResult(
+      PendingAcquire pending, Enlistment enlistment, EnlistmentResult result) {
+    if (result == EnlistmentResult.ACCEPTED) {
+      pending.markAccepted();
+      waitMonitor.startProbe(pending);
+      return;
+    }
+    if (result == EnlistmentResult.OVER_LIMIT) {
+      pending.refuse(
+          Status.LIMIT_EXCEEDED,
+          "A transaction has at most " + Limits.MAX_BRANCH_COUNT + " branches");
+      sendEnlistment(pending); // Its result says whether the branch must be discarded (R5).
+      return;
+    }
+    pending.refuse(Status.TRANSACTION_CLOSED);
+    if (result == EnlistmentResult.NOT_MEMBER) {
+      context.proposals.add().addDiscardedBranches(enlistment.toBranch());
+    }
+  }
+
+  private static boolean checkMarkCount(
+      Request request, AttachedResource resource, AcquireRequest acquire) {
+    if (acquire.getMarksCount() > 0
+        && resource.state.find(acquire.getTransactionId()) instanceof Participation holder
+        && holder.marks().length >= Limits.MAX_MARK_COUNT) {
+      request.refuse(Status.LIMIT_EXCEEDED, describeHoldingLimit(Limits.MAX_MARK_COUNT, "marks"));
+      return false;
+    }
+    return true;
+  }
+
+  private static String describeHoldingLimit(int limit, String unit) {
+    return "The transaction has reached the limit of " + limit + " " + unit + " in one resource";
+  }
+
+  private boolean checkCapacity(Request request, AttachedResource resource, long transactionId) {
+    if (!context.isWellFormed(transactionId)) {
+      request.refuse(Status.INVALID_REQUEST, "This cluster did not issue the transaction id");
+      return false;
+    }
+    if (context.proposals.isFull() || context.getHomeChannel(transactionId).isFull()) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      request.reply(Status.OVERLOADED);
+      return false;
+    }
+    Resource state = resource.state;
+    if (state.getBacklogCount() >= context.settings.maxBacklogCount()
+        && state.find(transactionId) == null) {
+      context.counters.increment(Counter.BACKLOG_REFUSALS);
+      request.refuse(
+          Status.BACKLOG_FULL,
+          state.getName() + " has " + state.getBacklogCount() + " orders that await phase two");
+      return false;
+    }
+    return context.memory.checkAcquire(request, state, transactionId);
+  }
+
+  /** Returns whether the request would probably queue, as far as the log is applied. */
+  private static boolean isContended(PendingAcquire pending, long[] writeKeys) {
+    LockTable locks = pending.resource.state.getLocks();
+    for (long key : writeKeys) {
+      if ((locks.isLocked(key) || pending.resource.admission.find(key) != null)
+          && !locks.isHeldBy(key, pending.message.getTransactionId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean admitToQueues(PendingAcquire pending, long[] writeKeys) {
+    AttachedResource resource = pending.resource;
+    for (long key : writeKeys) {
+      HotKey hotKey = resource.admission.find(key);
+      if (hotKey != null
+          && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
+        if (!hotKey.tryAdmit(
+            pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
+          return false;
+        }
+        if (pending.hotKey == null) {
+          pending.hotKey =
+              resource.admission.join(key, hotKey.key, pending.priority, context.nowMs);
+        }
+      }
+    }
+    return true;
+  }
+}

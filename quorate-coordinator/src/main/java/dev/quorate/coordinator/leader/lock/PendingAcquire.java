@@ -1,0 +1,223 @@
+package dev.quorate.coordinator.leader.lock;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.LockTable;
+import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An acquire request between its arrival and its reply. Any result but a failure waits for three
+ * events, in any order: this group has granted or declined the keys, the home group has accepted
+ * the branch, and the awaited dependencies have ended. A declined request needs the acceptance too,
+ * or the branch's vote could overtake its enlistment and be dropped.
+ */
+public final class PendingAcquire {
+  /** Unique within the leader's term. */
+  final long id;
+
+  public final AttachedResource resource;
+  public final AcquireRequest message;
+  public final long arrivalMs;
+
+  /** Null if the request has no reads. */
+  final @Nullable ReadValidation validation;
+
+  /** See {@link PriorityQueries}. It is final before the request joins a queue. */
+  int priority;
+
+  /** Set once the request is queued in the lock table. */
+  @Nullable Waiter waiter;
+
+  /** The queue in which {@link QueueAdmission} counts this request. */
+  @Nullable HotKey hotKey;
+
+  private final Request request;
+  private @Nullable Status lockStatus;
+  private boolean isAccepted;
+  private boolean isWatched;
+  private boolean isAnswered;
+
+  PendingAcquire(
+      long id,
+      Request request,
+      AttachedResource resource,
+      AcquireRequest message,
+      LeaderContext context) {
+    this.id = id;
+    this.request = request;
+    this.resource = resource;
+    this.message = message;
+    arrivalMs = context.nowMs;
+    validation =
+        message.getReadsCount() == 0
+            ? null
+            : new ReadValidation(
+                context.state,
+                resource,
+                message.getTransactionId(),
+                message.getBranchId(),
+                message.getReadsList());
+  }
+
+  long getDeadlineMs() {
+    return arrivalMs + Integer.toUnsignedLong(message.getWaitMs());
+  }
+
+  boolean isSessionAttached() {
+    return resource.attachments.hasSession(request.session());
+  }
+
+  /** Lets the replies to the rest of its request batch leave without this one. */
+  void releaseOtherReplies() {
+    request.session().stopAwaitingReply(request.id());
+  }
+
+  boolean isAnswered() {
+    return isAnswered;
+  }
+
+  /** Returns whether the request waits, and its home group could route a probe to it. */
+  boolean isWaitingMember() {
+    return isAccepted && isWaiting();
+  }
+
+  public boolean isWaiting() {
+    return waiter != null || isAwaitingDependencies();
+  }
+
+  /** Lists the request among its transaction's waits. Returns false if it is listed already. */
+  boolean markWatched() {
+    if (isWatched) {
+      return false;
+    }
+    isWatched = true;
+    return resource
+        .waitsByTransaction
+        .computeIfAbsent(message.getTransactionId(), _ -> new ArrayList<>(1))
+        .add(this);
+  }
+
+  void markUnwatched() {
+    if (isWatched) {
+      isWatched = false;
+      List<PendingAcquire> waits = resource.waitsByTransaction.get(message.getTransactionId());
+      waits.remove(this);
+      if (waits.isEmpty()) {
+        resource.waitsByTransaction.remove(message.getTransactionId());
+      }
+    }
+  }
+
+  /** Records OK or LOCK_CONFLICT, once a log entry or a quorum round has confirmed the leader. */
+  void setLockStatus(Status status) {
+    lockStatus = status;
+    leaveQueue();
+    answerIfComplete();
+  }
+
+  void markAccepted() {
+    isAccepted = true;
+    answerIfComplete();
+  }
+
+  void clearAcceptance() {
+    isAccepted = false;
+  }
+
+  void answerIfComplete() {
+    if (lockStatus instanceof Status status
+        && isAccepted
+        && !isAwaitingDependencies()
+        && markAnswered()) {
+      if (validation == null || validation.isValid()) {
+        request.reply(status);
+      } else {
+        request.reply(validation.buildReply().setStatus(status));
+      }
+    }
+  }
+
+  /** Replies with a failure, unless the request was answered before. */
+  void refuse(Status status, String detail) {
+    if (markAnswered()) {
+      request.refuse(status, detail);
+    }
+  }
+
+  public void refuse(Status status) {
+    refuse(status, "");
+  }
+
+  /** Returns about {@code maxCount} at most of the transactions that the request waits for. */
+  public LongSet findBlockers(int maxCount) {
+    LongSet blockers =
+        waiter == null
+            ? new LongLinkedOpenHashSet()
+            : resource.state.getLocks().findBlockers(waiter, maxCount);
+    if (validation != null) {
+      validation.addBlockers(blockers, maxCount);
+    }
+    return blockers;
+  }
+
+  public String describeAwaitedKey() {
+    if (!(waiter instanceof Waiter queued)) {
+      return "(rows that it read)";
+    }
+    LockTable locks = resource.state.getLocks();
+    ByteString key = findBlockedKey(locks, queued, /* isWrite= */ true);
+    if (key == null) {
+      key = findBlockedKey(locks, queued, /* isWrite= */ false);
+    }
+    return key == null ? "" : new LockKey(key).toString();
+  }
+
+  /** Returns the first key of that mode which {@code queued} cannot have now. */
+  @Nullable ByteString findBlockedKey(LockTable locks, Waiter queued, boolean isWrite) {
+    List<ByteString> keys = isWrite ? message.getWriteKeysList() : message.getReservationKeysList();
+    for (ByteString key : keys) {
+      if (locks.isBlockedOn(queued, KeyHashes.hash(key), isWrite)) {
+        return key;
+      }
+    }
+    return null;
+  }
+
+  boolean isAwaitingDependencies() {
+    return validation != null && validation.isWaiting();
+  }
+
+  private boolean markAnswered() {
+    if (isAnswered) {
+      return false;
+    }
+    isAnswered = true;
+    leaveQueue();
+    if (validation != null) {
+      validation.endWait();
+    }
+    markUnwatched();
+    return true;
+  }
+
+  private void leaveQueue() {
+    if (waiter != null) {
+      resource.waiting.remove(waiter.id());
+      waiter = null;
+    }
+    if (hotKey != null) {
+      resource.admission.leave(hotKey, priority);
+      hotKey = null;
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.quorate.coordinator.leader.lock;
+
+import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.ProgressQuery;
+import dev.quorate.coordinator.format.ProgressReport;
+import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.IntConsumer;
+
+/**
+ * Finds the priority of a request that is about to queue: the number of branches that its
+ * transaction has already, which only the home group knows. Such a transaction keeps others waiting
+ * while it waits, so serving it first keeps wait chains short. Nothing is logged, and a lost or
+ * stale answer only changes the order of a queue.
+ */
+public final class PriorityQueries {
+  /**
+   * Only a lost message makes this a delay: the enlistment would wait for a slow home group too.
+   */
+  private static final long TIMEOUT_MS = 250;
+
+  private final LeaderContext context;
+
+  /** In the order of their deadlines. */
+  private final Long2ObjectLinkedOpenHashMap<Query> queries = new Long2ObjectLinkedOpenHashMap<>();
+
+  private long nextQueryId;
+
+  private record Query(IntConsumer onPriority, long deadlineMs) {}
+
+  public PriorityQueries(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Calls {@code onPriority} once, with 0 if the home group does not answer in time. */
+  void findPriority(long transactionId, IntConsumer onPriority) {
+    queries.put(nextQueryId, new Query(onPriority, context.nowMs + TIMEOUT_MS));
+    context
+        .getHomeChannel(transactionId)
+        .getMessage()
+        .addProgressQueries(
+            ProgressQuery.newBuilder().setQueryId(nextQueryId++).setTransactionId(transactionId));
+  }
+
+  /** Answers the queries in {@code message} as the home group, and handles its reports. */
+  public void handleMessage(GroupMessage message) {
+    for (ProgressQuery query : message.getProgressQueriesList()) {
+      Transaction transaction = context.state.getTransactions().find(query.getTransactionId());
+      context
+          .channels
+          .get(message.getSourceGroupId())
+          .getMessage()
+          .addProgressReports(
+              ProgressReport.newBuilder()
+                  .setQueryId(query.getQueryId())
+                  .setBranchCount(
+                      transaction == null ? 0 : context.members.listMembers(transaction).size()));
+    }
+    for (ProgressReport report : message.getProgressReportsList()) {
+      if (queries.remove(report.getQueryId()) instanceof Query query) {
+        query.onPriority().accept(Math.clamp(report.getBranchCount(), 0, Acquire.MAX_PRIORITY));
+      }
+    }
+  }
+
+  public void flush() {
+    while (!queries.isEmpty()
+        && queries.get(queries.firstLongKey()).deadlineMs() <= context.nowMs) {
+      queries.removeFirst().onPriority().accept(0);
+    }
+  }
+}

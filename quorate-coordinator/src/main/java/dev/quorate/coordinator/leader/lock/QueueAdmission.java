@@ -1,0 +1,93 @@
+package dev.quorate.coordinator.leader.lock;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.command.Acquire;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Predicts the wait for each write lock that has a queue, so that a request which would wait too
+ * long is refused before it costs a log entry. All state belongs to one key and ends with its
+ * queue.
+ *
+ * <p>A burst may queue for half of the caller's lock wait. A queue that has outlasted that serves
+ * no more requests by being long, so it is kept short. See journal/hot-row-admission.md.
+ */
+public final class QueueAdmission {
+  private static final double BURST_WAIT_SHARE = 0.5;
+  private static final double STANDING_WAIT_SHARE = 0.05;
+  private static final int ALWAYS_ADMITTED_COUNT = 3;
+  private static final double INITIAL_HOLD_MS = 8;
+
+  private final Long2ObjectMap<HotKey> hotKeys = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** A key with waiters, counting those whose command is not applied yet. */
+  public static final class HotKey {
+    public final long hash;
+    public final ByteString key;
+    public int waiterCount;
+    public long refusalCount;
+    public double meanHoldMs = INITIAL_HOLD_MS;
+
+    /** When a waiter was last granted the key, or 0. */
+    public long lastGrantMs;
+
+    private final long queuedSinceMs;
+    private final int[] waiterCountsByPriority = new int[Acquire.MAX_PRIORITY + 1];
+    private int maxPriority;
+
+    private HotKey(long hash, ByteString key, long nowMs) {
+      this.hash = hash;
+      this.key = key;
+      this.queuedSinceMs = nowMs;
+    }
+
+    /** Returns whether one more request, prepared to wait {@code waitMs}, may queue. */
+    boolean tryAdmit(int priority, long waitMs, long nowMs) {
+      // The prediction omits the later requests that will pass one of a lower priority.
+      boolean mayBurst =
+          nowMs - queuedSinceMs <= BURST_WAIT_SHARE * waitMs && priority >= maxPriority;
+      double limitMs = (mayBurst ? BURST_WAIT_SHARE : STANDING_WAIT_SHARE) * waitMs;
+      int aheadCount =
+          Arrays.stream(waiterCountsByPriority, priority, waiterCountsByPriority.length).sum();
+      if (aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * meanHoldMs <= limitMs) {
+        return true;
+      }
+      refusalCount++;
+      return false;
+    }
+
+    /** Averages over one queue length, so a stalled holder adds only its stall to a prediction. */
+    void recordGrant(long nowMs) {
+      meanHoldMs += (nowMs - Math.max(lastGrantMs, queuedSinceMs) - meanHoldMs) / waiterCount;
+      lastGrantMs = nowMs;
+    }
+  }
+
+  @Nullable HotKey find(long hash) {
+    return hotKeys.get(hash);
+  }
+
+  public Collection<HotKey> getHotKeys() {
+    return hotKeys.values();
+  }
+
+  /** Counts a waiter until {@link #leave}. */
+  HotKey join(long hash, ByteString key, int priority, long nowMs) {
+    HotKey hotKey = hotKeys.computeIfAbsent(hash, _ -> new HotKey(hash, key, nowMs));
+    hotKey.maxPriority = Math.max(hotKey.maxPriority, priority);
+    hotKey.waiterCount++;
+    hotKey.waiterCountsByPriority[priority]++;
+    return hotKey;
+  }
+
+  void leave(HotKey hotKey, int priority) {
+    hotKey.waiterCountsByPriority[priority]--;
+    if (--hotKey.waiterCount == 0) {
+      hotKeys.remove(hotKey.hash);
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.quorate.coordinator.leader.lock;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.leader.lock.DependencyWaits.Dependency;
+import dev.quorate.coordinator.leader.lock.DependencyWaits.HeldKey;
+import dev.quorate.coordinator.resource.KeyMode;
+import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.UndoHistory;
+import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.MarkHashes;
+import dev.quorate.protocol.wire.Read;
+import dev.quorate.protocol.wire.ReadResult;
+import dev.quorate.protocol.wire.Reply;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Validates the reads of one request against the applied state on its arrival (V5).
+ *
+ * <p>A write becomes visible only after its grant was applied and answered, so that state has every
+ * write that the reads can have seen, provided that this node still led on arrival. The reply must
+ * therefore follow a later log entry or quorum round. Nothing about reads is logged: a repeated
+ * request is validated again from the same positions.
+ */
+final class ReadValidation {
+  private final GroupState group;
+  private final AttachedResource resource;
+  private final long transactionId;
+  private final long branchId;
+  private final List<ReadState> reads;
+
+  /** The dependencies of a check's keys, which have no result of their own. */
+  private final ReadState keyHolders = new ReadState(Read.getDefaultInstance());
+
+  private int dependencyCount;
+  private boolean isAnyReadStale;
+  private boolean isWaiting;
+  private Runnable onDecided = () -> {};
+
+  /** {@code transactionId} is 0 outside a global transaction. */
+  ReadValidation(
+      GroupState group,
+      AttachedResource resource,
+      long transactionId,
+      long branchId,
+      List<Read> reads) {
+    this.group = group;
+    this.resource = resource;
+    this.transactionId = transactionId;
+    this.branchId = branchId;
+    this.reads = new ArrayList<>(reads.size());
+    for (Read read : reads) {
+      this.reads.add(validateRead(read));
+    }
+  }
+
+  /** Makes a later wait cover the transactions that hold or reserve {@code key} now. */
+  void addKeyHolders(long key) {
+    keyHolders.addDependency(KeyMode.WRITE, key);
+    keyHolders.addDependency(KeyMode.RESERVATION, key);
+  }
+
+  boolean hasDependencies() {
+    return dependencyCount > 0;
+  }
+
+  boolean isAnyReadStale() {
+    return isAnyReadStale;
+  }
+
+  boolean isValid() {
+    return !hasDependencies() && !isAnyReadStale;
+  }
+
+  boolean isWaiting() {
+    return isWaiting;
+  }
+
+  /**
+   * Runs {@code action} when no dependency is left. No entry may have been applied since arrival.
+   */
+  void startWait(Runnable action) {
+    onDecided = action;
+    isWaiting = true;
+    resource.dependencies.startWait(listDependencies());
+  }
+
+  /** Stops following the dependencies, if a wait is in progress. */
+  void endWait() {
+    if (isWaiting) {
+      isWaiting = false;
+      resource.dependencies.endWait(listDependencies());
+    }
+  }
+
+  /** Adds awaited transactions to {@code blockers}, until it has {@code maxCount} elements. */
+  void addBlockers(LongSet blockers, int maxCount) {
+    if (isWaiting) {
+      listDependencies()
+          .forEach(each -> resource.dependencies.addHolders(each, blockers, maxCount));
+    }
+  }
+
+  /** Returns a reply with the result of each read. */
+  Reply.Builder buildReply() {
+    Reply.Builder reply = Reply.newBuilder();
+    if (!isValid()) {
+      reads.forEach(read -> reply.addReadResults(read.getResult()));
+    }
+    return reply;
+  }
+
+  private List<Dependency> listDependencies() {
+    List<Dependency> dependencies = new ArrayList<>(keyHolders.dependencies);
+    reads.forEach(read -> dependencies.addAll(read.dependencies));
+    return dependencies;
+  }
+
+  private ReadState validateRead(Read read) {
+    long position = read.getPosition();
+    ReadState state = new ReadState(read);
+    UndoHistory history = resource.state.getUndoHistory();
+    // A position beyond the log precedes a forced recovery.
+    boolean isStale =
+        position < Math.max(group.getSnapshotIndex(), history.getFloorIndex())
+            || position > group.getAppliedIndex();
+    for (ByteString encodedKey : read.getLockKeysList()) {
+      long key = KeyHashes.hash(encodedKey);
+      isStale |= history.isKeyUndoneAfter(key, position);
+      state.addDependency(KeyMode.WRITE, key);
+    }
+    for (int index = 0; index < read.getMarkPatternsCount(); index++) {
+      long pattern = read.getMarkPatterns(index);
+      isStale |= history.isPatternUndoneAfter(pattern, position);
+      for (long mark : resource.state.getLocks().expandPattern(pattern)) {
+        state.addDependency(KeyMode.MARK, mark);
+      }
+    }
+    if (read.getMarkPatternsCount() > 0) {
+      isStale |= history.isKeyUndoneAfter(MarkHashes.UNDECLARED, position);
+      state.addDependency(KeyMode.MARK, MarkHashes.UNDECLARED);
+    }
+    if (isStale) {
+      state.markStale();
+    }
+    return state;
+  }
+
+  private final class ReadState implements DependencyWaits.Listener {
+    private final List<Dependency> dependencies = new ArrayList<>();
+    private final Read read;
+    private int undecidedCount;
+    private boolean isStale;
+
+    ReadState(Read read) {
+      this.read = read;
+    }
+
+    void addDependency(KeyMode mode, long key) {
+      int holderCount = resource.state.getLocks().countOtherHolders(mode, key, transactionId);
+      if (holderCount > 0) {
+        dependencies.add(new Dependency(new HeldKey(mode, key), transactionId, holderCount, this));
+        undecidedCount++;
+        dependencyCount++;
+      }
+    }
+
+    /** A stale read is repeated anyway, so its remaining dependencies are not awaited. */
+    void markStale() {
+      isStale = true;
+      isAnyReadStale = true;
+      dependencyCount -= undecidedCount;
+      undecidedCount = 0;
+    }
+
+    @Override
+    public void onHolderReleased(boolean isUndone, boolean isLastHolder) {
+      if (isStale || !isWaiting) {
+        return;
+      }
+      if (isUndone ? !equals(keyHolders) : hasMissedConfirm()) {
+        markStale();
+      } else if (isLastHolder) {
+        undecidedCount--;
+        dependencyCount--;
+      }
+      if (!hasDependencies()) {
+        endWait();
+        onDecided.run();
+      }
+    }
+
+    private boolean hasMissedConfirm() {
+      UndoHistory history = resource.state.getUndoHistory();
+      for (int index = 0; index < read.getMarkPatternsCount(); index++) {
+        long pattern = read.getMarkPatterns(index);
+        if (MarkHashes.isCounter(pattern)
+            && history.isKeyUndoneAfter(pattern, read.getPosition())) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    ReadResult getResult() {
+      if (!isStale) {
+        return undecidedCount > 0 ? ReadResult.READ_UNDECIDED : ReadResult.READ_VALID;
+      }
+      return resource.state.find(transactionId) instanceof Participation.Open open
+              && open.hasOtherGrantedBranch(branchId)
+          ? ReadResult.READ_STALE_AFTER_OTHER_BRANCH
+          : ReadResult.READ_STALE;
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.quorate.coordinator.leader.phasetwo;
+
+import dev.quorate.coordinator.resource.Participation.Pending;
+import dev.quorate.coordinator.resource.Resource;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
+
+/**
+ * The sequence in which a leader delivers one resource's undos and confirms. The replicated state
+ * says which of them are pending, so any other id here is skipped.
+ */
+final class OrderQueue {
+  private static final long MAX_RECENT_AGE_MS = 60_000;
+
+  private final Resource resource;
+  private final long startMs;
+  private final LongLinkedOpenHashSet expeditedIds = new LongLinkedOpenHashSet();
+
+  /**
+   * What an earlier leader left, by ascending id, which keeps neighbouring undo records in one
+   * batch. A heap is built in linear time; sorting millions of ids would stall the event loop.
+   */
+  private final LongHeapPriorityQueue inheritedIds;
+
+  /** Pairs of an arrival time and a transaction id. */
+  private final LongArrayFIFOQueue arrivals = new LongArrayFIFOQueue();
+
+  /** The arrival times of the orders that were claimed, until the log settles or parks them. */
+  private final Long2LongLinkedOpenHashMap claimedTimesMs = new Long2LongLinkedOpenHashMap();
+
+  private final LongLinkedOpenHashSet blockedIds = new LongLinkedOpenHashSet();
+
+  /** Whether a queued order may have been delivered, by an earlier leader or before it parked. */
+  private boolean hasRedelivery;
+
+  OrderQueue(Resource resource, long nowMs) {
+    this.resource = resource;
+    this.startMs = nowMs;
+    this.inheritedIds = new LongHeapPriorityQueue(resource.copyPendingIds());
+    this.hasRedelivery = !inheritedIds.isEmpty();
+  }
+
+  void addOrder(long transactionId, boolean isFirstDelivery, long nowMs) {
+    arrivals.enqueue(nowMs);
+    arrivals.enqueue(transactionId);
+    hasRedelivery |= !isFirstDelivery;
+  }
+
+  /** Moves an order to the front of its queue, because a request waits for its locks. */
+  void expediteOrder(long transactionId) {
+    if (!claimedTimesMs.containsKey(transactionId)) {
+      expeditedIds.add(transactionId);
+    } else if (blockedIds.contains(transactionId)) {
+      blockedIds.addAndMoveToFirst(transactionId);
+    }
+  }
+
+  boolean hasNewOrders() {
+    return !expeditedIds.isEmpty() || !inheritedIds.isEmpty() || !arrivals.isEmpty();
+  }
+
+  boolean hasBlockedOrders() {
+    return !blockedIds.isEmpty();
+  }
+
+  /** Returns when the oldest order reached this leader, or {@code nowMs} if there is none. */
+  long getOldestArrivalMs(long nowMs) {
+    if (resource.getPendingCount() == resource.getParkedIds().size()) {
+      return nowMs;
+    }
+    long queuedMs =
+        !inheritedIds.isEmpty() ? startMs : arrivals.isEmpty() ? nowMs : arrivals.firstLong();
+    return claimedTimesMs.isEmpty()
+        ? queuedMs
+        : Math.min(queuedMs, claimedTimesMs.get(claimedTimesMs.firstLongKey()));
+  }
+
+  /** Returns false if an order is old, or inherited and so of unknown age. */
+  boolean areAllOrdersRecent(long nowMs) {
+    return getOldestArrivalMs(nowMs) > Math.max(startMs, nowMs - MAX_RECENT_AGE_MS);
+  }
+
+  /** Fills {@code orders} up to {@code maxCount}. Returns whether all are first deliveries. */
+  boolean claimNewOrders(List<Pending> orders, int maxCount, long nowMs) {
+    boolean isFirstDelivery = !hasRedelivery;
+    while (orders.size() < maxCount && hasNewOrders()) {
+      if (!expeditedIds.isEmpty()) {
+        claimOrder(orders, nowMs, expeditedIds.removeFirstLong());
+      } else if (!inheritedIds.isEmpty()) {
+        claimOrder(orders, startMs, inheritedIds.dequeueLong());
+      } else {
+        inheritedIds.trim();
+        claimOrder(orders, arrivals.dequeueLong(), arrivals.dequeueLong());
+      }
+    }
+    hasRedelivery &= hasNewOrders();
+    return isFirstDelivery;
+  }
+
+  /** Fills {@code orders} up to {@code maxCount} with orders that an instance could not apply. */
+  void claimBlockedOrders(List<Pending> orders, int maxCount) {
+    while (orders.size() < maxCount && hasBlockedOrders()) {
+      if (resource.find(blockedIds.removeFirstLong()) instanceof Pending order) {
+        orders.add(order);
+      }
+    }
+  }
+
+  void markBlocked(long transactionId) {
+    blockedIds.add(transactionId);
+  }
+
+  /** Forgets an order that the log has settled or parked. */
+  void removeOrder(long transactionId) {
+    claimedTimesMs.remove(transactionId);
+  }
+
+  private void claimOrder(List<Pending> orders, long arrivalMs, long transactionId) {
+    if (resource.find(transactionId) instanceof Pending order
+        && order.conflict() == null
+        && !claimedTimesMs.containsKey(transactionId)) {
+      claimedTimesMs.put(transactionId, arrivalMs);
+      orders.add(order);
+    }
+  }
+}

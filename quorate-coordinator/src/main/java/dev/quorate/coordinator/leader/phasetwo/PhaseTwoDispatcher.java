@@ -1,0 +1,339 @@
+package dev.quorate.coordinator.leader.phasetwo;
+
+import dev.quorate.coordinator.Counter;
+import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
+import dev.quorate.coordinator.format.Conflict;
+import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.leader.binding.DatabaseBinder;
+import dev.quorate.coordinator.leader.context.AlertLog;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.phasetwo.PhaseTwoBacklog.Claim;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.Reply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers one database's phase two, one batch at a time, to the instances that poll for it. An
+ * order leaves the replicated state only when a report about it is logged.
+ *
+ * <p>Batches stay with an instance while it applies them quickly and completely. Otherwise it moves
+ * to the end of the queue of polls, so every instance is tried before any is tried again.
+ */
+public final class PhaseTwoDispatcher {
+
+  /** After this time the next instance gets the batch too. The first report ends it. */
+  private static final long REPORT_TIMEOUT_MS = 1_000;
+
+  /** A slow database gets up to this many timeouts at first, so that it does no work twice. */
+  private static final int SLOW_TIMEOUT_FACTOR = 4;
+
+  private final LeaderContext context;
+  private final Resource resource;
+  private final PhaseTwoBacklog backlog;
+  private final PhaseTwoWindow window = new PhaseTwoWindow();
+  private final PhaseTwoBackoff batchBackoff = new PhaseTwoBackoff();
+
+  /** Keeps orders that stay blocked out of most batches, while other orders succeed (R11). */
+  private final PhaseTwoBackoff retryBackoff = new PhaseTwoBackoff();
+
+  private final DatabaseBinder binder;
+  private final PollQueue polls;
+  private long serverId;
+  private long nextBatchId = 1;
+  private long lastLatencyMs;
+  private boolean isAwaitingQuorum;
+
+  /** Whether the database has seen this leader's term, and so refuses earlier leaders (R8). */
+  private boolean isFenced;
+
+  /** After a failure, empty batches find an instance that reaches the database. */
+  private boolean isProbeDue;
+
+  /** The work that is repeated until an instance reports its results. */
+  private @Nullable Claim claim;
+
+  /** The deliveries of {@link #claim} that may have changed the database. */
+  private int claimDeliveryCount;
+
+  private @Nullable SentBatch batch;
+
+  private @Nullable String lastFailure;
+
+  /** A batch that awaits a report from any instance in {@code sendTimesMs}. */
+  private static final class SentBatch {
+    final OrderBatch.Builder message;
+    final @Nullable Claim claim;
+    final Map<ClientSession, Long> sendTimesMs = new HashMap<>();
+    long deadlineMs;
+    boolean isOverdue;
+
+    SentBatch(OrderBatch.Builder message, @Nullable Claim claim) {
+      this.message = message;
+      this.claim = claim;
+    }
+  }
+
+  public PhaseTwoDispatcher(LeaderContext context, Resource resource, DatabaseBinder binder) {
+    this.context = context;
+    this.binder = binder;
+    this.polls = new PollQueue(context, binder);
+    this.serverId = binder.getServerId();
+    this.resource = resource;
+    this.backlog = new PhaseTwoBacklog(resource, context.nowMs);
+  }
+
+  public DeliveryStatistics getStatistics() {
+    return new DeliveryStatistics(
+        countInstances(), context.nowMs - backlog.getOldestArrivalMs(context.nowMs), lastFailure);
+  }
+
+  public void handlePoll(Request poll) {
+    polls.addPoll(poll);
+  }
+
+  /** Handles a report, unless another instance has completed its batch. */
+  public void handleReport(ClientSession session, OrderReport report) {
+    SentBatch sent = batch;
+    if (sent == null
+        || sent.message.getServerId() != binder.getServerId()
+        || sent.message.getBatchId() != report.getBatchId()
+        || !(sent.sendTimesMs.remove(session) instanceof Long sendTimeMs)) {
+      return;
+    }
+    if (report.getFencingTerm() != 0) {
+      failDelivery(sent, session, "the database has seen term " + report.getFencingTerm());
+    } else if (!report.getFailure().isEmpty()) {
+      claimDeliveryCount -= sent.claim != null && report.getIsUnapplied() ? 1 : 0;
+      failDelivery(sent, session, AlertLog.truncate(report.getFailure()));
+    } else {
+      completeBatch(sent, session, report, context.nowMs - sendTimeMs);
+    }
+  }
+
+  public void handleSessionClosed(ClientSession session) {
+    binder.removeSession(session);
+    polls.removeSession(session);
+    if (batch != null && batch.sendTimesMs.remove(session) != null) {
+      failDelivery(batch, session, "the connection closed");
+    }
+  }
+
+  public void expedite(long transactionId) {
+    backlog.orders.expediteOrder(transactionId);
+  }
+
+  public void onOrderPending(long transactionId, boolean isFirstDelivery) {
+    backlog.orders.addOrder(transactionId, isFirstDelivery, context.nowMs);
+    recordArrivals(PhaseTwoWindow.ORDER_COST);
+  }
+
+  public void onApplied(PhaseTwoDone result) {
+    backlog.onApplied(result);
+  }
+
+  public void flush() {
+    if (binder.flush() || serverId != binder.getServerId()) {
+      followBinding();
+    }
+    polls.flush();
+    recordArrivals(backlog.takeCleanupArrivalCount(context.nowMs));
+    if (batch != null && !batch.isOverdue && context.nowMs >= batch.deadlineMs) {
+      batch.isOverdue = true;
+      recordFailure("an instance", "no report for at least " + REPORT_TIMEOUT_MS + " ms");
+    }
+    if (!isAwaitingQuorum && polls.getPollCount() > 0 && isDeliveryDue()) {
+      // A quorum confirms this leader after the poll arrived and just before the orders leave (R8).
+      Request poll = polls.takePoll();
+      isAwaitingQuorum = true;
+      context.runtime.runLinearizableRead(() -> deliverBatch(poll));
+    }
+  }
+
+  private void followBinding() {
+    polls.reclassifyPolls();
+    if (serverId != binder.getServerId()) {
+      serverId = binder.getServerId();
+      batch = null;
+      isProbeDue = true;
+      batchBackoff.recordProgress();
+    }
+  }
+
+  private int countInstances() {
+    return polls.getPollCount()
+        + (batch == null ? 0 : batch.sendTimesMs.size())
+        + (isAwaitingQuorum ? 1 : 0);
+  }
+
+  /** What arrives while no instance polls is a backlog, of which a batch takes only a window. */
+  private void recordArrivals(long cost) {
+    if (countInstances() > 0) {
+      window.recordArrivals(cost);
+    }
+  }
+
+  private boolean isDeliveryDue() {
+    long nowMs = context.nowMs;
+    if (!batchBackoff.hasElapsed(nowMs) || !window.isOpen(nowMs)) {
+      return false;
+    } else if (batch != null) {
+      return batch.isOverdue;
+    }
+    return isProbeDue
+        || !isFenced
+        || binder.isCheckpointDue()
+        || claim != null
+        || backlog.isBatchDue(window.getCostLimit(), retryBackoff.hasElapsed(nowMs), nowMs);
+  }
+
+  private void deliverBatch(Request poll) {
+    isAwaitingQuorum = false;
+    context.updateTime();
+    if (!binder.hasSession(poll.session())) {
+      return;
+    }
+    boolean isDue = isDeliveryDue() && binder.isOnBoundServer(poll.session());
+    SentBatch sent = !isDue ? null : batch != null ? batch : createBatch();
+    if (sent == null) {
+      handlePoll(poll);
+      return;
+    }
+    long slowTimeoutMs =
+        batch == null ? SLOW_TIMEOUT_FACTOR * Math.min(lastLatencyMs, REPORT_TIMEOUT_MS) : 0;
+    batch = sent;
+    sent.sendTimesMs.put(poll.session(), context.nowMs);
+    sent.deadlineMs = context.nowMs + Math.max(REPORT_TIMEOUT_MS, slowTimeoutMs);
+    sent.isOverdue = false;
+    if (sent.claim != null) {
+      sent.message.setIsFirstDelivery(claimDeliveryCount++ == 0 && sent.claim.isFirstDelivery());
+      context.counters.add(Counter.ORDERS_DELIVERED, sent.claim.getOrderCount());
+    }
+    poll.reply(Reply.newBuilder().setOrders(sent.message));
+  }
+
+  /** Returns null if the work that was due has been settled meanwhile. */
+  private @Nullable SentBatch createBatch() {
+    boolean isEmpty = isProbeDue || binder.isCheckpointDue();
+    if (claim == null && !isEmpty) {
+      Claim next =
+          backlog.claimWork(
+              window.getCostLimit(), retryBackoff.hasElapsed(context.nowMs), context.nowMs);
+      if (next.getOrderCount() > 0) {
+        window.recordClaim(next.getCost());
+        claim = next;
+        claimDeliveryCount = 0;
+      } else if (isFenced) {
+        return null;
+      }
+    }
+    Claim content = isEmpty ? null : claim;
+    OrderBatch.Builder message =
+        content == null
+            ? OrderBatch.newBuilder()
+                .setNewCheckpoint(binder.getNewCheckpoint())
+                .setIsBacklogRecent(backlog.orders.areAllOrdersRecent(context.nowMs))
+            : backlog.encodeClaim(content);
+    return new SentBatch(
+        binder.addBinding(message).setBatchId(nextBatchId++).setTerm(context.term), content);
+  }
+
+  private void completeBatch(
+      SentBatch sent, ClientSession session, OrderReport report, long latencyMs) {
+    batch = null;
+    isFenced = true;
+    boolean isPreferred =
+        report.getBlockedTransactionIdsCount() == 0 && latencyMs <= REPORT_TIMEOUT_MS / 4;
+    polls.setPreferredSession(isPreferred ? session : null);
+    if (sent.claim != null) {
+      claim = null;
+      lastLatencyMs = latencyMs;
+      logResults(sent.claim, report, latencyMs);
+      return;
+    }
+    isProbeDue = false;
+    binder.onCheckpointStored(sent.message.getNewCheckpoint());
+    if (claim == null && !backlog.orders.hasBlockedOrders()) {
+      recordProgress();
+    }
+  }
+
+  private void logResults(Claim reported, OrderReport report, long latencyMs) {
+    PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
+    PhaseTwoDone result = completion.command();
+    window.recordReport(reported.isFull(), completion.appliedCost(), latencyMs, context.nowMs);
+    if (completion.hasSucceededRetry()) {
+      retryBackoff.recordProgress();
+    } else if (reported.retryCount() > 0) {
+      // The retries may have waited for lock timeouts, so other orders get as much time.
+      retryBackoff.recordFailure(countInstances() + 1, context.nowMs + latencyMs);
+    }
+    if (completion.appliedCost() > 0) {
+      recordProgress();
+    } else {
+      lastFailure = "all " + reported.getOrderCount() + " orders of the batch were blocked";
+      batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
+    }
+    context.proposals.addDeferrable(result.getSerializedSize()).addPhaseTwoResults(result);
+    for (Conflict conflict : result.getConflictsList()) {
+      raiseAlert(Counter.UNDO_CONFLICTS, conflict.getTransactionId(), "is parked on a conflict");
+    }
+    List<Long> missingIds = new ArrayList<>(report.getMissingRecordTransactionIdsList());
+    if (claimDeliveryCount > 1) {
+      // A later delivery may have deleted the records of commits before this one looked for them.
+      missingIds.retainAll(
+          result.getConflictsList().stream().map(Conflict::getTransactionId).toList());
+    }
+    for (long transactionId : missingIds) {
+      raiseAlert(
+          Counter.MISSING_UNDO_RECORDS,
+          transactionId,
+          "has a prepared branch without an undo record; the database may have lost a commit");
+    }
+  }
+
+  private void recordProgress() {
+    lastFailure = null;
+    batchBackoff.recordProgress();
+  }
+
+  private void failDelivery(SentBatch sent, ClientSession session, String cause) {
+    recordFailure(session.connection.getName(), cause);
+    batchBackoff.recordFailure(countInstances() + 1, context.nowMs);
+    sent.isOverdue = true;
+    if (sent.sendTimesMs.isEmpty()) {
+      batch = null;
+      isProbeDue = true;
+    }
+  }
+
+  private void recordFailure(String instanceName, String cause) {
+    context.counters.increment(Counter.ORDER_BATCH_FAILURES);
+    if (lastFailure == null) {
+      context.alerts.raise(
+          context.nowMs,
+          "Phase two of %s failed at %s and will be repeated: %s"
+              .formatted(resource.getName(), instanceName, cause));
+    }
+    lastFailure = cause;
+    lastLatencyMs = 0;
+    polls.setPreferredSession(null);
+    window.recordFailure();
+  }
+
+  private void raiseAlert(Counter counter, long transactionId, String problem) {
+    context.counters.increment(counter);
+    context.alerts.raise(
+        context.nowMs,
+        "Transaction %s in %s %s"
+            .formatted(TransactionIds.format(transactionId), resource.getName(), problem));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.quorate.coordinator.leader.phasetwo;
+
+import dev.quorate.coordinator.leader.binding.DatabaseBinder;
+import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.protocol.wire.OrderBatch;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instances that wait for a resource's orders. Only those on the bound database get any. The
+ * others get empty batches, which make them verify their database.
+ */
+final class PollQueue {
+  private static final int MAX_POLL_COUNT = 10_000;
+  private static final long VERIFICATION_INTERVAL_MS = 1_000;
+
+  private final LeaderContext context;
+  private final DatabaseBinder binder;
+  private final ArrayDeque<Request> polls = new ArrayDeque<>();
+  private final List<Request> foreignPolls = new ArrayList<>();
+  private long nextVerificationMs;
+  private @Nullable ClientSession preferredSession;
+
+  PollQueue(LeaderContext context, DatabaseBinder binder) {
+    this.context = context;
+    this.binder = binder;
+  }
+
+  /** Returns the number of polls that may get orders. */
+  int getPollCount() {
+    return polls.size();
+  }
+
+  /** Makes the polls of {@code session} pass the others. */
+  void setPreferredSession(@Nullable ClientSession session) {
+    preferredSession = session;
+  }
+
+  void addPoll(Request poll) {
+    if (polls.size() + foreignPolls.size() >= MAX_POLL_COUNT) {
+      poll.refuse(Status.LIMIT_EXCEEDED, "A resource has at most " + MAX_POLL_COUNT + " instances");
+    } else if (!binder.isOnBoundServer(poll.session())) {
+      foreignPolls.add(poll);
+    } else if (poll.session().equals(preferredSession)) {
+      polls.addFirst(poll);
+    } else {
+      polls.addLast(poll);
+    }
+  }
+
+  Request takePoll() {
+    return polls.remove();
+  }
+
+  void removeSession(ClientSession session) {
+    polls.removeIf(poll -> poll.session().equals(session));
+    foreignPolls.removeIf(poll -> poll.session().equals(session));
+  }
+
+  /** Follows a change of the bound server, or of a session's server. */
+  void reclassifyPolls() {
+    List<Request> allPolls = new ArrayList<>(polls);
+    allPolls.addAll(foreignPolls);
+    polls.clear();
+    foreignPolls.clear();
+    allPolls.forEach(this::addPoll);
+    nextVerificationMs = 0;
+  }
+
+  void flush() {
+    if (!foreignPolls.isEmpty() && context.nowMs >= nextVerificationMs) {
+      // No database has this checkpoint, so the instance claims its database again.
+      OrderBatch.Builder batch =
+          OrderBatch.newBuilder().setTerm(context.term).setMinCheckpoint(Long.MAX_VALUE);
+      foreignPolls.forEach(poll -> poll.reply(Reply.newBuilder().setOrders(batch)));
+      foreignPolls.clear();
+      nextVerificationMs = context.nowMs + VERIFICATION_INTERVAL_MS;
+    }
+  }
+}

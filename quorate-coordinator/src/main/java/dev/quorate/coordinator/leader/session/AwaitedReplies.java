@@ -1,0 +1,33 @@
+package dev.quorate.coordinator.leader.session;
+
+import dev.quorate.protocol.wire.RequestBatch;
+
+/** The begins, acquires and decisions of one request batch that are still to be answered. */
+final class AwaitedReplies {
+  private long minRequestId = Long.MAX_VALUE;
+  private long maxRequestId = Long.MIN_VALUE;
+  private int remainingCount;
+
+  AwaitedReplies(RequestBatch batch) {
+    batch.getBeginsList().forEach(begin -> addRequest(begin.getRequestId()));
+    batch.getAcquiresList().forEach(acquire -> addRequest(acquire.getRequestId()));
+    batch.getDecidesList().forEach(decide -> addRequest(decide.getRequestId()));
+  }
+
+  int getRemainingCount() {
+    return remainingCount;
+  }
+
+  /** Counts a reply if it belongs to the batch. Clients number their requests in order. */
+  boolean tryCountReply(long requestId) {
+    boolean isInBatch = requestId >= minRequestId && requestId <= maxRequestId;
+    remainingCount -= isInBatch ? 1 : 0;
+    return isInBatch;
+  }
+
+  private void addRequest(long requestId) {
+    minRequestId = Math.min(minRequestId, requestId);
+    maxRequestId = Math.max(maxRequestId, requestId);
+    remainingCount++;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.quorate.coordinator.leader.session;
+
+import dev.quorate.coordinator.ClientConnection;
+import dev.quorate.protocol.wire.LogPosition;
+import dev.quorate.protocol.wire.Reply;
+import dev.quorate.protocol.wire.ReplyBatch;
+import dev.quorate.protocol.wire.RequestBatch;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One client connection at the leader: the resources it attached, and its unsent replies. A request
+ * batch gets one reply frame, when its last reply is ready.
+ */
+public final class ClientSession {
+  /** With {@link #MAX_ORDER_BYTES_PER_FRAME}, keeps a frame well below the size limit. */
+  private static final int MAX_REPLIES_PER_FRAME = 16_384;
+
+  private static final int MAX_ORDER_BYTES_PER_FRAME = 1 << 20;
+
+  public final ClientConnection connection;
+  public final LongSet resourceIds = new LongLinkedOpenHashSet(2);
+
+  private final ClientSessions sessions;
+  private final List<AwaitedReplies> incompleteBatches = new ArrayList<>();
+  private ReplyBatch.Builder replies = ReplyBatch.newBuilder();
+  private int replyCount;
+  private int orderBytes;
+  private int queueDelayMs;
+  private boolean isSendScheduled;
+  private boolean isDeferralScheduled;
+  private boolean isClosed;
+
+  ClientSession(ClientConnection connection, ClientSessions sessions) {
+    this.connection = connection;
+    this.sessions = sessions;
+  }
+
+  void add(Reply reply) {
+    replies.addReplies(reply);
+    orderBytes += reply.hasOrders() ? reply.getSerializedSize() : 0;
+    countReply();
+    stopAwaitingReply(reply.getRequestId());
+  }
+
+  void addSuccess(long requestId) {
+    replies.addSucceededRequestIds(requestId);
+    countReply();
+    stopAwaitingReply(requestId);
+  }
+
+  /** Adds a success that no caller waits for, so it need not cost a packet of its own. */
+  public void addDeferredSuccess(long requestId) {
+    replies.addSucceededRequestIds(requestId);
+    countReply();
+    if (!isDeferralScheduled) {
+      isDeferralScheduled = true;
+      sessions.scheduleDeferredSend(this);
+    }
+  }
+
+  /** Sends a frame at the end of this turn, even an empty one. */
+  public void scheduleSend() {
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      sessions.scheduleSend(this);
+    }
+  }
+
+  /**
+   * Precedes the requests of {@code batch}, which has waited {@code delayMs} for the event loop.
+   */
+  public void startRequestBatch(RequestBatch batch, long delayMs) {
+    queueDelayMs = (int) delayMs;
+    if (batch.getBeginsCount() + batch.getAcquiresCount() + batch.getDecidesCount() > 1) {
+      AwaitedReplies awaited = new AwaitedReplies(batch);
+      incompleteBatches.add(awaited);
+      sessions.scheduleBatchTimeout(this, awaited);
+    }
+  }
+
+  /**
+   * Notes that a request is answered, or will take long. Sends the replies unless its batch has
+   * more.
+   */
+  public void stopAwaitingReply(long requestId) {
+    for (AwaitedReplies awaited : incompleteBatches) {
+      if (awaited.tryCountReply(requestId)) {
+        if (awaited.getRemainingCount() == 0) {
+          endRequestBatch(awaited);
+        }
+        return;
+      }
+    }
+    sendRepliesIfAny();
+  }
+
+  void endRequestBatch(AwaitedReplies awaited) {
+    if (incompleteBatches.remove(awaited)) {
+      sendRepliesIfAny();
+    }
+  }
+
+  void endDeferral() {
+    isDeferralScheduled = false;
+    sendRepliesIfAny();
+  }
+
+  void flush(LogPosition position) {
+    isSendScheduled = false;
+    send(position);
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  private void sendRepliesIfAny() {
+    if (replyCount > 0) {
+      scheduleSend();
+    }
+  }
+
+  private void countReply() {
+    if (++replyCount >= MAX_REPLIES_PER_FRAME || orderBytes >= MAX_ORDER_BYTES_PER_FRAME) {
+      send(sessions.getPosition());
+    }
+  }
+
+  private void send(LogPosition position) {
+    ReplyBatch batch =
+        replies
+            .setPosition(position)
+            .setQueueDelayMs(queueDelayMs)
+            .setRoundTripUs(sessions.getRoundTripUs())
+            .build();
+    replies = ReplyBatch.newBuilder();
+    replyCount = 0;
+    orderBytes = 0;
+    connection.send(batch);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.quorate.coordinator.leader.home;
+
+import static dev.quorate.protocol.CongestionMeter.TARGET_LEVEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CompletionMeterTest {
+  private static final long TIMEOUT_MS = 65_000;
+
+  private final CompletionMeter meter = new CompletionMeter();
+
+  @Test
+  void growingDurationOfAllCommitsIsCongestionUntilTheBaseHasFollowed() {
+    for (int durationMs = 10; durationMs < 700; durationMs += 60) {
+      measureLevel(durationMs);
+    }
+    assertThat(measureLevel(700)).isGreaterThan(TARGET_LEVEL);
+
+    for (int count = 0; count < 30; count++) {
+      meter.raiseBase();
+    }
+    assertThat(measureLevel(700)).isLessThan(TARGET_LEVEL);
+  }
+
+  @Test
+  void growingDurationOfSomeCommitsIsNoCongestion() {
+    for (int durationMs = 10; durationMs < 5_000; durationMs += 60) {
+      assertThat(measureLevel(durationMs, durationMs, 10)).isZero();
+    }
+  }
+
+  @Test
+  void slowTransactionsAreNoCongestionAfterOrBetweenFastOnes() {
+    for (long durationMs : new long[] {10, 10, 60_000, 60_000, 10, 60_000}) {
+      assertThat(measureLevel(durationMs)).isZero();
+    }
+  }
+
+  @Test
+  void lateInitiatorsAreCongestionUnlessACommitIsTimely() {
+    meter.recordLateDecision();
+    meter.recordLateDecision();
+    assertThat(measureLevel(60_000)).isOne();
+
+    meter.recordLateDecision();
+    meter.recordLateDecision();
+    assertThat(measureLevel(10)).isZero();
+  }
+
+  private double measureLevel(long... commitDurationsMs) {
+    for (long durationMs : commitDurationsMs) {
+      meter.recordCommit(durationMs, TIMEOUT_MS - durationMs);
+    }
+    return meter.takeLevel();
+  }
+}
