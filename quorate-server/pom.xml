@@ -84,6 +84,12 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.51.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -96,7 +102,7 @@
   </build>
 
   <profiles>
-    <!-- Adds the test of the web console, which needs chromium on the PATH. .ci/run activates it. -->
+    <!-- Adds the test of the web console, which needs chromium and chromedriver on the PATH. .ci/run activates it. -->
     <profile>
       <id>browser</id>
       <build>

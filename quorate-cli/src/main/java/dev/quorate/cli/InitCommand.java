@@ -7,6 +7,7 @@ import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
 import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.config.Zones;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -100,11 +101,12 @@ final class InitCommand extends Subcommand {
     }
     int defaultReplicaCount = addresses.size() == 1 ? 1 : ClusterConfig.DEFAULT_REPLICAS_PER_GROUP;
     ClusterFiles files = new ClusterFiles(directory);
-    files.writeFiles(
+    ClusterConfig cluster =
         assignZones(
             ClusterConfig.create(
-                addresses, groupCount, replicaCount == null ? defaultReplicaCount : replicaCount)),
-        !omitsTls);
+                addresses, groupCount, replicaCount == null ? defaultReplicaCount : replicaCount));
+    Zones.checkPlacement(cluster);
+    files.writeFiles(cluster, !omitsTls);
     getOutput()
         .printf(
             """

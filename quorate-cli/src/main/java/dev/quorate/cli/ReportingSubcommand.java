@@ -31,14 +31,16 @@ abstract class ReportingSubcommand extends Subcommand {
     }
   }
 
-  /** Prints a table. Cells may hold text from services, which must not control the terminal. */
+  /** Text from services must not control the terminal. */
+  static String sanitizeText(String text) {
+    return NON_PRINTABLE.matcher(text).replaceAll(" ");
+  }
+
   final <T> void printTable(List<T> items, Function<T, List<?>> cells, String... headings) {
     TextTable table = new TextTable(headings);
     for (T item : items) {
       table.addRow(
-          cells.apply(item).stream()
-              .map(cell -> NON_PRINTABLE.matcher(String.valueOf(cell)).replaceAll(" "))
-              .toArray());
+          cells.apply(item).stream().map(cell -> sanitizeText(String.valueOf(cell))).toArray());
     }
     table.printRows(getOutput());
   }

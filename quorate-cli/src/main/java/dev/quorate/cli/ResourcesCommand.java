@@ -2,6 +2,7 @@ package dev.quorate.cli;
 
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.ResourceAdmin;
 import dev.quorate.server.admin.ResourceStatus;
 import java.io.IOException;
@@ -32,7 +33,8 @@ final class ResourcesCommand {
 
     @Override
     public Integer call() throws IOException {
-      List<ResourceStatus> resources = listResources(cluster.createAdminClient());
+      ClusterStatus status = cluster.createAdminClient().getClusterStatus();
+      List<ResourceStatus> resources = listResources(status);
       printResult(
           resources,
           () ->
@@ -41,7 +43,7 @@ final class ResourcesCommand {
                   each ->
                       List.of(
                           each.name(),
-                          each.instanceCount(),
+                          StatusCommand.describeInstanceCount(status, each),
                           each.backlogCount(),
                           each.conflictCount()),
                   "RESOURCE",
@@ -99,7 +101,8 @@ final class ResourcesCommand {
     public Integer call() throws IOException {
       ResourceName name = new ResourceName(resourceName);
       AdminClient client = cluster.createAdminClient();
-      if (listResources(client).stream().noneMatch(each -> each.name().equals(resourceName))) {
+      if (listResources(client.getClusterStatus()).stream()
+          .noneMatch(each -> each.name().equals(resourceName))) {
         throw new IOException(
             "the cluster has no resource " + name + "; see 'quorate resources list'");
       }
@@ -109,8 +112,8 @@ final class ResourcesCommand {
     }
   }
 
-  private static List<ResourceStatus> listResources(AdminClient client) throws IOException {
-    return client.getClusterStatus().groups().stream()
+  private static List<ResourceStatus> listResources(ClusterStatus status) {
+    return status.groups().stream()
         .flatMap(group -> group.resources().stream())
         .sorted(Comparator.comparing(ResourceStatus::name))
         .toList();

@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.server.admin.AdminCodec;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.GroupStatus;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,7 +37,7 @@ final class StatusCommand extends Subcommand {
       output.println(AdminCodec.formatJson(status));
     } else {
       output.println("Cluster " + status.clusterId() + " is " + status.describeHealth() + ".");
-      status.listResourceProblems().forEach(problem -> output.println("  " + problem));
+      status.listProblems().forEach(problem -> output.println("  " + problem.description()));
       printNodes(status, output);
       printGroups(status, output);
       printBacklogs(status, output);
@@ -44,11 +46,12 @@ final class StatusCommand extends Subcommand {
   }
 
   private static void printNodes(ClusterStatus status, PrintWriter output) {
-    TextTable table = new TextTable("NODE", "ADDRESS", "REPLICAS", "LEADERS", "STATE");
+    TextTable table = new TextTable("NODE", "ADDRESS", "ZONE", "REPLICAS", "LEADERS", "STATE");
     for (NodeStatus node : status.nodes()) {
       table.addRow(
           node.nodeId(),
           node.address(),
+          Objects.requireNonNullElse(node.zone(), "-"),
           node.replicas().size(),
           node.countLeaders(),
           node.isReachable() ? "up" : "unreachable: " + node.failure());
@@ -102,11 +105,19 @@ final class StatusCommand extends Subcommand {
                   resource.backlogCount(),
                   resource.lockCount(),
                   resource.conflictCount(),
-                  resource.instanceCount(),
+                  describeInstanceCount(status, resource),
                   resource.oldestOrderAgeMs()));
       output.println();
       table.printRows(output);
     }
+  }
+
+  /** Only the leader of a resource's group knows its instances. */
+  static String describeInstanceCount(ClusterStatus status, ResourceStatus resource) {
+    int groupId = new ResourceName(resource.name()).computeGroupId(status.groups().size());
+    return status.groups().get(groupId).hasLeader()
+        ? String.valueOf(resource.instanceCount())
+        : "no leader";
   }
 
   private static String formatIds(List<Integer> nodeIds) {

@@ -1,22 +1,21 @@
 package dev.quorate.cli;
 
 import dev.quorate.coordinator.GroupInspector.LockWaitView;
-import dev.quorate.coordinator.GroupInspector.TransactionView;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.admin.TransactionAdmin;
-import dev.quorate.server.admin.TransactionReport;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "transactions",
     description = "Inspect transactions and locks, and resolve conflicts.",
     subcommands = {
       TransactionsCommand.ListTransactions.class,
-      TransactionsCommand.Show.class,
+      DiagnosisCommands.Show.class,
+      DiagnosisCommands.ListRollbacks.class,
+      DiagnosisCommands.ListSlow.class,
       TransactionsCommand.ListWaits.class,
       TransactionsCommand.ListHotRows.class,
       ConflictCommands.ListConflicts.class,
@@ -32,39 +31,6 @@ final class TransactionsCommand {
     void runOperation(TransactionAdmin admin) throws IOException {
       var transactions = admin.listTransactions(page.parseAfterId(), page.getMaxCount());
       printResult(transactions, () -> printTransactions(transactions));
-    }
-  }
-
-  @Command(name = "show", description = "Show a transaction's outcome, branches and locks.")
-  static final class Show extends TransactionSubcommand {
-    @Parameters(paramLabel = "ID", description = "The transaction.")
-    private String transactionId = "";
-
-    @Override
-    void runOperation(TransactionAdmin admin) throws IOException {
-      TransactionReport report = admin.inspectTransaction(TransactionIds.parse(transactionId));
-      printResult(report, () -> printReport(report));
-    }
-
-    private void printReport(TransactionReport report) {
-      getOutput().println("Transaction " + transactionId + " is " + report.outcome() + ".");
-      if (report.transaction() instanceof TransactionView transaction) {
-        getOutput().println();
-        printTransactions(List.of(transaction));
-        getOutput().println();
-        printTable(
-            transaction.branches(),
-            each ->
-                List.of(
-                    TransactionIds.format(each.branchId()), each.resourceGroupId(), each.vote()),
-            "BRANCH",
-            "GROUP",
-            "VOTE");
-      }
-      if (!report.participations().isEmpty()) {
-        getOutput().println();
-        printParticipations(report.participations());
-      }
     }
   }
 

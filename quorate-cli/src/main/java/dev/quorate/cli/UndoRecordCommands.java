@@ -3,13 +3,13 @@ package dev.quorate.cli;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.toMap;
 
+import dev.quorate.coordinator.GroupInspector.Outcome;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.QuorateSchema.UndoEntry;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
-import dev.quorate.protocol.wire.Status;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.ResourceStatus;
 import dev.quorate.server.admin.TransactionAdmin;
@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import javax.sql.DataSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -34,7 +33,7 @@ final class UndoRecordCommands {
   private UndoRecordCommands() {}
 
   /** {@code outcome} is what the home group knows; EXPIRED if it knows nothing. */
-  record OrphanedRecord(long transactionId, long branchId, Status outcome) {}
+  record OrphanedRecord(long transactionId, long branchId, Outcome outcome) {}
 
   abstract static class DatabaseSubcommand extends ReportingSubcommand {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
@@ -89,7 +88,11 @@ final class UndoRecordCommands {
       for (UndoEntry entry : QuorateSchema.listUndoRecords(database)) {
         TransactionReport report = unknownReports.get(entry.transactionId());
         if (report != null && !entry.isBarrier()) {
-          Status outcome = Objects.requireNonNullElse(report.outcome(), Status.EXPIRED);
+          // The record proves that the id was issued, even if a forced recovery has lost its begin.
+          Outcome outcome =
+              report.outcome() instanceof Outcome known && known != Outcome.NOT_ISSUED
+                  ? known
+                  : Outcome.EXPIRED;
           orphans.add(new OrphanedRecord(entry.transactionId(), entry.branchId(), outcome));
         }
       }
@@ -195,7 +198,7 @@ final class UndoRecordCommands {
       long id = TransactionIds.parse(transactionId);
       try (RecordRepair repair = openRepair()) {
         repair.checkCluster(cluster.createAdminClient().getClusterStatus().clusterId());
-        Status outcome =
+        Outcome outcome =
             listOrphans().stream()
                 .filter(orphan -> orphan.transactionId() == id)
                 .findFirst()
@@ -207,10 +210,11 @@ final class UndoRecordCommands {
                                 + " has no orphaned undo record in "
                                 + resourceName))
                 .outcome();
-        Status chosenOutcome = choice == Resolution.COMMIT ? Status.COMMITTED : Status.ROLLED_BACK;
-        if (outcome == Status.UNDECIDED
+        Outcome chosenOutcome =
+            choice == Resolution.COMMIT ? Outcome.COMMITTED : Outcome.ROLLED_BACK;
+        if (outcome == Outcome.UNDECIDED
             || (choice != Resolution.DISCARD
-                && outcome != Status.EXPIRED
+                && outcome != Outcome.EXPIRED
                 && outcome != chosenOutcome)) {
           throw new IOException(
               "transaction %s is %s, which excludes %s".formatted(transactionId, outcome, choice));

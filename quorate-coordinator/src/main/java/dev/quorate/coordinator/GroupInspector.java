@@ -3,7 +3,6 @@ package dev.quorate.coordinator;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
-import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import java.util.List;
@@ -21,8 +20,8 @@ public interface GroupInspector {
   /** Returns a transaction of this home group, or null if only its outcome, if any, is left. */
   @Nullable TransactionView findTransaction(long transactionId);
 
-  /** Returns COMMITTED, ROLLED_BACK, UNDECIDED or EXPIRED, as far as this replica has applied. */
-  Status getOutcome(long transactionId);
+  /** Returns the outcome of a transaction of this home group, as far as the log is applied. */
+  Outcome getOutcome(long transactionId);
 
   /** Returns where any group's transaction holds or awaits locks in this group's resources. */
   List<ParticipationView> findParticipations(long transactionId);
@@ -60,6 +59,15 @@ public interface GroupInspector {
 
   /** The state of an operator's command. It is in progress if it is neither done nor refused. */
   record ResourceChange(boolean isDone, @Nullable String refusal) {}
+
+  enum Outcome {
+    UNDECIDED,
+    COMMITTED,
+    ROLLED_BACK,
+    EXPIRED,
+    /** The log has no begin of that id. A forced recovery may have lost it. */
+    NOT_ISSUED
+  }
 
   record TransactionView(
       long transactionId,

@@ -1,5 +1,7 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
+
 /**
  * What a {@code GroupCoordinator} needs from the node that hosts it. Every call, in either
  * direction, is made on the event loop that owns the group, and none calls back before it returns.
@@ -31,6 +33,9 @@ public interface GroupRuntime {
 
   /** Returns the budget that all groups of the node share. */
   MemoryBudget getMemoryBudget();
+
+  /** Returns the log that all groups of the node share. */
+  DiagnosticLog getDiagnosticLog();
 
   /** Returns the round trip that paces the batches of clients. */
   int getRoundTripUs();

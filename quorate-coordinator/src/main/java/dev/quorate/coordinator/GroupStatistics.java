@@ -9,15 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param openTransactionCount transactions without a decision
  * @param resolvingTransactionCount decided transactions whose outcome some resource group lacks
- * @param commitDurationCounts element {@code i} counts the commits that took at most 2^i ms from
- *     begin, and are in no earlier element
+ * @param commitCountsByDurationMs a histogram of the time from begin to commit, by the upper bounds
+ *     of its buckets
  */
 public record GroupStatistics(
     int openTransactionCount,
     int resolvingTransactionCount,
     List<ResourceStatistics> resources,
     Map<Counter, Long> counters,
-    List<Long> commitDurationCounts) {
+    Map<Long, Long> commitCountsByDurationMs) {
 
   /**
    * One resource of the group.

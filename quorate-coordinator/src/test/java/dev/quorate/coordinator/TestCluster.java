@@ -1,9 +1,11 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +20,7 @@ final class TestCluster {
   final MemoryBudget memoryBudget;
   long timeMs = 1_000;
   int roundTripUs;
+  final DiagnosticLog diagnostics = new DiagnosticLog(1 << 16, () -> Instant.ofEpochMilli(timeMs));
 
   /** Messages to these groups are held back. */
   Set<Integer> unreachableGroupIds = Set.of();

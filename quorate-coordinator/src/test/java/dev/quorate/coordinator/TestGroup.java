@@ -1,5 +1,6 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -91,6 +92,11 @@ final class TestGroup implements GroupRuntime {
   @Override
   public MemoryBudget getMemoryBudget() {
     return cluster.memoryBudget;
+  }
+
+  @Override
+  public DiagnosticLog getDiagnosticLog() {
+    return cluster.diagnostics;
   }
 
   @Override

@@ -1,10 +1,12 @@
 package dev.quorate.coordinator;
 
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -121,6 +123,11 @@ final class TimedCluster {
     @Override
     public MemoryBudget getMemoryBudget() {
       return new MemoryBudget(1, 1 << 30, 1 << 24);
+    }
+
+    @Override
+    public DiagnosticLog getDiagnosticLog() {
+      return new DiagnosticLog(0, InstantSource.system());
     }
 
     @Override

@@ -6,6 +6,9 @@ public interface HomeObserver {
 
   default void onDecision(Transaction transaction) {}
 
+  /** A logged command has added the member at {@code index}, or its vote. */
+  default void onMemberChanged(Transaction transaction, int index) {}
+
   /** The log now has all members. A decision that this allows is reported afterwards. */
   default void onMembersComplete(Transaction transaction) {}
 

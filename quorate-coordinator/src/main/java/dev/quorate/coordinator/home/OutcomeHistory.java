@@ -91,6 +91,10 @@ public final class OutcomeHistory {
     return oldest != null && oldest.getValue().lastDecisionMs < timeMs;
   }
 
+  long getOutcomeCount() {
+    return outcomeCount;
+  }
+
   long estimateSizeBytes() {
     return (long) SEGMENT_BYTES * segmentsByFirstSequence.size() + outcomeCount / Byte.SIZE;
   }
@@ -140,6 +144,10 @@ public final class OutcomeHistory {
   /** Keeps every outcome for {@code durationMs} longer. */
   void extendRetention(long durationMs) {
     segmentsByFirstSequence.values().forEach(segment -> segment.lastDecisionMs += durationMs);
+  }
+
+  boolean hasSegmentBefore(long sequence) {
+    return segmentsByFirstSequence.lowerKey(sequence) != null;
   }
 
   private @Nullable Segment findSegment(long sequence) {

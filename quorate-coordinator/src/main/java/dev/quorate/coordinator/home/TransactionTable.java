@@ -131,6 +131,7 @@ public final class TransactionTable {
         transactionBytes -= transaction.estimateSizeBytes();
         transaction.addMember(resourceGroupId, resourceId, branchId);
         transactionBytes += transaction.estimateSizeBytes();
+        observer.onMemberChanged(transaction, transaction.getMemberCount() - 1);
         return EnlistmentResult.ACCEPTED;
       }
       rollBack(transaction, RollbackCause.BRANCH_FAILED);
@@ -167,6 +168,7 @@ public final class TransactionTable {
       }
     } else if (!transaction.getMember(index).hasVoted()) {
       transaction.recordVote(index, vote);
+      observer.onMemberChanged(transaction, index);
       if (vote == Vote.FAILED) {
         rollBack(transaction, RollbackCause.BRANCH_FAILED);
       } else if (transaction.getPhase() == Phase.CLOSING && transaction.hasAllVotes()) {
@@ -231,6 +233,19 @@ public final class TransactionTable {
       case COMMITTED -> Status.COMMITTED;
       case ROLLED_BACK -> Status.ROLLED_BACK;
     };
+  }
+
+  /**
+   * Returns whether an id without an outcome can have been issued. A sequence number is the count
+   * of begins so far plus one gap per term, and outcomes expire in that order.
+   */
+  public boolean mayHaveExpired(long transactionId) {
+    long sequence = TransactionIds.getSequence(transactionId);
+    long beginCount = nextSequence - 1 - term * SEQUENCE_GAP_PER_TERM;
+    long maxTerm = Math.min(term, (sequence - 1) / SEQUENCE_GAP_PER_TERM);
+    return maxTerm > 0
+        && sequence - maxTerm * SEQUENCE_GAP_PER_TERM <= beginCount - outcomes.getOutcomeCount()
+        && !outcomes.hasSegmentBefore(sequence);
   }
 
   public @Nullable Transaction find(long transactionId) {

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.format.ConflictResolution;
 import dev.quorate.coordinator.home.Transaction;
+import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.context.AlertLog;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.lock.AttachedResource;
@@ -17,7 +18,6 @@ import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.ResourceName;
-import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -78,8 +78,14 @@ final class LeaderInspector implements GroupInspector {
   }
 
   @Override
-  public Status getOutcome(long transactionId) {
-    return context.state.getTransactions().getOutcome(transactionId);
+  public Outcome getOutcome(long transactionId) {
+    TransactionTable table = context.state.getTransactions();
+    return switch (table.getOutcome(transactionId)) {
+      case UNDECIDED -> Outcome.UNDECIDED;
+      case COMMITTED -> Outcome.COMMITTED;
+      case ROLLED_BACK -> Outcome.ROLLED_BACK;
+      default -> table.mayHaveExpired(transactionId) ? Outcome.EXPIRED : Outcome.NOT_ISSUED;
+    };
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -103,6 +104,29 @@ public final class AdminClient {
     }
   }
 
+  /** Asks the reachable nodes of {@code status} in parallel, and omits those that fail now. */
+  public <R> List<R> callReachableNodes(
+      ClusterStatus status, AdminRequest request, Class<R> resultType) {
+    List<CompletableFuture<Optional<R>>> calls =
+        status.nodes().stream()
+            .filter(NodeStatus::isReachable)
+            .map(
+                node ->
+                    CompletableFuture.supplyAsync(
+                        () -> tryRequest(node.address(), request, resultType),
+                        Thread::startVirtualThread))
+            .toList();
+    return calls.stream().flatMap(call -> call.join().stream()).toList();
+  }
+
+  private <R> Optional<R> tryRequest(Address address, AdminRequest request, Class<R> resultType) {
+    try {
+      return Optional.of(sendRequest(address, request, resultType));
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
+  }
+
   private void queryNodes(List<Address> addresses, Map<Address, Answer> answers) {
     Map<Address, CompletableFuture<Answer>> queries = new LinkedHashMap<>();
     for (Address address : addresses) {
@@ -179,7 +203,7 @@ public final class AdminClient {
         answers.get(address) instanceof Answer.Failure failure
             ? failure.describeCause()
             : "Another node answers at this address";
-    return new NodeStatus(nodeId, address, reason, List.of());
+    return new NodeStatus(nodeId, address, null, reason, List.of());
   }
 
   private sealed interface Answer {

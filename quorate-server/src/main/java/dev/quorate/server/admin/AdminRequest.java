@@ -2,6 +2,7 @@ package dev.quorate.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.server.config.NodeEndpoint;
@@ -16,6 +17,9 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = AdminRequest.GetStatus.class, name = "get_status"),
   @JsonSubTypes.Type(value = AdminRequest.DescribeCluster.class, name = "describe_cluster"),
+  @JsonSubTypes.Type(value = AdminRequest.GetHistory.class, name = "get_history"),
+  @JsonSubTypes.Type(value = AdminRequest.ListDecisions.class, name = "list_decisions"),
+  @JsonSubTypes.Type(value = AdminRequest.FindDiagnosticRecords.class, name = "find_records"),
   @JsonSubTypes.Type(value = AdminRequest.ForgetNode.class, name = "forget_node"),
   @JsonSubTypes.Type(value = AdminRequest.RevokeCertificate.class, name = "revoke_certificate"),
   @JsonSubTypes.Type(value = AdminRequest.AddReplica.class, name = "add_replica"),
@@ -42,6 +46,24 @@ public sealed interface AdminRequest {
 
   /** Answered with a {@link ClusterDescription}. */
   record DescribeCluster() implements AdminRequest {}
+
+  /** Answered with a {@link ClusterHistory}. */
+  record GetHistory() implements AdminRequest {}
+
+  /** Answered with an array of the node's latest {@code DiagnosticRecord.Decision}. */
+  record ListDecisions(DiagnosticLog.Category category, int maxCount) implements AdminRequest {
+    public ListDecisions {
+      requirePage(0, maxCount);
+    }
+  }
+
+  /** Answered with the node's {@code DiagnosticRecords}. */
+  record FindDiagnosticRecords(List<Long> transactionIds) implements AdminRequest {
+    public FindDiagnosticRecords {
+      transactionIds = List.copyOf(transactionIds);
+      requirePage(0, transactionIds.size());
+    }
+  }
 
   /** Removes a node that hosts no replica from the node list, for good. Answered with true. */
   record ForgetNode(int nodeId) implements Change {

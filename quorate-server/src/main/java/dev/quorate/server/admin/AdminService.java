@@ -1,16 +1,21 @@
 package dev.quorate.server.admin;
 
 import dev.quorate.coordinator.GroupStatistics;
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.raft.Member;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's side of the admin protocol. Any thread may call it. */
 public final class AdminService {
@@ -18,10 +23,21 @@ public final class AdminService {
 
   private final NodeConfig config;
   private final LoopDispatcher loops;
+  private final DiagnosticLog diagnostics;
+  private final Supplier<ClusterHistory> history;
+  private final Executor background;
 
-  public AdminService(NodeConfig config, LoopDispatcher loops) {
+  public AdminService(
+      NodeConfig config,
+      LoopDispatcher loops,
+      DiagnosticLog diagnostics,
+      Supplier<ClusterHistory> history,
+      Executor background) {
     this.config = config;
     this.loops = loops;
+    this.diagnostics = diagnostics;
+    this.history = history;
+    this.background = background;
   }
 
   /**
@@ -34,6 +50,13 @@ public final class AdminService {
         switch (request) {
           case AdminRequest.GetStatus _ -> getNodeStatus();
           case AdminRequest.DescribeCluster _ -> loops.callOnLoop(0, this::describeCluster);
+          case AdminRequest.GetHistory _ -> CompletableFuture.completedFuture(history.get());
+          case AdminRequest.ListDecisions list ->
+              CompletableFuture.completedFuture(
+                  diagnostics.listDecisions(list.category(), list.maxCount()));
+          case AdminRequest.FindDiagnosticRecords find ->
+              CompletableFuture.supplyAsync(
+                  () -> diagnostics.findRecords(find.transactionIds()), background);
           case AdminRequest.ForgetNode forget -> forgetNode(forget.nodeId());
           case AdminRequest.RevokeCertificate revoke -> revokeCertificate(revoke.serialNumber());
           case AdminRequest.ToLeader toLeader -> callLeader(toLeader, operatorName);
@@ -49,11 +72,20 @@ public final class AdminService {
                 new NodeStatus(
                     config.nodeId(),
                     config.getAdvertisedAddress(),
+                    findOwnZone(),
                     null,
                     replicasByLoop.stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
                         .toList()));
+  }
+
+  private @Nullable String findOwnZone() {
+    return config.cluster().nodes().stream()
+        .filter(node -> node.id() == config.nodeId())
+        .findFirst()
+        .map(NodeEndpoint::zone)
+        .orElse(null);
   }
 
   private ClusterDescription describeCluster(LoopCore core) {
@@ -119,6 +151,6 @@ public final class AdminService {
         statistics.resources().stream().map(ResourceStatus::describeResource).toList(),
         raft.haltReason().orElse(null),
         statistics.counters(),
-        statistics.commitDurationCounts());
+        statistics.commitCountsByDurationMs());
   }
 }

@@ -3,8 +3,10 @@ package dev.quorate.server.admin;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.quorate.raft.Role;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -38,13 +40,42 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
         && groups.stream().allMatch(this::hasAllReplicas);
   }
 
-  /** Returns the problems of the resources whose group has a leader. */
-  public List<String> listResourceProblems() {
-    return groups.stream()
+  /** Returns why the cluster is not healthy, the most severe reason first. */
+  public List<Problem> listProblems() {
+    List<Problem> problems = new ArrayList<>();
+    if (!isAvailable()) {
+      problems.add(
+          new Problem(
+              "No leader in " + describeGroups(group -> !group.hasLeader()),
+              "Every group has a leader"));
+    }
+    for (NodeStatus node : nodes) {
+      if (!node.isReachable()) {
+        problems.add(
+            new Problem(
+                "Node %d is unreachable: %s".formatted(node.nodeId(), node.failure()),
+                "Node %d is no longer unreachable".formatted(node.nodeId())));
+      }
+    }
+    if (problems.isEmpty() && !isFullyReplicated()) {
+      problems.add(
+          new Problem(
+              "A replica does not vote in " + describeGroups(group -> !hasAllReplicas(group)),
+              "No reachable replica is catching up"));
+    }
+    // Only a leader knows a resource's instances.
+    groups.stream()
         .filter(GroupStatus::hasLeader)
         .flatMap(group -> group.resources().stream())
-        .flatMap(resource -> resource.listProblems().stream())
-        .toList();
+        .forEach(resource -> problems.addAll(resource.listProblems()));
+    return problems;
+  }
+
+  /** Names the groups that satisfy {@code filter}, as in "groups 1, 4". */
+  public String describeGroups(Predicate<GroupStatus> filter) {
+    List<String> ids =
+        groups.stream().filter(filter).map(group -> String.valueOf(group.groupId())).toList();
+    return (ids.size() == 1 ? "group " : "groups ") + String.join(", ", ids);
   }
 
   /**
@@ -55,7 +86,7 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
     if (!isFullyReplicated()) {
       return isAvailable() ? "degraded" : "unavailable";
     }
-    return listResourceProblems().isEmpty() ? "healthy" : "unhealthy";
+    return listProblems().isEmpty() ? "healthy" : "unhealthy";
   }
 
   String describeProblems() {

@@ -56,7 +56,7 @@ final class LeaderCaller {
         .orElseThrow(() -> new IOException("Group " + groupId + " has no leader"));
   }
 
-  private ClusterStatus getCachedStatus() throws IOException {
+  ClusterStatus getCachedStatus() throws IOException {
     if (status == null) {
       status = client.getClusterStatus();
     }

@@ -86,7 +86,8 @@ final class LeaderRequests {
                   id,
                   isHome ? state.getOutcome(id) : null,
                   isHome ? state.findTransaction(id) : null,
-                  state.findParticipations(id));
+                  state.findParticipations(id),
+                  /* diagnosis= */ null);
             })
         .toList();
   }

@@ -8,10 +8,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's answer to a status request.
  *
+ * @param zone null if the node has none or did not answer
  * @param failure why the node did not answer, or null if it did
  */
 public record NodeStatus(
-    int nodeId, Address address, @Nullable String failure, List<ReplicaStatus> replicas) {
+    int nodeId,
+    Address address,
+    @Nullable String zone,
+    @Nullable String failure,
+    List<ReplicaStatus> replicas) {
   public boolean isReachable() {
     return failure == null;
   }

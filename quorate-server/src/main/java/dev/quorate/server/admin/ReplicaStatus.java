@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsettledTransactionCount decided transactions whose outcome a resource group still lacks,
  *     plus the backlogs of this group's resources
  * @param haltReason why the role is {@code HALTED}, or null
- * @param commitDurationCounts see {@link dev.quorate.coordinator.GroupStatistics}
+ * @param commitCountsByDurationMs see {@link dev.quorate.coordinator.GroupStatistics}
  */
 public record ReplicaStatus(
     int groupId,
@@ -30,4 +30,4 @@ public record ReplicaStatus(
     List<ResourceStatus> resources,
     @Nullable String haltReason,
     Map<Counter, Long> counters,
-    List<Long> commitDurationCounts) {}
+    Map<Long, Long> commitCountsByDurationMs) {}

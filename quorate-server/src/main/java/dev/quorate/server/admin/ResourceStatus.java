@@ -39,17 +39,26 @@ public record ResourceStatus(
   }
 
   /** Describes each reason for which a decided transaction is not applied, as a leader sees it. */
-  public List<String> listProblems() {
-    List<String> problems = new ArrayList<>();
+  public List<Problem> listProblems() {
+    List<Problem> problems = new ArrayList<>();
     if (conflictCount > 0) {
-      problems.add("%s has %d parked conflicts".formatted(name, conflictCount));
+      problems.add(
+          new Problem(
+              "%s has %d parked conflicts".formatted(name, conflictCount),
+              name + " has no parked conflict left"));
     }
     if (instanceCount == 0 && backlogCount > conflictCount) {
       problems.add(
-          "%s has %d pending orders and no instance".formatted(name, backlogCount - conflictCount));
+          new Problem(
+              "%s has %d pending orders and no instance"
+                  .formatted(name, backlogCount - conflictCount),
+              name + " no longer lacks an instance"));
     }
     if (oldestOrderAgeMs > MAX_HEALTHY_ORDER_AGE_MS) {
-      problems.add("%s has an order that is %d s old".formatted(name, oldestOrderAgeMs / 1_000));
+      problems.add(
+          new Problem(
+              "%s has an order that is %d s old".formatted(name, oldestOrderAgeMs / 1_000),
+              name + " has no overdue order left"));
     }
     return problems;
   }

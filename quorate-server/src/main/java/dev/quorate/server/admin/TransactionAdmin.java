@@ -18,16 +18,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * Inspects transactions and resolves conflicts. Each group answers from its leader's current state;
  * the answers of different groups are not one snapshot. It is not thread-safe.
  */
 public final class TransactionAdmin {
+  private final AdminClient client;
   private final LeaderCaller leaders;
+  private final Predicate<GroupStatus> groupFilter;
 
   /** {@code timeout} limits the wait for each group's leader. */
   public TransactionAdmin(AdminClient client, Duration timeout) {
+    this(client, timeout, _ -> true);
+  }
+
+  /**
+   * The lists of waits, keys and conflicts cover only the groups that satisfy {@code groupFilter}.
+   */
+  public TransactionAdmin(
+      AdminClient client, Duration timeout, Predicate<GroupStatus> groupFilter) {
+    this.client = client;
+    this.groupFilter = groupFilter;
     leaders = new LeaderCaller(client, timeout);
   }
 
@@ -54,10 +67,13 @@ public final class TransactionAdmin {
       throw new IllegalArgumentException(
           "Transaction " + TransactionIds.format(transactionId) + " is of another cluster");
     }
-    return inspectTransactions(List.of(transactionId)).getFirst();
+    List<Long> ids = List.of(transactionId);
+    TransactionReport report = inspectTransactions(ids).getFirst();
+    return new DiagnosisAdmin(client, leaders.getCachedStatus())
+        .findDiagnoses(ids).stream().findFirst().map(report::withDiagnosis).orElse(report);
   }
 
-  /** Returns one report for each distinct id, in the order given. */
+  /** Returns one report for each distinct id, in the order given and without a diagnosis. */
   public List<TransactionReport> inspectTransactions(List<Long> transactionIds) throws IOException {
     List<Long> distinctIds = transactionIds.stream().distinct().toList();
     Map<Long, TransactionReport> reports = new LinkedHashMap<>();
@@ -125,8 +141,11 @@ public final class TransactionAdmin {
       IntFunction<AdminRequest.ToLeader> requestsByGroup, Class<T[]> resultType)
       throws IOException {
     List<T> items = new ArrayList<>();
-    for (int groupId = 0; groupId < leaders.getGroupCount(); groupId++) {
-      items.addAll(List.of(leaders.callLeader(requestsByGroup.apply(groupId), resultType)));
+    for (GroupStatus group : leaders.getCachedStatus().groups()) {
+      if (groupFilter.test(group)) {
+        items.addAll(
+            List.of(leaders.callLeader(requestsByGroup.apply(group.groupId()), resultType)));
+      }
     }
     return items;
   }

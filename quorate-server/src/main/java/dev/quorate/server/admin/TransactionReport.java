@@ -1,8 +1,8 @@
 package dev.quorate.server.admin;
 
+import dev.quorate.coordinator.GroupInspector.Outcome;
 import dev.quorate.coordinator.GroupInspector.ParticipationView;
 import dev.quorate.coordinator.GroupInspector.TransactionView;
-import dev.quorate.protocol.wire.Status;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,15 +10,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * What groups know about one transaction.
  *
- * @param outcome COMMITTED, ROLLED_BACK, UNDECIDED or EXPIRED; null from any but the home group
+ * @param outcome null from any but the home group
  * @param transaction null once the home group keeps only the outcome
  * @param participations the resources in which it holds or awaits locks
+ * @param diagnosis null unless it rolled back or was slow, and the nodes still remember that
  */
 public record TransactionReport(
     long transactionId,
-    @Nullable Status outcome,
+    @Nullable Outcome outcome,
     @Nullable TransactionView transaction,
-    List<ParticipationView> participations) {
+    List<ParticipationView> participations,
+    @Nullable TransactionDiagnosis diagnosis) {
+
+  /** Explains why a finished or unknown transaction has no diagnosis. */
+  public @Nullable String getNotice() {
+    if (outcome == null || diagnosis != null) {
+      return null;
+    }
+    return switch (outcome) {
+      case UNDECIDED -> null;
+      case COMMITTED -> "It took under 1 s, or the nodes no longer have its details.";
+      case ROLLED_BACK -> "The nodes no longer have its details.";
+      case EXPIRED -> "It is older than the outcome retention.";
+      case NOT_ISSUED -> "This cluster never issued the id, unless a forced recovery has lost it.";
+    };
+  }
+
+  TransactionReport withDiagnosis(TransactionDiagnosis value) {
+    return new TransactionReport(transactionId, outcome, transaction, participations, value);
+  }
 
   /** Combines the reports of two different groups. */
   TransactionReport merge(TransactionReport other) {
@@ -27,6 +47,7 @@ public record TransactionReport(
         transactionId,
         home.outcome,
         home.transaction,
-        Stream.concat(participations.stream(), other.participations.stream()).toList());
+        Stream.concat(participations.stream(), other.participations.stream()).toList(),
+        diagnosis);
   }
 }

@@ -1,7 +1,10 @@
 package dev.quorate.server.config;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,6 +20,28 @@ public record Zones(Map<Integer, String> zonesByNodeId) {
       }
     }
     return new Zones(zonesByNodeId);
+  }
+
+  /** Throws unless the nodes of {@code cluster} can host a group under the rule. */
+  public static void checkPlacement(ClusterConfig cluster) throws IOException {
+    int replicaCount = cluster.replicasPerGroup();
+    if (cluster.nodes().size() < replicaCount) {
+      throw new IOException(
+          "cluster.replicas_per_group is %d, but cluster.nodes lists only %d nodes"
+              .formatted(replicaCount, cluster.nodes().size()));
+    }
+    Zones zones = fromNodes(cluster.nodes());
+    List<Integer> memberIds = new ArrayList<>();
+    for (NodeEndpoint node : cluster.nodes()) {
+      if (zones.allowsMember(node.id(), memberIds, replicaCount)) {
+        memberIds.add(node.id());
+      }
+    }
+    if (memberIds.size() < replicaCount) {
+      throw new IOException(
+          "One of the zones %s would hold a majority of %d replicas; use more zones, or none"
+              .formatted(zones.zonesByNodeId, replicaCount));
+    }
   }
 
   /** Returns whether {@code nodeId} may be in a group with the other nodes of {@code memberIds}. */

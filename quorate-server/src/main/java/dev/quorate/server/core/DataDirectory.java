@@ -53,21 +53,12 @@ public final class DataDirectory implements Closeable {
   public static void formatFoundingNode(NodeConfig config, Disk disk, RandomGenerator random)
       throws IOException {
     ClusterConfig cluster = config.cluster();
-    if (cluster.nodes().size() < cluster.replicasPerGroup()) {
-      throw new IOException(
-          "cluster.replicas_per_group is %d, but cluster.nodes lists only %d nodes"
-              .formatted(cluster.replicasPerGroup(), cluster.nodes().size()));
-    }
+    Zones.checkPlacement(cluster);
     NodeMetadata metadata =
         createMetadata(cluster)
             .addAllFoundingNodeIds(cluster.nodes().stream().map(NodeEndpoint::id).sorted().toList())
             .putAllFoundingZones(Zones.fromNodes(cluster.nodes()).zonesByNodeId())
             .build();
-    if (computeFounders(metadata, 0).size() < cluster.replicasPerGroup()) {
-      throw new IOException(
-          "One of the zones %s would hold a majority of %d replicas; use more zones, or none"
-              .formatted(metadata.getFoundingZonesMap(), cluster.replicasPerGroup()));
-    }
     NodeStorage.format(
         disk,
         config.dataDirectory(),

@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.MemoryBudget;
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;
@@ -33,7 +34,7 @@ public final class HostedGroup {
   private final int nodeId;
   private final LoopRuntime runtime;
   private final MessageRouter router;
-  private final MemoryBudget memoryBudget;
+  private final HeapLayout heap;
   private final GroupCoordinator coordinator;
   private final Replica replica;
   private final GroupClients clients;
@@ -54,7 +55,7 @@ public final class HostedGroup {
     this.nodeId = options.nodeId();
     this.runtime = runtime;
     this.router = router;
-    memoryBudget = heap.getMemoryBudget();
+    this.heap = heap;
     coordinator =
         new GroupCoordinator(
             groupId,
@@ -133,7 +134,12 @@ public final class HostedGroup {
 
     @Override
     public MemoryBudget getMemoryBudget() {
-      return memoryBudget;
+      return heap.getMemoryBudget();
+    }
+
+    @Override
+    public DiagnosticLog getDiagnosticLog() {
+      return heap.getDiagnosticLog();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import dev.quorate.server.admin.Problem;
 import dev.quorate.server.admin.ResourceStatus;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.security.Identity;
@@ -18,10 +19,10 @@ public final class HttpRoutes {
   private final NodeMetrics metrics;
   private final Console console;
 
-  public HttpRoutes(RunningNode node) {
+  public HttpRoutes(RunningNode node, HistoryRecorder history) {
     this.node = node;
     this.metrics = new NodeMetrics(node);
-    this.console = new Console(node);
+    this.console = new Console(node, history);
   }
 
   /**
@@ -58,7 +59,7 @@ public final class HttpRoutes {
             : "unhealthy: " + problemCount + " resource problems; `quorate status` lists them");
   }
 
-  private static List<String> listResourceProblems(LoopCore core) {
+  private static List<Problem> listResourceProblems(LoopCore core) {
     return core.listGroups().stream()
         .filter(group -> group.getReplica().isLeading())
         .flatMap(group -> group.getCoordinator().getStatistics().resources().stream())

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.GroupStatistics;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
+import dev.quorate.coordinator.diagnosis.DurationHistogram;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.Role;
 import dev.quorate.raft.storage.StorageStatistics;
@@ -164,14 +165,21 @@ final class NodeMetrics {
 
   private static HistogramSnapshot sumCommitDurations(List<GroupSample> groups) {
     SortedMap<Double, Long> countsByBound = new TreeMap<>(Map.of(Double.POSITIVE_INFINITY, 0L));
+    for (long boundMs = 1; boundMs <= DurationHistogram.MAX_DURATION_MS; boundMs *= 2) {
+      countsByBound.put(boundMs / MILLISECONDS_PER_SECOND, 0L);
+    }
     long totalMs = 0;
     for (GroupSample group : groups) {
       totalMs += group.statistics().counters().getOrDefault(Counter.COMMIT_DURATION_MS, 0L);
-      List<Long> counts = group.statistics().commitDurationCounts();
-      for (int bucket = 0; bucket < counts.size(); bucket++) {
-        countsByBound.merge(
-            (1L << bucket) / MILLISECONDS_PER_SECOND, counts.get(bucket), Long::sum);
-      }
+      group
+          .statistics()
+          .commitCountsByDurationMs()
+          .forEach(
+              (durationMs, count) ->
+                  countsByBound.merge(
+                      countsByBound.tailMap(durationMs / MILLISECONDS_PER_SECOND).firstKey(),
+                      count,
+                      Long::sum));
     }
     return HistogramSnapshot.builder()
         .name("quorate_commit_duration_seconds")

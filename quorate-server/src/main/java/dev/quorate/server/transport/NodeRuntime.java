@@ -8,6 +8,7 @@ import dev.quorate.server.core.HeapLayout;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import dev.quorate.server.core.LoopLayout;
+import dev.quorate.server.monitoring.HistoryRecorder;
 import dev.quorate.server.monitoring.HttpRoutes;
 import dev.quorate.server.monitoring.RunningNode;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   private final List<EventLoop> acceptorLoops = new ArrayList<>();
   private final List<GroupLoop> groupLoops = new ArrayList<>();
   private volatile boolean isStarting = true;
+  private volatile @Nullable HistoryRecorder history;
 
   /**
    * Checks the listen address and the TLS files, and starts idle event loops.
@@ -87,7 +89,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   /** Starts to accept connections. Call it after {@link #openGroups}. */
   public void startListening(DataDirectory dataDirectory) throws IOException {
     isStarting = false;
-    AdminService adminService = new AdminService(context.config(), this);
+
     RunningNode node =
         new RunningNode(
             context.config(),
@@ -95,7 +97,17 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             context.heap().getMemoryBudget(),
             dataDirectory.getStorage()::getStatistics,
             () -> Optional.ofNullable(credentials).map(ReloadingCredentials::getCurrent));
-    HttpGateway http = new HttpGateway(new HttpRoutes(node), context.backgroundExecutor());
+    HistoryRecorder recorder = new HistoryRecorder(node);
+    history = recorder;
+    AdminService adminService =
+        new AdminService(
+            context.config(),
+            this,
+            context.heap().getDiagnosticLog(),
+            recorder::getHistory,
+            context.backgroundExecutor());
+    HttpGateway http =
+        new HttpGateway(new HttpRoutes(node, recorder), context.backgroundExecutor());
     new Acceptor(context, acceptorLoops, groupLoops, adminService, http).bind(listenAddress);
     ReloadingCredentials reloading = credentials;
     if (reloading != null) {
@@ -122,6 +134,9 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   @Override
   public void close() {
     isStarting = false;
+    if (history instanceof HistoryRecorder recorder) {
+      recorder.close();
+    }
     acceptorLoops.forEach(EventLoop::stop);
     groupLoops.forEach(loop -> loop.getEventLoop().stop());
   }

@@ -7,8 +7,13 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
+/** `value` is null if it is unknown. */
 export function formatNumber(value) {
-  return value.toLocaleString('en-US', { maximumFractionDigits: value < 10 ? 1 : 0 });
+  return value?.toLocaleString('en-US', { maximumFractionDigits: value < 10 ? 1 : 0 }) ?? '–';
+}
+
+export function formatTime(timeMs) {
+  return new Date(timeMs).toLocaleTimeString('en-GB');
 }
 
 export function createTransactionLink(transactionId) {
@@ -17,19 +22,25 @@ export function createTransactionLink(transactionId) {
   return link;
 }
 
-/** `columns` is a list of [heading, function from a row to a cell]. Numbers are right-aligned. */
+/**
+ * `columns` is a list of [heading, function from a row to a cell, optional class of its cells].
+ * Numbers are right-aligned. On a narrow screen, each cell shows its heading from `data-heading`.
+ */
 export function createTable(rows, columns, emptyText) {
   if (rows.length === 0) {
     return createElement('p', 'muted', emptyText);
   }
-  const getAlignment = (cell) => (typeof cell === 'number' ? 'number' : '');
-  const createCell = (cell) =>
-    createElement('td', getAlignment(cell), typeof cell === 'number' ? formatNumber(cell) : cell);
+  const isNumber = (cell) => typeof cell === 'number' || cell === null;
+  const createCell = (row, [heading, getCell, className = '']) => {
+    const cell = getCell(row);
+    const element = isNumber(cell) ? createElement('td', 'number', formatNumber(cell)) : createElement('td', className, cell);
+    element.dataset.heading = heading;
+    return element;
+  };
   const headings = columns.map(([heading, getCell]) =>
-    createElement('th', getAlignment(getCell(rows[0])), heading));
-  const body = rows.map((row) =>
-    createElement('tr', '', columns.map(([, getCell]) => createCell(getCell(row)))));
-  return createElement('table', '', createElement('tr', '', headings), body);
+    createElement('th', isNumber(getCell(rows[0])) ? 'number' : '', heading));
+  const body = rows.map((row) => createElement('tr', '', columns.map((column) => createCell(row, column))));
+  return createElement('table', '', createElement('thead', '', createElement('tr', '', headings)), createElement('tbody', '', body));
 }
 
 /** Keeps unchanged content in place, so that a refresh does not clear a selection in it. */

@@ -1,19 +1,16 @@
 package dev.quorate.coordinator.leader.context;
 
 import dev.quorate.coordinator.Counter;
-import java.util.Arrays;
+import dev.quorate.coordinator.diagnosis.DurationHistogram;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 
 /** A value for each {@link Counter}. It outlives the leaders that add to it. */
 public final class Counters {
-  /** The last bucket ends at 2^22 ms, above the longest timeout. */
-  private static final int DURATION_BUCKET_COUNT = 23;
 
   private final long[] values = new long[Counter.values().length];
-  private final long[] commitDurationCounts = new long[DURATION_BUCKET_COUNT];
+  private final DurationHistogram commitDurations = new DurationHistogram();
 
   public void increment(Counter counter) {
     add(counter, 1);
@@ -26,12 +23,11 @@ public final class Counters {
 
   public void recordCommitDuration(long durationMs) {
     add(Counter.COMMIT_DURATION_MS, durationMs);
-    int bucket = Long.SIZE - Long.numberOfLeadingZeros(Math.max(durationMs - 1, 0));
-    commitDurationCounts[Math.min(bucket, DURATION_BUCKET_COUNT - 1)]++;
+    commitDurations.recordDuration(durationMs);
   }
 
-  public List<Long> copyCommitDurationCounts() {
-    return Arrays.stream(commitDurationCounts).boxed().toList();
+  public Map<Long, Long> copyCommitDurationCounts() {
+    return commitDurations.copyCounts();
   }
 
   @SuppressWarnings("EnumOrdinal")

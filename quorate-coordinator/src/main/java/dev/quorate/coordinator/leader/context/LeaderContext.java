@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.context;
 
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.coordinator.GroupRuntime;
+import dev.quorate.coordinator.diagnosis.DiagnosticLog;
 import dev.quorate.coordinator.leader.channel.GroupChannel;
 import dev.quorate.coordinator.leader.channel.GroupChannels;
 import dev.quorate.coordinator.state.GroupState;
@@ -17,6 +18,7 @@ public final class LeaderContext {
   public final GroupRuntime runtime;
   final RandomGenerator random;
   public final Counters counters;
+  public final DiagnosticLog diagnostics;
   public final GroupState state;
   public final Proposals proposals;
   public final UnloggedMembers members;
@@ -45,6 +47,7 @@ public final class LeaderContext {
     this.runtime = environment.runtime();
     this.random = environment.random();
     this.counters = environment.counters();
+    this.diagnostics = runtime.getDiagnosticLog();
     this.state = state;
     this.proposals = new Proposals(runtime);
     this.members = new UnloggedMembers(proposals);

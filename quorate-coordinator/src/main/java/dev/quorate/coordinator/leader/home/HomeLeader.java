@@ -114,8 +114,14 @@ public final class HomeLeader implements HomeObserver {
     Decide.Builder command = Decide.newBuilder().setTransactionId(decide.getTransactionId());
     if (decide.hasRollbackCause()) {
       boolean isKnownCause = decide.getRollbackCause() != RollbackCause.UNRECOGNIZED;
-      command.setRollbackCause(
-          isKnownCause ? decide.getRollbackCauseValue() : RollbackCause.REQUESTED_VALUE);
+      RollbackCause cause = isKnownCause ? decide.getRollbackCause() : RollbackCause.REQUESTED;
+      command.setRollbackCause(cause.getNumber());
+      context.diagnostics.recordFailure(
+          decide.getTransactionId(),
+          session.connection.getName(),
+          cause,
+          decide.getFailedResourceId(),
+          decide.getRollbackReason());
     }
     proposeDecide(request, command.build());
   }
@@ -144,6 +150,7 @@ public final class HomeLeader implements HomeObserver {
   @Override
   public void onDecision(Transaction transaction) {
     countDecision(transaction);
+    context.diagnostics.recordDecision(transaction, table.getTimeMs());
     admission.recordDecision(transaction);
     if (commitsAwaitingVotes.remove(transaction.getId()) instanceof List<Request> requests) {
       requests.forEach(request -> replyWithOutcome(request, transaction.getId()));
@@ -155,6 +162,11 @@ public final class HomeLeader implements HomeObserver {
       context.members.appendMembers(transaction.getId());
       scan.sendToScannedGroups(transaction);
     }
+  }
+
+  @Override
+  public void onMemberChanged(Transaction transaction, int index) {
+    context.diagnostics.recordMemberChange(transaction, index, table.getTimeMs());
   }
 
   @Override

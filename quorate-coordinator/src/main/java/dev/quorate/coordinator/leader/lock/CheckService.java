@@ -2,6 +2,8 @@ package dev.quorate.coordinator.leader.lock;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.diagnosis.Blocker;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
@@ -9,16 +11,18 @@ import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.protocol.wire.CheckLocksRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /** Serves the unlogged checks of keys and reads. Each reply follows a quorum round. */
 public final class CheckService {
   private final LeaderContext context;
   private final AttachedResources resources;
-  private final TreeSet<Check> waitingChecks =
-      new TreeSet<>(comparingLong(Check::deadlineMs).thenComparingLong(Check::id));
+  private final TreeMap<Check, Blocker> waitingChecks =
+      new TreeMap<>(comparingLong(Check::deadlineMs).thenComparingLong(Check::id));
 
   /** Checks whose wait ended while an entry was applied, when Raft must not be called. */
   private final ArrayDeque<Check> decidedChecks = new ArrayDeque<>();
@@ -63,8 +67,8 @@ public final class CheckService {
     if (waitMs == 0 || !validation.hasDependencies() || validation.isAnyReadStale()) {
       finishCheck(check);
     } else if (RequestLimits.checkWaitCount(request, resource)) {
-      waitingChecks.add(check);
       validation.startWait(() -> decidedChecks.add(check));
+      waitingChecks.put(check, findBlocker(check));
     }
   }
 
@@ -72,15 +76,36 @@ public final class CheckService {
     while (decidedChecks.poll() instanceof Check check) {
       finishCheck(check);
     }
-    while (!waitingChecks.isEmpty() && waitingChecks.first().deadlineMs() <= context.nowMs) {
-      finishCheck(waitingChecks.first());
+    while (!waitingChecks.isEmpty() && waitingChecks.firstKey().deadlineMs() <= context.nowMs) {
+      finishCheck(waitingChecks.firstKey());
     }
   }
 
   private void finishCheck(Check check) {
-    waitingChecks.remove(check);
+    CheckLocksRequest message = check.message();
+    if (waitingChecks.remove(check) instanceof Blocker blocker && message.getTransactionId() != 0) {
+      long arrivalMs = check.deadlineMs() - Integer.toUnsignedLong(message.getWaitMs());
+      context.diagnostics.recordLockWait(
+          message.getTransactionId(),
+          message.getResourceId(),
+          blocker,
+          context.nowMs - arrivalMs,
+          check.validation().hasDependencies() ? Status.LOCK_WAIT_TIMEOUT : Status.OK);
+    }
     check.validation().endWait();
     context.runtime.runLinearizableRead(() -> sendReply(check));
+  }
+
+  private static Blocker findBlocker(Check check) {
+    long transactionId = check.message().getTransactionId();
+    ByteString lockedKey =
+        check.message().getKeysList().stream()
+            .filter(key -> check.locks().isLockedByOther(KeyHashes.hash(key), transactionId))
+            .findFirst()
+            .orElse(null);
+    LongSet blockerIds = new LongLinkedOpenHashSet();
+    check.validation().addBlockers(blockerIds, 1);
+    return Blocker.describeBlocker(lockedKey, blockerIds);
   }
 
   private static void sendReply(Check check) {

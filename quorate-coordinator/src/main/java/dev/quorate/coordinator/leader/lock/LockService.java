@@ -264,6 +264,7 @@ public final class LockService {
           && !resource.state.getLocks().isHeldBy(key, pending.message.getTransactionId())) {
         if (!hotKey.tryAdmit(
             pending.priority, pending.getDeadlineMs() - context.nowMs, context.nowMs)) {
+          pending.recordQueueRefusal(hotKey);
           return false;
         }
         if (pending.hotKey == null) {

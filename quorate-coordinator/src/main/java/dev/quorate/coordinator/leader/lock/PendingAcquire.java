@@ -1,9 +1,11 @@
 package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.diagnosis.Blocker;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.LockKey;
@@ -41,6 +43,10 @@ public final class PendingAcquire {
   /** The queue in which {@link QueueAdmission} counts this request. */
   @Nullable HotKey hotKey;
 
+  /** What was in the way when the request started to wait, or was refused a queue. */
+  private @Nullable Blocker blocker;
+
+  private final LeaderContext context;
   private final Request request;
   private @Nullable Status lockStatus;
   private boolean isAccepted;
@@ -54,6 +60,7 @@ public final class PendingAcquire {
       AcquireRequest message,
       LeaderContext context) {
     this.id = id;
+    this.context = context;
     this.request = request;
     this.resource = resource;
     this.message = message;
@@ -138,7 +145,7 @@ public final class PendingAcquire {
     if (lockStatus instanceof Status status
         && isAccepted
         && !isAwaitingDependencies()
-        && markAnswered()) {
+        && markAnswered(Status.OK)) {
       if (validation == null || validation.isValid()) {
         request.reply(status);
       } else {
@@ -149,7 +156,7 @@ public final class PendingAcquire {
 
   /** Replies with a failure, unless the request was answered before. */
   void refuse(Status status, String detail) {
-    if (markAnswered()) {
+    if (markAnswered(status)) {
       request.refuse(status, detail);
     }
   }
@@ -170,15 +177,21 @@ public final class PendingAcquire {
     return blockers;
   }
 
+  void recordWaitStart() {
+    blocker = Blocker.describeBlocker(findAwaitedKey(), findBlockers(1));
+  }
+
+  void recordQueueRefusal(HotKey full) {
+    blocker =
+        Blocker.describeBlocker(
+            full.key, resource.state.getLocks().getHolders(KeyMode.WRITE, full.hash));
+  }
+
   public String describeAwaitedKey() {
-    if (!(waiter instanceof Waiter queued)) {
+    if (waiter == null) {
       return "(rows that it read)";
     }
-    LockTable locks = resource.state.getLocks();
-    ByteString key = findBlockedKey(locks, queued, /* isWrite= */ true);
-    if (key == null) {
-      key = findBlockedKey(locks, queued, /* isWrite= */ false);
-    }
+    ByteString key = findAwaitedKey();
     return key == null ? "" : new LockKey(key).toString();
   }
 
@@ -197,11 +210,24 @@ public final class PendingAcquire {
     return validation != null && validation.isWaiting();
   }
 
-  private boolean markAnswered() {
+  private @Nullable ByteString findAwaitedKey() {
+    if (!(waiter instanceof Waiter queued)) {
+      return null;
+    }
+    LockTable locks = resource.state.getLocks();
+    ByteString key = findBlockedKey(locks, queued, /* isWrite= */ true);
+    return key == null ? findBlockedKey(locks, queued, /* isWrite= */ false) : key;
+  }
+
+  private boolean markAnswered(Status waitResult) {
     if (isAnswered) {
       return false;
     }
     isAnswered = true;
+    if (blocker != null) {
+      context.diagnostics.recordLockWait(
+          message.getTransactionId(), resource.id, blocker, context.nowMs - arrivalMs, waitResult);
+    }
     leaveQueue();
     if (validation != null) {
       validation.endWait();

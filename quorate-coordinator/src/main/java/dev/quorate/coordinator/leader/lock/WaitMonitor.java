@@ -34,6 +34,7 @@ public final class WaitMonitor {
   /** Watches a request that was just queued, or has started to wait for dependencies. */
   void watch(PendingAcquire pending) {
     pending.releaseOtherReplies();
+    pending.recordWaitStart();
     if (pending.markWatched()) {
       context.counters.increment(Counter.LOCK_WAITS);
       scheduleCheck(pending, FIRST_PROBE_INTERVAL_MS);

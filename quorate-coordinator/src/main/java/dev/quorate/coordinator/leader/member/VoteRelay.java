@@ -9,6 +9,7 @@ import dev.quorate.coordinator.leader.lock.AttachedResources;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
@@ -51,6 +52,14 @@ public final class VoteRelay {
         || !context.isWellFormed(vote.getTransactionId())) {
       request.refuse(Status.INVALID_REQUEST, "The vote or its transaction id is not valid");
       return;
+    }
+    if (vote.getVote() == Vote.FAILED) {
+      context.diagnostics.recordFailure(
+          vote.getTransactionId(),
+          session.connection.getName(),
+          RollbackCause.BRANCH_FAILED,
+          vote.getResourceId(),
+          /* reason= */ "");
     }
     relayVote(request, vote);
   }

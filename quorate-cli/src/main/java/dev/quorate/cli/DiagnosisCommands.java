@@ -1,0 +1,140 @@
+package dev.quorate.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.quorate.coordinator.GroupInspector.TransactionView;
+import dev.quorate.coordinator.diagnosis.DiagnosticLog.Category;
+import dev.quorate.protocol.TransactionIds;
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.DiagnosisAdmin;
+import dev.quorate.server.admin.TransactionAdmin;
+import dev.quorate.server.admin.TransactionDiagnosis;
+import dev.quorate.server.admin.TransactionReport;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code quorate transactions} that explain transactions. */
+final class DiagnosisCommands {
+  private DiagnosisCommands() {}
+
+  @Command(
+      name = "show",
+      description =
+          "Show a transaction's outcome, branches and locks, and why it failed or was slow.")
+  static final class Show extends TransactionSubcommand {
+    @Parameters(paramLabel = "ID", description = "The transaction.")
+    private String transactionId = "";
+
+    @Override
+    void runOperation(TransactionAdmin admin) throws IOException {
+      TransactionReport report = admin.inspectTransaction(TransactionIds.parse(transactionId));
+      printResult(report, () -> printReport(report));
+    }
+
+    private void printReport(TransactionReport report) {
+      getOutput().println("Transaction " + transactionId + " is " + report.outcome() + ".");
+      if (report.diagnosis() instanceof TransactionDiagnosis diagnosis) {
+        printDiagnosis(diagnosis);
+      } else if (report.getNotice() instanceof String notice) {
+        getOutput().println(notice);
+      }
+      if (report.transaction() instanceof TransactionView transaction) {
+        getOutput().println();
+        printTransactions(List.of(transaction));
+        getOutput().println();
+        printTable(
+            transaction.branches(),
+            each ->
+                List.of(
+                    TransactionIds.format(each.branchId()), each.resourceGroupId(), each.vote()),
+            "BRANCH",
+            "GROUP",
+            "VOTE");
+      }
+      if (!report.participations().isEmpty()) {
+        getOutput().println();
+        printParticipations(report.participations());
+      }
+    }
+
+    private void printDiagnosis(TransactionDiagnosis diagnosis) {
+      getOutput()
+          .printf(
+              "Reason: %s%nIt began at %s, and was decided after %d ms.%n%n",
+              sanitizeText(diagnosis.reason()),
+              Instant.ofEpochMilli(diagnosis.beginTimeMs()),
+              diagnosis.durationMs());
+      printTable(
+          diagnosis.timeline(),
+          step ->
+              List.of(
+                  step.offsetMs(),
+                  requireNonNullElse(step.resourceName(), ""),
+                  step.blockerTransactionId() instanceof Long id
+                      ? step.description() + ", blocked by " + TransactionIds.format(id)
+                      : step.description()),
+          "AT_MS",
+          "RESOURCE",
+          "EVENT");
+    }
+  }
+
+  abstract static class ListDiagnoses extends ReportingSubcommand {
+    @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private final TransactionSubcommand.LimitOption limit = new TransactionSubcommand.LimitOption();
+
+    private final Category category;
+
+    ListDiagnoses(Category category) {
+      this.category = category;
+    }
+
+    @Override
+    public final Integer call() throws IOException {
+      int maxCount = limit.getMaxCount();
+      AdminClient client = cluster.createAdminClient();
+      List<TransactionDiagnosis> diagnoses =
+          new DiagnosisAdmin(client, client.getClusterStatus()).listDiagnoses(category, maxCount);
+      printResult(diagnoses, () -> printDiagnoses(diagnoses));
+      return ExitCode.OK;
+    }
+
+    private void printDiagnoses(List<TransactionDiagnosis> diagnoses) {
+      printTable(
+          diagnoses,
+          each ->
+              List.of(
+                  TransactionIds.format(each.transactionId()),
+                  Instant.ofEpochMilli(each.beginTimeMs()),
+                  each.durationMs(),
+                  each.outcome(),
+                  each.reason()),
+          "TRANSACTION",
+          "BEGAN",
+          "DURATION_MS",
+          "OUTCOME",
+          "REASON");
+    }
+  }
+
+  @Command(name = "rollbacks", description = "List the latest rollbacks, with their reasons.")
+  static final class ListRollbacks extends ListDiagnoses {
+    ListRollbacks() {
+      super(Category.ROLLED_BACK);
+    }
+  }
+
+  @Command(name = "slow", description = "List the latest transactions that took 1 s or more.")
+  static final class ListSlow extends ListDiagnoses {
+    ListSlow() {
+      super(Category.SLOW);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.quorate.coordinator.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ExpiredIdTest {
+  @Property(seed = "1", tries = 100)
+  void onlyIssuedIdsMayHaveExpired(@ForAll long seed) {
+    Random random = new Random(seed);
+    TransactionTable table = new TransactionTable(0, 0, 0, 1);
+    List<Long> issuedIds = new ArrayList<>();
+    for (long term = 1, timeMs = 0; issuedIds.size() < 50; term += random.nextInt(8) / 7) {
+      timeMs += random.nextInt(8_000);
+      table.advance(term, timeMs);
+      long id = table.begin(1_000, 0, /* allowsUnloggedMembers= */ false).getId();
+      table.decide(id, null);
+      table.forget(id);
+      issuedIds.add(id);
+      table.dropOutcomes(30_000);
+
+      assertThat(issuedIds)
+          .allMatch(each -> table.getOutcome(each) != Status.EXPIRED || table.mayHaveExpired(each))
+          .noneMatch(each -> table.mayHaveExpired(each + 50) || table.mayHaveExpired(each - 51));
+      assertThat(table.mayHaveExpired(id + 1)).isFalse();
+    }
+    assertThat(table.getOutcome(issuedIds.getFirst())).isEqualTo(Status.EXPIRED);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.quorate.server.monitoring;
+
+import static java.util.Comparator.comparingInt;
+
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.AdminRequest;
+import dev.quorate.server.admin.ClusterHistory;
+import dev.quorate.server.admin.ClusterStatus;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Samples the whole cluster for the console. Every node does so, and starts from the history of
+ * another, so that no part of the last hour is lost with a node. See journal/console-history.md.
+ */
+public final class HistoryRecorder implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRecorder.class);
+  private static final long MIN_INTERVAL_MS = 5_000;
+
+  /** Limits the status requests that a node sends, and answers, in a large cluster. */
+  private static final long INTERVAL_PER_NODE_MS = 1_000;
+
+  private final RunningNode node;
+  private final Thread sampler;
+  private volatile ClusterHistory history = ClusterHistory.EMPTY;
+  private @Nullable HistoryBuilder builder;
+  private int nodeCount;
+
+  public HistoryRecorder(RunningNode node) {
+    this.node = node;
+    sampler = Thread.ofVirtual().name("quorate-history").start(this::sampleRepeatedly);
+  }
+
+  public ClusterHistory getHistory() {
+    return history;
+  }
+
+  @Override
+  public void close() {
+    sampler.interrupt();
+  }
+
+  private void sampleRepeatedly() {
+    while (true) {
+      try {
+        Thread.sleep(Math.max(MIN_INTERVAL_MS, nodeCount * INTERVAL_PER_NODE_MS));
+        recordSample();
+      } catch (IOException e) {
+        LOGGER.debug("The console's history lacks a sample", e);
+      } catch (InterruptedException closed) {
+        return;
+      }
+    }
+  }
+
+  private void recordSample() throws IOException {
+    AdminClient client = node.createAdminClient();
+    // The reachable nodes answer at once, however long the others delay the result.
+    long timeMs = System.currentTimeMillis();
+    ClusterStatus status = client.getClusterStatus();
+    nodeCount = status.nodes().size();
+    if (builder == null) {
+      builder =
+          new HistoryBuilder(
+              client
+                  .callReachableNodes(status, new AdminRequest.GetHistory(), ClusterHistory.class)
+                  .stream()
+                  .max(comparingInt(other -> other.samples().size()))
+                  .orElse(ClusterHistory.EMPTY));
+    }
+    history = builder.addStatus(status, timeMs);
+  }
+}

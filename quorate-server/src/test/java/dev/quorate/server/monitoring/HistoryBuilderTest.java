@@ -1,0 +1,74 @@
+package dev.quorate.server.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.raft.Role;
+import dev.quorate.server.admin.ClusterHistory;
+import dev.quorate.server.admin.ClusterHistory.Event;
+import dev.quorate.server.admin.ClusterHistory.Sample;
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.NodeStatus;
+import dev.quorate.server.admin.ReplicaStatus;
+import dev.quorate.server.config.Address;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HistoryBuilderTest {
+  private static final Address ADDRESS = new Address("localhost", 7450);
+  private static final long MINUTE_MS = 60_000;
+
+  private final HistoryBuilder builder = new HistoryBuilder(ClusterHistory.EMPTY);
+
+  @Test
+  void sampleCoversOnlyItsIntervalAndARestartCountsNothing() {
+    builder.addStatus(createStatus(Map.of(10L, 5_000L), null), 0);
+    builder.addStatus(createStatus(Map.of(10L, 5_010L, 528L, 88L, 992L, 2L), null), 5_000);
+    ClusterHistory history = builder.addStatus(createStatus(Map.of(), null), 10_000);
+
+    assertThat(history.samples())
+        .containsExactly(
+            new Sample(5_000, 20, 0, 528L, 992L, 0, 0), new Sample(10_000, 0, 0, null, null, 0, 0));
+  }
+
+  @Test
+  void samplesAndEventsAreRetainedForAnHour() {
+    ClusterHistory history = ClusterHistory.EMPTY;
+    for (int minute = 0; minute <= 90; minute++) {
+      String failure = minute == 5 || (minute >= 40 && minute < 50) ? "refused" : null;
+      history = builder.addStatus(createStatus(Map.of(), failure), minute * MINUTE_MS);
+    }
+
+    assertThat(history.samples().getFirst().timeMs()).isEqualTo(30 * MINUTE_MS);
+    assertThat(history.events())
+        .containsExactly(
+            new Event(40 * MINUTE_MS, Event.Kind.PROBLEM, "Node 2 is unreachable: refused"),
+            new Event(50 * MINUTE_MS, Event.Kind.RECOVERY, "Node 2 is no longer unreachable"));
+  }
+
+  private static ClusterStatus createStatus(
+      Map<Long, Long> commitCounts, String secondNodeFailure) {
+    ReplicaStatus replica =
+        new ReplicaStatus(
+            0,
+            1,
+            Role.LEADER,
+            1,
+            1,
+            1,
+            List.of(1),
+            List.of(),
+            0,
+            0,
+            List.of(),
+            null,
+            Map.of(),
+            commitCounts);
+    return new ClusterStatus(
+        "test",
+        List.of(
+            new NodeStatus(1, ADDRESS, null, null, List.of(replica)),
+            new NodeStatus(2, ADDRESS, null, secondNodeFailure, List.of())),
+        List.of());
+  }
+}
