@@ -19,7 +19,7 @@ These were compared by reasoning, against the cases in the columns. Only the las
 A promoted standby and a fresh copy have the same bytes, so nothing inside them tells them apart. The difference is in the service:
 a failover leaves its URL unchanged, and a misconfiguration does not. That made the random id needless, since another database has no checkpoint.
 
-- A checkpoint is a log index and not a counter. With a counter, an old primary that stored 6 without reporting it would equal its successor's 6.
+- A checkpoint starts with a log index and is not only a counter. With a counter, an old primary that stored 6 without reporting it would equal its successor's 6.
 - A takeover first asks the bound server for a new checkpoint. If it stores one, the claimant is stale for good, so a copy cannot wait for a later outage.
 - My first rule refused every server that applies replication. That would have refused each restart of a primary in a ring, and a switchover
   that leaves replication running. The rule now applies only to the first binding.
@@ -28,11 +28,33 @@ a failover leaves its URL unchanged, and a misconfiguration does not. That made 
 - Sending the server with each vote would also catch a branch that commits on an old primary after the takeover. With synchronous replication that commit
   cannot happen, so the check is per connection and costs a write no SQL.
 
-An exact copy behind the same URL still takes over if no instance reaches the original for 2 s. That is what a failover looks like.
+## An exact copy behind the same URL
+
+It takes over if no instance reaches the original for 2 s, because that is what a failover looks like. With one checkpoint a second, "exact" meant
+up to a second old, and reading the code gave three ways to lose that second without an error:
+
+| Loss | Fix |
+|---|---|
+| An order was settled on the original after the copy. Nothing delivers it again, so a commit vanishes or an undone write returns | Every batch stores a checkpoint, which is logged no later than its report. That copy is refused |
+| A deletion was in flight when the original stopped. Its second delivery did not report a missing record | Deletions follow their checkpoint. A server without it has not had them, so its delivery is the first |
+| The copy has one of a transaction's two records, and the deletion found "a record" | The leader sends the number of records |
+
+| Where a batch stores its checkpoint | Judgement |
+|---|---|
+| In its transaction | Saves a commit, but an instance that pauses before that commit holds the row and stops all others for 10 s |
+| One row per instance, or appended rows | No such wait, but stale rows need a deletion protocol |
+| In autocommit mode: before deletions, after undos and confirms | Chosen. One conditional `UPDATE` verifies and stores. It replaces the empty batch each second under load |
+
+Frequent checkpoints overtake the claim of a starting instance, which then looks stale. Tolerating a second of age would have let a restore into the running
+server pass. Instead a repeated claim of the bound server needs only the checkpoint that its first attempt lacked.
+
+What remains needs a database that loses commits, and then one more fault. The record counts and "first delivery" are leader state. So a lost commit whose deletion
+is still pending goes unreported if its batch also retries a blocked order, or if the leader has changed and the copy has another record of it or an unreported checkpoint.
+A lost undo is always parked.
 
 ## Applied, or never there
 
-A redelivered undo that finds no record was either applied, with a lost report, or lost by the database. The checkpoint leaves a second open.
+A redelivered undo that finds no record was either applied, with a lost report, or lost by the database. The checkpoint covers only settled orders.
 
 | Option | Why not, or why |
 |---|---|

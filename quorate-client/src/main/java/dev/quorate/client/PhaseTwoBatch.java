@@ -44,13 +44,27 @@ public record PhaseTwoBatch(
    * {@code minCheckpoint}, claims its database again and fails the batch if that is refused.
    *
    * @param serverId see {@link DatabaseIdentity#computeId}
-   * @param newCheckpoint to be stored durably, if it is above the stored one
+   * @param newCheckpoint to be stored durably before the orders, if it is above the stored one
+   * @param finalCheckpoint to be stored likewise between the orders and their report
+   * @param additionalRecordIds repeats each cleanup id once per record after its first
    * @param isBacklogRecent true if no order that awaits a report is a minute old, so that no older
    *     barrier stands for an applied record
    */
   public record Binding(
-      long serverId, long minCheckpoint, long newCheckpoint, boolean isBacklogRecent) {
-    public static final Binding NONE = new Binding(0, 0, 0, false);
+      long serverId,
+      long minCheckpoint,
+      long newCheckpoint,
+      long finalCheckpoint,
+      List<Long> additionalRecordIds,
+      boolean isBacklogRecent) {
+    public static final Binding NONE = new Binding(0, 0, 0, 0, List.of(), false);
+
+    /** Returns the binding to apply after the orders. */
+    public Binding createFinalBinding() {
+      return finalCheckpoint == 0
+          ? NONE
+          : new Binding(serverId, minCheckpoint, finalCheckpoint, 0, List.of(), false);
+    }
   }
 
   /**

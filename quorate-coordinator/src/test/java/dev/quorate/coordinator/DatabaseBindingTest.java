@@ -13,7 +13,10 @@ import dev.quorate.protocol.wire.Status;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which database server gets a resource's branches and orders, and the end of a resource. */
 class DatabaseBindingTest {
@@ -89,7 +92,54 @@ class DatabaseBindingTest {
 
     assertThat(instance.applyOrders().getIsBacklogRecent()).isFalse();
     assertThat(instance.applyOrders().getUndosList()).hasSize(1);
+    cluster.commit(instance.prepare(2));
     assertThat(instance.applyOrders().getIsBacklogRecent()).isTrue();
+  }
+
+  @Test
+  void copyThatLacksASettledOrderIsRefused() {
+    long checkpoint = bindDatabase();
+    cluster.commit(stock.prepare(1));
+    OrderBatch deletion = stock.applyOrders();
+    assertThat(deletion.getCleanupTransactionIdsList()).hasSize(1);
+    assertThat(claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
+        .isEqualTo(Status.WRONG_DATABASE);
+
+    cluster.rollBack(stock.prepare(1));
+    assertThat(stock.applyOrders().getUndosList()).hasSize(1);
+    assertThat(
+            claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, deletion.getNewCheckpoint())
+                .getStatus())
+        .isEqualTo(Status.WRONG_DATABASE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unreportedDeletionIsAFirstDeliveryOnAServerThatLacksItsCheckpoint(boolean hasCheckpoint) {
+    long checkpoint = bindDatabase();
+    cluster.commit(stock.prepare(1));
+    long batchCheckpoint = stock.receiveOrders().getNewCheckpoint();
+
+    claimDatabase(
+        other, OTHER_SERVER_ID, ENDPOINT_ID, hasCheckpoint ? batchCheckpoint : checkpoint);
+    cluster.runFor(2_100);
+    other.applyOrders();
+
+    OrderBatch deletion = other.applyOrders();
+    assertThat(deletion.getCleanupTransactionIdsList()).hasSize(1);
+    assertThat(deletion.getIsFirstDelivery()).isEqualTo(!hasCheckpoint);
+  }
+
+  @Test
+  void repeatedClaimOfTheBoundServerIsNotOvertakenAgain() {
+    long checkpoint = bindDatabase();
+    for (Status expected : List.of(Status.WRONG_DATABASE, Status.OK)) {
+      cluster.commit(stock.prepare(1));
+      long nextCheckpoint = stock.applyOrders().getNewCheckpoint();
+      assertThat(claimDatabase(other, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
+          .isEqualTo(expected);
+      checkpoint = nextCheckpoint;
+    }
   }
 
   @Test

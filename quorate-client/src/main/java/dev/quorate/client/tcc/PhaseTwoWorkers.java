@@ -84,27 +84,31 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   }
 
   private PhaseTwoReport runBatch(PhaseTwoBatch batch) {
-    long deadlineNanos = System.nanoTime() + REPORT_TIMEOUT_NANOS;
-    long term = batch.term();
     try {
-      store.applyBinding(batch.binding());
-      long storedTerm = store.raiseTerm(term);
-      if (storedTerm > term) {
-        return new PhaseTwoReport.Fenced(storedTerm);
-      }
-      var unused =
-          applyPart(
-              new PhaseTwoBatch(
-                  term,
-                  batch.cleanupTransactionIds(),
-                  List.of(),
-                  List.of(),
-                  batch.endedBranches(),
-                  false));
+      return applyOrders(batch);
     } catch (TccStoreException failure) {
       finisher.logFailure("A phase-two batch", failure);
       return new PhaseTwoReport.Failed(failure.toString());
     }
+  }
+
+  private PhaseTwoReport applyOrders(PhaseTwoBatch batch) {
+    long deadlineNanos = System.nanoTime() + REPORT_TIMEOUT_NANOS;
+    long term = batch.term();
+    store.applyBinding(batch.binding());
+    long storedTerm = store.raiseTerm(term);
+    if (storedTerm > term) {
+      return new PhaseTwoReport.Fenced(storedTerm);
+    }
+    var unused =
+        applyPart(
+            new PhaseTwoBatch(
+                term,
+                batch.cleanupTransactionIds(),
+                List.of(),
+                List.of(),
+                batch.endedBranches(),
+                false));
     Map<Long, CompletableFuture<PhaseTwoReport>> results = new LinkedHashMap<>();
     for (long id : batch.confirmTransactionIds()) {
       results.put(id, startTask(id, () -> applyOrder(term, List.of(id), List.of())));
@@ -113,7 +117,9 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       long id = undo.transactionId();
       results.put(id, startTask(id, () -> applyOrder(term, List.of(), List.of(undo))));
     }
-    return mergeResults(results, deadlineNanos);
+    PhaseTwoReport report = mergeResults(results, deadlineNanos);
+    store.applyBinding(batch.binding().createFinalBinding());
+    return report;
   }
 
   private PhaseTwoReport applyOrder(

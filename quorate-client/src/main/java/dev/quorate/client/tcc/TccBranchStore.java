@@ -54,16 +54,16 @@ record TccBranchStore(TccStore store, BranchFinisher finisher, long term)
 
   @Override
   public List<Long> deleteRecords(List<Long> transactionIds) {
-    List<Long> missingIds = new ArrayList<>();
+    List<Long> deletedIds = new ArrayList<>();
     for (long transactionId : transactionIds) {
-      List<BranchRecord> records =
-          store.readRecords(transactionId).stream().filter(record -> !record.isBarrier()).toList();
-      records.forEach(store::deleteRecord);
-      if (records.isEmpty()) {
-        missingIds.add(transactionId);
+      for (BranchRecord record : store.readRecords(transactionId)) {
+        if (!record.isBarrier()) {
+          store.deleteRecord(record);
+          deletedIds.add(transactionId);
+        }
       }
     }
-    return missingIds;
+    return deletedIds;
   }
 
   @Override

@@ -26,7 +26,10 @@ public interface TccStore {
    */
   default void claimDatabase(QuorateClient client) {}
 
-  /** Precedes each batch, for a store that implements {@link #claimDatabase}. */
+  /**
+   * Precedes and follows the orders of each batch, for a store that implements {@link
+   * #claimDatabase}.
+   */
   default void applyBinding(PhaseTwoBatch.Binding binding) {}
 
   /** Raises the stored term to {@code term} unless it is higher, and returns the stored term. */

@@ -137,6 +137,13 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   @Override
+  public void onRecordsQueued(Resource state, int recordCount) {
+    if (resources.find(state.getId()) instanceof AttachedResource resource) {
+      resource.dispatcher.onRecordsQueued(recordCount);
+    }
+  }
+
+  @Override
   public void onPhaseTwoDone(Resource state, PhaseTwoDone result) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dispatcher.onApplied(result);

@@ -61,7 +61,7 @@ public final class LongQueue {
     return (long) chunks.size() * CHUNK_LENGTH * Long.BYTES;
   }
 
-  void removeBefore(long position) {
+  public void removeBefore(long position) {
     startPosition = Math.clamp(position, startPosition, endPosition);
     int emptyChunkCount = (int) ((startPosition - firstChunkPosition) / CHUNK_LENGTH);
     chunks.subList(0, emptyChunkCount).clear();

@@ -152,6 +152,9 @@ public final class Resource {
       release(closed);
     } else if (outcome.isCommitted() && !outcome.hasDeferredWork()) {
       cleanupQueue.add(closed.transactionId());
+      if (preparedCount > 1) {
+        observer.onRecordsQueued(this, preparedCount);
+      }
       release(closed);
     } else {
       putPending(closed.toPending(outcome.isCommitted(), preparedCount, unvotedIds));

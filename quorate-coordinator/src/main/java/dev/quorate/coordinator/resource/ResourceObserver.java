@@ -27,6 +27,9 @@ public interface ResourceObserver {
   /** An undo or a confirm awaits delivery. */
   default void onOrderPending(Resource resource, long transactionId, boolean isFirstDelivery) {}
 
+  /** The transaction at the end of the cleanup queue has {@code recordCount} records, over one. */
+  default void onRecordsQueued(Resource resource, int recordCount) {}
+
   default void onPhaseTwoDone(Resource resource, PhaseTwoDone result) {}
 
   enum WaitResult {

@@ -22,7 +22,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which database a resource's name stands for. */
 @ParameterizedClass
@@ -144,6 +146,28 @@ final class DatabaseIdentityTest {
       service.debitAccount().commit();
     }
     assertThat(readBalance(database.getUrl())).isEqualTo(90);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copyFromJustBeforeASettledOrderIsRefused(boolean commits) throws Exception {
+    String checkpoint;
+    try (AccountService service = new AccountService(name, database.getUrl())) {
+      service.debitAccount().commit();
+      TestCluster.waitUntilIdle(name);
+      GlobalTransaction transaction = service.debitAccount();
+      checkpoint = database.queryRows("SELECT log_index FROM quorate_checkpoint").get(0);
+      if (commits) {
+        transaction.commit();
+      } else {
+        transaction.rollback();
+      }
+      TestCluster.waitUntilIdle(name);
+    }
+    database.execute("UPDATE quorate_checkpoint SET log_index = " + checkpoint);
+
+    assertThatThrownBy(() -> new AccountService(name, database.getUrl()))
+        .hasMessageContaining("lacks commits");
   }
 
   @Test

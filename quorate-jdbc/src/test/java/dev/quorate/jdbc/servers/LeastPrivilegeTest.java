@@ -212,6 +212,21 @@ final class LeastPrivilegeTest {
   }
 
   @Test
+  void writesAreUndoneWithoutPrivilegesOnRelatedTables() throws Exception {
+    database.execute(
+        "CREATE TABLE product (id INT PRIMARY KEY)",
+        "INSERT INTO product VALUES (1), (2), (3)",
+        "ALTER TABLE stock ADD FOREIGN KEY (id) REFERENCES product (id)",
+        "CREATE TABLE line (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES stock (id))");
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+
+    grantPrivileges("REFERENCES", "product");
+    grantPrivileges("REFERENCES", "line");
+
+    wrapped.assertUndone("stock", INSERT, "DELETE FROM stock WHERE id = 1");
+  }
+
+  @Test
   void revokedPrivilegeDelaysUndoUntilItIsGrantedAgain() throws Exception {
     grantPrivileges(ALL_PRIVILEGES, "stock");
     GlobalTransaction transaction = wrapped.beginTransaction();

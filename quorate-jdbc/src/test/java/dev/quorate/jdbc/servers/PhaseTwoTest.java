@@ -148,6 +148,21 @@ final class PhaseTwoTest extends EngineTest {
   }
 
   @Test
+  void committedTransactionThatLacksOneOfItsRecordsIsReported() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(
+        transaction, "DELETE FROM stock WHERE id = 1", "DELETE FROM stock WHERE id = 2");
+    database.execute("DELETE FROM quorate_undo WHERE branch_id = " + instance.getLastBranchId());
+    ServiceInstance other = wrapped.startInstance();
+    instance.getDataSource().close();
+
+    transaction.commit();
+
+    WrappedDatabase.createWait()
+        .until(() -> other.getMissingRecordIds().contains(transaction.getId()));
+  }
+
+  @Test
   void conflictDoesNotKeepOtherOrdersOfItsBatchFromApplying() throws Exception {
     List<Undo> undos = new ArrayList<>();
     for (int id = 1; id <= 3; id++) {

@@ -27,6 +27,7 @@ public final class ServiceInstance implements AutoCloseable {
   private final HikariDataSource pool = new HikariDataSource();
   private final PausePoint pausePoint = new PausePoint();
   private final List<String> conflicts = new CopyOnWriteArrayList<>();
+  private final List<Long> missingRecordIds = new CopyOnWriteArrayList<>();
   private final QuorateDataSource dataSource;
   private volatile PhaseTwoHandler handler;
   private volatile Interceptors.Interceptor coordinatorInterceptor =
@@ -77,6 +78,10 @@ public final class ServiceInstance implements AutoCloseable {
   /** Returns the description of every conflict that this instance has reported. */
   public List<String> getConflicts() {
     return conflicts;
+  }
+
+  List<Long> getMissingRecordIds() {
+    return missingRecordIds;
   }
 
   public long getLastBranchId() {
@@ -143,6 +148,7 @@ public final class ServiceInstance implements AutoCloseable {
   private PhaseTwoReport recordConflicts(PhaseTwoReport report) {
     if (report instanceof PhaseTwoReport.Applied applied) {
       applied.conflicts().forEach(conflict -> conflicts.add(conflict.description()));
+      missingRecordIds.addAll(applied.missingRecordTransactionIds());
     }
     return report;
   }

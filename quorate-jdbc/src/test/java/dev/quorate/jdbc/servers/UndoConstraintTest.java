@@ -3,8 +3,12 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -62,12 +66,48 @@ final class UndoConstraintTest extends EngineTest {
             "DELETE FROM line",
             "UPDATE line SET purchase_id = 1",
             "INSERT INTO purchase VALUES (99)")) {
-      if (engine == Engine.SQLITE) {
-        wrapped.assertRefused("line", sql, "had no parent");
-      } else {
-        wrapped.assertUndone(TABLES, connection -> executeSql(connection, sql));
-      }
+      assertUndoneOrRefused(sql);
     }
+  }
+
+  @Test
+  void repairOfOrphanUnderValidatedKeyIsUndone() throws Exception {
+    createTables("CASCADE", false);
+    insertOrphan(99);
+
+    assertUndoneOrRefused("DELETE FROM line");
+    assertUndoneOrRefused("UPDATE line SET purchase_id = 1");
+    assertUndoneOrRefused("INSERT INTO purchase VALUES (99)");
+    assertUndoneOrRefused("INSERT INTO purchase VALUES (98), (99)");
+  }
+
+  @Test
+  void generatedKeyThatAdoptsOrphanOfLargeTableIsUndoneOrRefused() throws Exception {
+    createTables("CASCADE", false);
+    database.execute(
+        "CREATE INDEX line_index ON line (purchase_id)",
+        chooseSql("SELECT 1", "SELECT setval('purchase_id_seq', 1)", "SELECT 1"),
+        IntStream.range(10, 500)
+            .mapToObj(id -> "(" + id + ", 1)")
+            .collect(Collectors.joining(", ", "INSERT INTO line VALUES ", "")),
+        "ALTER TABLE purchase ADD total INT");
+    insertOrphan(3);
+    String insert = "INSERT INTO purchase (total) VALUES (5)";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, insert);
+    transaction.commit();
+
+    assertUndoneOrRefused(insert);
+  }
+
+  @Test
+  void orphansAreToldFromChildrenThatATriggerInserted() throws Exception {
+    createTables("NO ACTION", true);
+    createTrigger("add_line", "AFTER INSERT", "INSERT INTO line VALUES (NEW.id + 100, NEW.id)");
+    createTrigger("remove_line", "BEFORE DELETE", "DELETE FROM line WHERE id = OLD.id + 100");
+
+    assertBranchUndone("INSERT INTO purchase VALUES (7)");
+    assertUndoneOrRefused("INSERT INTO purchase VALUES (99)");
   }
 
   @Test
@@ -82,6 +122,39 @@ final class UndoConstraintTest extends EngineTest {
     wrapped.assertRefused("stock", "DELETE FROM stock WHERE id = 1", "violates");
     wrapped.assertRefused("stock", "UPDATE stock SET quantity = 16", "violates");
     wrapped.assertUndone("stock", "DELETE FROM stock WHERE id = 2");
+  }
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return DataSourceOptions.builder().declareTriggersSafe("purchase");
+  }
+
+  private void createTrigger(String name, String event, String body) throws SQLException {
+    String prefix = "CREATE TRIGGER " + name + " " + event + " ON purchase FOR EACH ROW ";
+    if (engine == Engine.POSTGRESQL) {
+      database.execute(
+          "CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN OLD; END'"
+              .formatted(name, body),
+          prefix + "EXECUTE FUNCTION " + name + "()",
+          "ALTER TABLE purchase ENABLE ALWAYS TRIGGER " + name);
+    } else {
+      database.execute(prefix + "BEGIN " + body + "; END");
+    }
+  }
+
+  private void insertOrphan(int purchaseId) throws SQLException {
+    database.execute(
+        chooseSql(
+            "SELECT 1", "SET session_replication_role = replica", "SET foreign_key_checks = 0"),
+        "INSERT INTO line VALUES (9, " + purchaseId + ")");
+  }
+
+  private void assertUndoneOrRefused(String sql) throws SQLException {
+    if (engine == Engine.SQLITE) {
+      wrapped.assertRefused("line", sql, "had no parent");
+    } else {
+      wrapped.assertUndone(TABLES, connection -> executeSql(connection, sql));
+    }
   }
 
   private void assertBranchUndone(String... statements) throws SQLException {

@@ -95,15 +95,14 @@ public final class InMemoryBranchStore<R> implements BranchStore<R> {
 
   @Override
   public List<Long> deleteRecords(List<Long> transactionIds) {
-    List<Long> missingIds = new ArrayList<>();
+    List<Long> deletedIds = new ArrayList<>();
     for (long transactionId : transactionIds) {
       if (records.remove(transactionId) instanceof List<R> deleted) {
         rows.onRecordsDeleted(transactionId, deleted);
-      } else {
-        missingIds.add(transactionId);
+        deleted.forEach(_ -> deletedIds.add(transactionId));
       }
     }
-    return missingIds;
+    return deletedIds;
   }
 
   @Override

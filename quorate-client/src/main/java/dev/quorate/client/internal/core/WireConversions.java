@@ -80,6 +80,8 @@ final class WireConversions {
             orders.getServerId(),
             orders.getMinCheckpoint(),
             orders.getNewCheckpoint(),
+            orders.getFinalCheckpoint(),
+            orders.getAdditionalRecordIdsList(),
             orders.getIsBacklogRecent()));
   }
 

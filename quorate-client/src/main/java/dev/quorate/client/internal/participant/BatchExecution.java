@@ -11,7 +11,10 @@ import dev.quorate.client.internal.participant.BranchStoreException.Kind;
 import dev.quorate.protocol.TransactionIds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -211,11 +214,21 @@ public final class BatchExecution<R> {
       applyRecords(id, List.of(), 1, records -> store.confirmRecords(id, records), results);
     } else if (order instanceof Deletions deletions) {
       store.deleteBarriers(deletions.branches);
-      List<Long> missingIds = store.deleteRecords(deletions.transactionIds);
+      List<Long> deletedIds = store.deleteRecords(deletions.transactionIds);
       if (batch.isFirstDelivery()) {
-        results.missingIds.addAll(missingIds);
+        results.missingIds.addAll(findMissingIds(deletedIds));
       }
     }
+  }
+
+  /** Returns the committed transactions that had fewer records than prepared branches. */
+  private Set<Long> findMissingIds(List<Long> deletedIds) {
+    Map<Long, Integer> missingCounts = new LinkedHashMap<>();
+    batch.cleanupTransactionIds().forEach(id -> missingCounts.put(id, 1));
+    batch.binding().additionalRecordIds().forEach(id -> missingCounts.merge(id, 1, Integer::sum));
+    deletedIds.forEach(id -> missingCounts.merge(id, -1, Integer::sum));
+    missingCounts.values().removeIf(count -> count <= 0);
+    return missingCounts.keySet();
   }
 
   private void applyUndo(Undo undo, ReportBuilder results) {

@@ -45,7 +45,7 @@ public interface BranchStore<R> {
   /** Applies the deferred work of {@code records}, and replaces them by barriers. */
   void confirmRecords(long transactionId, List<R> records);
 
-  /** Deletes records and no barrier. Returns the {@code transactionIds} that had no record. */
+  /** Deletes records and no barrier. Returns the transaction id of each deleted record. */
   List<Long> deleteRecords(List<Long> transactionIds);
 
   /** Deletes barriers and no record. */

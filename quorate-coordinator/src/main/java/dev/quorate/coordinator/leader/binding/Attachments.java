@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** The connections that have attached one resource, and the database server of each. */
 public final class Attachments {
-  static final long NO_SERVER = 0;
+  public static final long NO_SERVER = 0;
 
   /** The id of a client of the first release. */
   private static final long NO_CLIENT = 0;

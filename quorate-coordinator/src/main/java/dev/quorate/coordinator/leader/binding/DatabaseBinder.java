@@ -14,8 +14,10 @@ import dev.quorate.protocol.wire.DatabaseClaim.Role;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +28,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A copy has everything that is stored in the original, so the log names the running server.
  * Another one takes over, as after a restart or a failover, only if it is writable, is reached
  * through an address that led to the bound one, and has the latest checkpoint while the bound one
- * stores no later one. A checkpoint is a log index, so none is issued twice.
+ * stores no later one. Every batch stores a checkpoint, so a server that has the latest has every
+ * settled order.
  */
 public final class DatabaseBinder {
 
-  /** A copy of a database in use is recognized once it is this old. */
+  /** A database that is in use and has no orders gets an empty batch this often. */
   private static final long CHECKPOINT_INTERVAL_MS = 1_000;
 
   private static final long TAKEOVER_DELAY_MS = Limits.TAKEOVER_DELAY.toMillis();
 
   private static final int MAX_ENDPOINT_COUNT = 16;
+
+  /** A checkpoint is a log index followed by a counter, so no later leader issues it again. */
+  private static final int CHECKPOINT_COUNTER_BITS = 16;
 
   private record PendingClaim(Request request, AttachRequest message, long arrivalMs) {}
 
@@ -44,11 +50,16 @@ public final class DatabaseBinder {
   private final Attachments attachments;
   private final List<PendingClaim> claims = new ArrayList<>();
 
+  /** A checkpoint can overtake every claim, so a repeated one needs only what the first lacked. */
+  private final Map<ClientSession, Long> requiredCheckpoints = new HashMap<>();
+
   /** Includes the commands that are not applied yet. */
   private DatabaseBinding binding;
 
   private long boundSinceMs;
   private long nextCheckpointMs;
+  private long lastIssuedCheckpoint;
+  private boolean isTakeoverAtCheckpoint;
   private boolean hasWritesSinceCheckpoint = true;
 
   public DatabaseBinder(LeaderContext context, Resource resource, Attachments attachments) {
@@ -84,6 +95,7 @@ public final class DatabaseBinder {
 
   public void removeSession(ClientSession session) {
     attachments.removeSession(session);
+    requiredCheckpoints.remove(session);
     claims.removeIf(claim -> claim.request.session().equals(session));
   }
 
@@ -101,6 +113,8 @@ public final class DatabaseBinder {
    */
   public boolean bindServer(long serverId, long commandId) {
     if (binding.getRebindId() != commandId) {
+      isTakeoverAtCheckpoint = false;
+      requiredCheckpoints.clear();
       logBinding(DatabaseBinding.newBuilder().setServerId(serverId).setRebindId(commandId));
       requestCheckpoint();
     }
@@ -129,14 +143,22 @@ public final class DatabaseBinder {
 
   public boolean isCheckpointDue() {
     return getServerId() != NO_SERVER
-        && resource.getBinding().equals(binding)
         && context.nowMs >= nextCheckpointMs
         && hasWritesSinceCheckpoint;
   }
 
-  /** Returns the value for an empty batch to store, or 0 without a database. */
-  public long getNewCheckpoint() {
-    return getServerId() == NO_SERVER ? 0 : context.state.getAppliedIndex();
+  /** Returns whether the bound server took over without having begun an unreported batch. */
+  public boolean isTakeoverAtCheckpoint() {
+    return isTakeoverAtCheckpoint;
+  }
+
+  /** Returns a value for a batch to store, or 0 without a database. */
+  public long issueCheckpoint() {
+    lastIssuedCheckpoint =
+        Math.max(
+            Math.max(lastIssuedCheckpoint, binding.getCheckpoint()) + 1,
+            context.state.getAppliedIndex() << CHECKPOINT_COUNTER_BITS);
+    return getServerId() == NO_SERVER ? 0 : lastIssuedCheckpoint;
   }
 
   /** Adds what the instance must find in its database. */
@@ -155,7 +177,7 @@ public final class DatabaseBinder {
   private boolean tryRefuse(PendingClaim claim) {
     AttachRequest message = claim.message;
     String description = AlertLog.truncate(message.getClaim().getDescription());
-    if (findObjection(message) instanceof String objection) {
+    if (findObjection(claim) instanceof String objection) {
       String refusal =
           "%s. %s is refused because %s. If that is the right database, run `quorate resources rebind %s %016x`"
               .formatted(
@@ -164,8 +186,9 @@ public final class DatabaseBinder {
                   objection,
                   resource.getName(),
                   message.getServerId());
-      // A checkpoint can overtake a claim of the bound server, which its instance then repeats.
-      if (message.getServerId() != getServerId()) {
+      if (message.getServerId() == getServerId()) {
+        requiredCheckpoints.putIfAbsent(claim.request.session(), binding.getCheckpoint());
+      } else {
         context.alerts.raise(context.nowMs, refusal);
       }
       claim.request.refuse(Status.WRONG_DATABASE, refusal);
@@ -181,6 +204,9 @@ public final class DatabaseBinder {
     if (isTakeover && !isUncontested && context.nowMs - claim.arrivalMs < TAKEOVER_DELAY_MS) {
       requestCheckpoint();
       return false;
+    }
+    if (isTakeover) {
+      isTakeoverAtCheckpoint = message.getClaim().getCheckpoint() == binding.getCheckpoint();
     }
     if (getServerId() != message.getServerId() || !hasEndpoint(message)) {
       List<Long> endpointIds =
@@ -201,14 +227,20 @@ public final class DatabaseBinder {
       return false;
     }
     attachments.setServerId(claim.request.session(), message.getServerId());
+    requiredCheckpoints.remove(claim.request.session());
     claim.request.reply(Status.OK);
     return true;
   }
 
-  private @Nullable String findObjection(AttachRequest attach) {
-    if (attach.getClaim().getCheckpoint() < binding.getCheckpoint()) {
+  private @Nullable String findObjection(PendingClaim claim) {
+    AttachRequest attach = claim.message;
+    long requiredCheckpoint =
+        attach.getServerId() == getServerId()
+            ? requiredCheckpoints.getOrDefault(claim.request.session(), binding.getCheckpoint())
+            : binding.getCheckpoint();
+    if (attach.getClaim().getCheckpoint() < requiredCheckpoint) {
       return "it has checkpoint %d instead of %d, so it is another database or lacks commits"
-          .formatted(attach.getClaim().getCheckpoint(), binding.getCheckpoint());
+          .formatted(attach.getClaim().getCheckpoint(), requiredCheckpoint);
     } else if (attach.getServerId() == getServerId()) {
       return null;
     } else if (attach.getClaim().getRole() == Role.READ_ONLY) {
@@ -239,7 +271,7 @@ public final class DatabaseBinder {
   private void logBinding(DatabaseBinding.Builder next) {
     long previousServerId = getServerId();
     binding = next.setResourceId(resource.getId()).build();
-    context.proposals.add(binding.getSerializedSize()).addDatabaseBindings(binding);
+    context.proposals.addDeferrable(binding.getSerializedSize()).addDatabaseBindings(binding);
     if (previousServerId != getServerId()) {
       boundSinceMs = context.nowMs;
       requestCheckpoint();

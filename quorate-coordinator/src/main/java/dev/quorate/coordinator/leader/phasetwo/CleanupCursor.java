@@ -63,6 +63,14 @@ final class CleanupCursor {
     return queue.get(startPosition + (long) index * stride + offset);
   }
 
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  void markUndelivered() {
+    firstUndeliveredPosition = startPosition;
+  }
+
   boolean isFirstDelivery() {
     return startPosition >= firstUndeliveredPosition;
   }

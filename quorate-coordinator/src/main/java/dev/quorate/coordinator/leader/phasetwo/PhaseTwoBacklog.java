@@ -5,6 +5,7 @@ import static dev.quorate.coordinator.leader.phasetwo.PhaseTwoWindow.ORDER_COST;
 import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.leader.context.AlertLog;
+import dev.quorate.coordinator.resource.LongQueue;
 import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.wire.BranchReference;
@@ -40,6 +41,10 @@ final class PhaseTwoBacklog {
   private final Resource resource;
   private final CleanupCursor records;
   private final CleanupCursor barriers;
+
+  /** The queue position of a deletion, once for each of its records after the first. */
+  private final LongQueue additionalRecords = new LongQueue(0);
+
   private long nextCleanupMs;
 
   /**
@@ -72,6 +77,17 @@ final class PhaseTwoBacklog {
     this.orders = new OrderQueue(resource, nowMs);
     this.records = new CleanupCursor(resource.getCleanupQueue(), 1, nowMs);
     this.barriers = new CleanupCursor(resource.getBarrierCleanupQueue(), 2, nowMs);
+  }
+
+  /** Notes how many records the transaction at the end of the cleanup queue has. */
+  void setLastRecordCount(int recordCount) {
+    for (int count = 1; count < recordCount; count++) {
+      additionalRecords.add(resource.getCleanupQueue().getEndPosition() - 1);
+    }
+  }
+
+  void markRecordsUndelivered() {
+    records.markUndelivered();
   }
 
   long takeCleanupArrivalCount(long nowMs) {
@@ -133,6 +149,10 @@ final class PhaseTwoBacklog {
     for (int index = 0; index < claim.recordCount(); index++) {
       batch.addCleanupTransactionIds(records.getClaimed(index, 0));
     }
+    long endIndex = findClaimedRecordsEnd();
+    for (long index = additionalRecords.getStartPosition(); index < endIndex; index++) {
+      batch.addAdditionalRecordIds(resource.getCleanupQueue().get(additionalRecords.get(index)));
+    }
     for (int index = 0; index < claim.barrierCount(); index++) {
       batch.addEndedBranches(
           BranchReference.newBuilder()
@@ -166,6 +186,7 @@ final class PhaseTwoBacklog {
       }
     }
     if (claim.recordCount() > 0) {
+      additionalRecords.removeBefore(findClaimedRecordsEnd());
       result.setCleanup(records.complete(blockedIds));
     }
     if (claim.barrierCount() > 0) {
@@ -189,6 +210,15 @@ final class PhaseTwoBacklog {
           .addRequeuedElements(branch.getBranchId());
     }
     return new Completion(result.build(), claim.getCost() - blockedCost, hasSucceededRetry);
+  }
+
+  private long findClaimedRecordsEnd() {
+    long index = additionalRecords.getStartPosition();
+    while (index < additionalRecords.getEndPosition()
+        && additionalRecords.get(index) < records.getEndPosition()) {
+      index++;
+    }
+    return index;
   }
 
   void onApplied(PhaseTwoDone result) {

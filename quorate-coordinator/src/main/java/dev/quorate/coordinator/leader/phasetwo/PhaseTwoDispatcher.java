@@ -4,6 +4,7 @@ import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
 import dev.quorate.coordinator.format.Conflict;
 import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.leader.binding.Attachments;
 import dev.quorate.coordinator.leader.binding.DatabaseBinder;
 import dev.quorate.coordinator.leader.context.AlertLog;
 import dev.quorate.coordinator.leader.context.LeaderContext;
@@ -136,6 +137,12 @@ public final class PhaseTwoDispatcher {
     recordArrivals(PhaseTwoWindow.ORDER_COST);
   }
 
+  public void onRecordsQueued(int recordCount) {
+    if (serverId != Attachments.NO_SERVER) {
+      backlog.setLastRecordCount(recordCount);
+    }
+  }
+
   public void onApplied(PhaseTwoDone result) {
     backlog.onApplied(result);
   }
@@ -165,6 +172,11 @@ public final class PhaseTwoDispatcher {
       batch = null;
       isProbeDue = true;
       batchBackoff.recordProgress();
+      if (binder.isTakeoverAtCheckpoint()) {
+        // No pending deletion has reached this server, so a record that it lacks is lost.
+        backlog.markRecordsUndelivered();
+        claimDeliveryCount = claim != null && claim.recordCount() > 0 ? 0 : claimDeliveryCount;
+      }
     }
   }
 
@@ -237,13 +249,24 @@ public final class PhaseTwoDispatcher {
     }
     Claim content = isEmpty ? null : claim;
     OrderBatch.Builder message =
-        content == null
-            ? OrderBatch.newBuilder()
-                .setNewCheckpoint(binder.getNewCheckpoint())
-                .setIsBacklogRecent(backlog.orders.areAllOrdersRecent(context.nowMs))
-            : backlog.encodeClaim(content);
+        content == null ? OrderBatch.newBuilder() : backlog.encodeClaim(content);
+    if (serverId != Attachments.NO_SERVER) {
+      addCheckpoints(message, content);
+    }
     return new SentBatch(
         binder.addBinding(message).setBatchId(nextBatchId++).setTerm(context.term), content);
+  }
+
+  /** A server without the first has had no deletion. One with the second has every undo. */
+  private void addCheckpoints(OrderBatch.Builder message, @Nullable Claim content) {
+    boolean hasOrders = content != null && !content.orders().isEmpty();
+    message.setIsBacklogRecent(backlog.orders.areAllOrdersRecent(context.nowMs));
+    if (!hasOrders || message.getCleanupTransactionIdsCount() > 0) {
+      message.setNewCheckpoint(binder.issueCheckpoint());
+    }
+    if (hasOrders) {
+      message.setFinalCheckpoint(binder.issueCheckpoint());
+    }
   }
 
   private void completeBatch(
@@ -253,6 +276,8 @@ public final class PhaseTwoDispatcher {
     boolean isPreferred =
         report.getBlockedTransactionIdsCount() == 0 && latencyMs <= REPORT_TIMEOUT_MS / 4;
     polls.setPreferredSession(isPreferred ? session : null);
+    binder.onCheckpointStored(
+        Math.max(sent.message.getNewCheckpoint(), sent.message.getFinalCheckpoint()));
     if (sent.claim != null) {
       claim = null;
       lastLatencyMs = latencyMs;
@@ -260,7 +285,7 @@ public final class PhaseTwoDispatcher {
       return;
     }
     isProbeDue = false;
-    binder.onCheckpointStored(sent.message.getNewCheckpoint());
+
     if (claim == null && !backlog.orders.hasBlockedOrders()) {
       recordProgress();
     }

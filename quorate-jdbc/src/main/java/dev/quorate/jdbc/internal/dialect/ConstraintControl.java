@@ -15,12 +15,44 @@ public enum ConstraintControl {
   private static final String PRIVILEGE_FUNCTION_SQL =
       "SELECT 1 WHERE CAST(current_setting('server_version_num') AS int) >= 150000";
 
-  public static ConstraintControl forDialect(Dialect dialect) {
-    return switch (dialect.getCycleStrategy()) {
-      case SINGLE_STATEMENT -> POSTGRESQL;
-      case UNCHECKED_FOREIGN_KEYS -> MYSQL;
-      case DEFERRED_FOREIGN_KEYS -> SQLITE;
-    };
+  private static final String POSTGRESQL_TABLE_SQL =
+      "SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ? AND relname = ? AND ";
+
+  private static final String POSTGRESQL_READABLE_SQL =
+      POSTGRESQL_TABLE_SQL
+          + """
+      has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')
+        AND NOT row_security_active(c.oid)
+      """;
+
+  private static final String POSTGRESQL_INDEX_SQL =
+      POSTGRESQL_TABLE_SQL
+          + """
+      EXISTS (SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+        WHERE indrelid = c.oid AND attname = ? AND indisvalid AND indpred IS NULL
+          AND pg_index_column_has_property(indexrelid, 1, 'orderable'))
+      """;
+
+  private static final String SQLITE_INDEX_SQL =
+      """
+      SELECT 1 FROM pragma_index_list(?2, ?1) i, pragma_index_info(i.name, ?1) c
+      WHERE NOT i.partial AND c.seqno = 0 AND c.name = ?3
+      """;
+
+  /** Returns false if a query of {@code table} could hide rows or abort the transaction. */
+  public boolean canQueryTable(SqlExecutor session, TableName table) throws SQLException {
+    return this != POSTGRESQL
+        || session.executeSql(POSTGRESQL_READABLE_SQL, table.schema(), table.name());
+  }
+
+  /** Returns whether an index orders all child rows by the first column of {@code key}. */
+  public boolean hasChildIndex(SqlExecutor session, ForeignKey key) throws SQLException {
+    return this == MYSQL
+        || session.executeSql(
+            this == SQLITE ? SQLITE_INDEX_SQL : POSTGRESQL_INDEX_SQL,
+            key.childTable().schema(),
+            key.childTable().name(),
+            key.childColumns().get(0));
   }
 
   /** Postpones checks until the commit, and returns false if the database cannot. */

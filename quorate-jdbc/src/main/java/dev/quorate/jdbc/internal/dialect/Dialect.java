@@ -65,8 +65,7 @@ public interface Dialect {
     return false;
   }
 
-  /** Returns how an undo writes rows whose constraints no order of single writes satisfies. */
-  CycleStrategy getCycleStrategy();
+  ConstraintControl getConstraintControl();
 
   /**
    * Returns a query for a number that changes with any DDL, if it is cheap enough for every write

@@ -45,7 +45,7 @@ final class BatchWriter {
     // MariaDB's driver sends batched inserts by its bulk protocol, which encodes values
     // differently.
     return !(write instanceof RowOperation.Insert)
-        || ConstraintControl.forDialect(session.getDialect()) == ConstraintControl.POSTGRESQL;
+        || session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL;
   }
 
   private void addWrite(RowOperation.Write write) throws SQLException {

@@ -21,7 +21,6 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A database's tables for one batch. Every local transaction share-locks the term row. */
@@ -128,8 +127,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
 
   @Override
   public List<Long> deleteRecords(List<Long> transactionIds) {
-    Set<Long> foundIds = runCall(() -> undoTable.deleteAndListRecords(session, transactionIds));
-    return transactionIds.stream().filter(id -> !foundIds.contains(id)).toList();
+    return runCall(() -> undoTable.deleteAndListRecords(session, transactionIds));
   }
 
   @Override

@@ -35,6 +35,11 @@ public record OutsideCatalogReader(PhaseTwoSession phaseTwoSession, SessionSourc
     }
   }
 
+  @Override
+  public boolean hasOtherConnection() {
+    return phaseTwoSession.retainsConnection() || sessions.getDialect().getSingleWriter().isEmpty();
+  }
+
   private <T> Optional<T> queryBetweenBatches(CatalogQuery<T> query) throws SQLException {
     try {
       return phaseTwoSession.tryRunAction(

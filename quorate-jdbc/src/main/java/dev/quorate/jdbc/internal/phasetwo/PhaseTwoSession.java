@@ -58,6 +58,10 @@ public final class PhaseTwoSession implements AutoCloseable {
     retained = retainsConnection ? retainSession() : null;
   }
 
+  boolean retainsConnection() {
+    return retainsConnection;
+  }
+
   SessionSource getSessions() {
     return sessions;
   }

@@ -80,14 +80,15 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
             "The connection reaches a former server of the database", "55000");
       }
       guard.verifySession(session);
-      if (!guard.isCurrent(batch.binding())) {
-        applyBinding(session, batch.binding());
-      }
+      applyBinding(session, batch.binding());
       PhaseTwoReport report =
           BatchExecution.applyBatch(
               new JdbcBranchStore(sessions, guard, session, catalog, undoTable, resourceTable),
               batch,
               System::nanoTime);
+      if (report instanceof PhaseTwoReport.Applied) {
+        report = storeFinalCheckpoint(session, batch, report);
+      }
       hasFailed = report instanceof PhaseTwoReport.Failed;
       return report;
     } finally {
@@ -97,8 +98,22 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     }
   }
 
+  /** A copy that lacks the batch's undos then lacks its checkpoint too. */
+  private PhaseTwoReport storeFinalCheckpoint(
+      Session session, PhaseTwoBatch batch, PhaseTwoReport report) {
+    try {
+      applyBinding(session, batch.binding().createFinalBinding());
+      return report;
+    } catch (SQLException failure) {
+      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+    }
+  }
+
   /** Autocommit keeps a paused instance from holding the row, but a single writer has to queue. */
   private void applyBinding(Session session, PhaseTwoBatch.Binding binding) throws SQLException {
+    if (guard.isCurrent(binding)) {
+      return;
+    }
     if (session.getDialect().getSingleWriter().isPresent()) {
       session.beginWrite(JdbcBranchStore.WRITER_TIMEOUT);
     }

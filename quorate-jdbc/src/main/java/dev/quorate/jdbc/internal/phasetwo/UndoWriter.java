@@ -32,7 +32,7 @@ final class UndoWriter {
   UndoWriter(Session session, References references) {
     this.session = session;
     this.references = references;
-    constraints = ConstraintControl.forDialect(session.getDialect());
+    constraints = session.getDialect().getConstraintControl();
   }
 
   /**

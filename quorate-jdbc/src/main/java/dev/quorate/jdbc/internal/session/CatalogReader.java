@@ -12,4 +12,9 @@ public interface CatalogReader {
   }
 
   <T> T readCatalog(CatalogQuery<T> query) throws SQLException;
+
+  /** Returns false if the only connection may be the caller's. */
+  default boolean hasOtherConnection() {
+    return true;
+  }
 }

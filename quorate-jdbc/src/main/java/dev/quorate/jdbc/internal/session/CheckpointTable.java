@@ -43,22 +43,35 @@ public final class CheckpointTable {
         .get(0);
   }
 
-  /** Never lowers the checkpoint. Of two concurrent first calls, one fails. */
-  void raiseCheckpoint(Connection connection, long storedCheckpoint, long newCheckpoint)
-      throws SQLException {
-    boolean hasRow = storedCheckpoint > 0;
+  /** Of two concurrent calls, one fails. */
+  void insertCheckpoint(Connection connection, long checkpoint) throws SQLException {
     String sql =
-        hasRow
-            ? "UPDATE " + sqlName + " SET log_index = ?" + KEY_PREDICATE + " AND log_index < ?"
-            : "INSERT INTO " + sqlName + " (log_index, resource_name, cluster_id) VALUES (?, ?, ?)";
+        "INSERT INTO " + sqlName + " (log_index, resource_name, cluster_id) VALUES (?, ?, ?)";
+    writeRow(connection, sql, checkpoint, resourceName, clusterId);
+  }
+
+  /**
+   * Returns false unless the stored value was in [{@code minCheckpoint}, {@code newCheckpoint}).
+   */
+  boolean raiseCheckpoint(Connection connection, long minCheckpoint, long newCheckpoint)
+      throws SQLException {
+    String sql =
+        "UPDATE "
+            + sqlName
+            + " SET log_index = ?"
+            + KEY_PREDICATE
+            + " AND log_index >= ? AND log_index < ?";
+    return writeRow(
+        connection, sql, newCheckpoint, resourceName, clusterId, minCheckpoint, newCheckpoint);
+  }
+
+  private static boolean writeRow(Connection connection, String sql, Object... parameters)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setLong(1, newCheckpoint);
-      statement.setString(2, resourceName);
-      statement.setString(3, clusterId);
-      if (hasRow) {
-        statement.setLong(4, newCheckpoint);
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setObject(index + 1, parameters[index]);
       }
-      statement.executeUpdate();
+      return statement.executeUpdate() == 1;
     }
   }
 }

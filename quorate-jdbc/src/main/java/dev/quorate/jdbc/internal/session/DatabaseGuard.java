@@ -17,6 +17,7 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseGuard {
   /** A claim is refused if a checkpoint is stored and logged while it is in transit. */
   private static final int MAX_CLAIM_ATTEMPT_COUNT = 3;
+
+  /** A proxy can move a connection to another server, so phase two identifies it this often. */
+  private static final long IDENTIFICATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final QuorateClient client;
   private final ResourceName resourceName;
@@ -38,6 +42,7 @@ public final class DatabaseGuard {
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private volatile @Nullable String acceptedServer;
   private volatile long verifiedCheckpoint;
+  private volatile long nextIdentificationNanos = System.nanoTime();
 
   /** {@code tableName} holds the resource's branches, and so tells two kinds of resource apart. */
   public DatabaseGuard(
@@ -89,18 +94,29 @@ public final class DatabaseGuard {
 
   /** Returns whether {@link #applyBinding} has nothing to do. It runs no SQL. */
   public boolean isCurrent(PhaseTwoBatch.Binding binding) {
-    String server = acceptedServer;
     return binding.equals(PhaseTwoBatch.Binding.NONE)
         || (binding.newCheckpoint() == 0
             && binding.minCheckpoint() <= verifiedCheckpoint
-            && server != null
-            && DatabaseIdentity.computeId(server) == binding.serverId());
+            && isIdentified(binding));
+  }
+
+  private boolean isIdentified(PhaseTwoBatch.Binding binding) {
+    String server = acceptedServer;
+    return server != null
+        && DatabaseIdentity.computeId(server) == binding.serverId()
+        && System.nanoTime() - nextIdentificationNanos < 0;
   }
 
   /** Verifies the database against a batch, and stores its checkpoint, in autocommit mode. */
   public void applyBinding(Connection connection, PhaseTwoBatch.Binding binding)
       throws SQLException {
-    // A proxy can move a connection to another server, and a running server can be restored.
+    if (isIdentified(binding)
+        && isAccepted(connection)
+        && checkpoints.raiseCheckpoint(
+            connection, binding.minCheckpoint(), binding.newCheckpoint())) {
+      verifiedCheckpoint = binding.newCheckpoint();
+      return;
+    }
     long serverId = DatabaseIdentity.computeId(readServer(connection));
     long checkpoint = checkpoints.readCheckpoint(connection);
     if (serverId != binding.serverId()
@@ -108,10 +124,13 @@ public final class DatabaseGuard {
         || !isAccepted(connection)) {
       claimDatabase(connection);
     }
-    if (binding.newCheckpoint() > checkpoint) {
+    if (checkpoint == 0 && binding.newCheckpoint() > 0) {
+      checkpoints.insertCheckpoint(connection, binding.newCheckpoint());
+    } else if (binding.newCheckpoint() > checkpoint) {
       checkpoints.raiseCheckpoint(connection, checkpoint, binding.newCheckpoint());
     }
     verifiedCheckpoint = Math.max(checkpoint, binding.newCheckpoint());
+    nextIdentificationNanos = System.nanoTime() + IDENTIFICATION_INTERVAL_NANOS;
   }
 
   public BarrierExpiry getBarrierExpiry() {

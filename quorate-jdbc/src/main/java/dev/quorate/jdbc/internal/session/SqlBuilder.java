@@ -85,7 +85,7 @@ public final class SqlBuilder {
     return text == null ? initialText : text.toString();
   }
 
-  void bindAll(PreparedStatement statement) throws SQLException {
+  public void bindAll(PreparedStatement statement) throws SQLException {
     for (int index = 0; index < bindings.size(); index++) {
       bindings.get(index).bindTo(statement, index + 1);
     }

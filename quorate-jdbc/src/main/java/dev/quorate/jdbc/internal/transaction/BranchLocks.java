@@ -15,6 +15,7 @@ import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
@@ -40,6 +41,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final Branch branch;
   private final UndoTable undoTable;
   private final DatabaseGuard guard;
+  private final CatalogReader outsideReader;
   private final long deadlineS;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
@@ -52,6 +54,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     contextReads = ContextReads.forContext(participant, context);
     undoTable = participant.undoTable();
     guard = participant.guard();
+    outsideReader = participant.outsideReader();
     deadlineS = guard.getBarrierExpiry().computeDeadlineS();
   }
 
@@ -124,7 +127,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   void completeUndoRecord(Session session, Schema schema) throws SQLException {
-    undoRecord.completeRecord(session, schema, assignedKeyTables);
+    undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
   }
 
   void writeUndoRecord(Session session, Checks checks) throws SQLException {

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.undo;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
@@ -100,12 +101,15 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
    *     value
    * @throws java.sql.SQLFeatureNotSupportedException if the account could not apply the undo
    */
-  public void completeRecord(Session session, Schema schema, Set<TableName> assignedKeyTables)
+  public void completeRecord(
+      Session session, Schema schema, Set<TableName> assignedKeyTables, CatalogReader outsideReader)
       throws SQLException {
     UpdateTimes.readTimes(session, schema, this);
     List<WrittenRow> rows = WrittenRow.listRows(session, schema, this);
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
-    additions.addAll(new References(session, schema, rows).findOrphanedValues(assignedKeyTables));
+    additions.addAll(
+        new OrphanSearch(session, schema, rows, assignedKeyTables, outsideReader)
+            .findOrphanedValues());
     rows.stream()
         .map(row -> Versions.createChange(row.table(), row.change().getKey()))
         .filter(Objects::nonNull)

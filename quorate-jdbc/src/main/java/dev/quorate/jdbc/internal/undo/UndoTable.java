@@ -17,9 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -174,11 +172,11 @@ public final class UndoTable {
     }
   }
 
-  /** Like {@link #deleteRecords}, and returns the ids that had a record. */
-  public Set<Long> deleteAndListRecords(Session session, List<Long> transactionIds)
+  /** Like {@link #deleteRecords}, and returns the transaction id of each record. */
+  public List<Long> deleteAndListRecords(Session session, List<Long> transactionIds)
       throws SQLException {
     boolean hasReturning = dialect.supportsReturning(WriteKind.DELETE);
-    Set<Long> foundIds = new HashSet<>();
+    List<Long> foundIds = new ArrayList<>();
     for (List<Long> chunk : splitIds(transactionIds)) {
       SqlBuilder query =
           hasReturning

@@ -2,7 +2,7 @@ package dev.quorate.jdbc.internal.dialect.mysql;
 
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.Column;
-import dev.quorate.jdbc.internal.dialect.CycleStrategy;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -136,8 +136,8 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
-  public CycleStrategy getCycleStrategy() {
-    return CycleStrategy.UNCHECKED_FOREIGN_KEYS;
+  public ConstraintControl getConstraintControl() {
+    return ConstraintControl.MYSQL;
   }
 
   /** Locks every joined table: any other would be read from the snapshot, unlike in the write. */

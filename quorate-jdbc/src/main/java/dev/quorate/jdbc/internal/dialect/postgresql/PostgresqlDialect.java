@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
 import dev.quorate.jdbc.internal.dialect.Assertion;
-import dev.quorate.jdbc.internal.dialect.CycleStrategy;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
@@ -137,8 +137,8 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
-  public CycleStrategy getCycleStrategy() {
-    return CycleStrategy.SINGLE_STATEMENT;
+  public ConstraintControl getConstraintControl() {
+    return ConstraintControl.POSTGRESQL;
   }
 
   /**

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.Column;
-import dev.quorate.jdbc.internal.dialect.CycleStrategy;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
@@ -139,8 +139,8 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
-  public CycleStrategy getCycleStrategy() {
-    return CycleStrategy.DEFERRED_FOREIGN_KEYS;
+  public ConstraintControl getConstraintControl() {
+    return ConstraintControl.SQLITE;
   }
 
   @Override
