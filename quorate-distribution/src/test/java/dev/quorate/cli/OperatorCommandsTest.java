@@ -104,6 +104,7 @@ class OperatorCommandsTest {
       assertThat(readJson("transactions", "waits").at("/0/blocker_transaction_ids/0").asText())
           .isEqualTo(id);
 
+      holder.getContext().markRollbackOnly("out of \u001b[31m stock");
       holder.rollback();
       await().atMost(TIMEOUT).until(() -> readJson("transactions", "conflicts").size() == 1);
       assertThat(runOnCluster(0, "transactions", "conflicts"))
@@ -119,6 +120,12 @@ class OperatorCommandsTest {
           .contains("not parked");
       assertThat(readJson("transactions", "show", id).get("outcome").asText())
           .isEqualTo("ROLLED_BACK");
+      assertThat(runOnCluster(0, "transactions", "show", id))
+          .contains("Reason: Client client rolled back: out of  [31m stock");
+      assertThat(readJson("transactions", "rollbacks").findValuesAsText("transaction_id"))
+          .containsExactly(id);
+      assertThat(runOnCluster(0, "transactions", "show", "0000000000000001"))
+          .contains("NOT_ISSUED");
     }
   }
 
@@ -155,6 +162,19 @@ class OperatorCommandsTest {
     assertThat(runOnCluster(2, "transactions", "show", "7ff0000000000001"))
         .contains("another cluster");
     assertThat(runOnCluster(2, "transactions", "list", "--limit", 0)).contains("--limit");
+    Path rejected = directory.resolve("two-zones");
+    assertThat(
+            runCommand(
+                1,
+                "init",
+                "--nodes",
+                "127.0.0.1:1,127.0.0.1:2,127.0.0.1:3",
+                "--zones",
+                "a,b,a",
+                "--directory",
+                rejected))
+        .contains("would hold a majority");
+    assertThat(rejected).doesNotExist();
     assertThat(runOnCluster(2, "node", "replace", 1, 1)).contains("empty data directory");
     assertThat(runCommand(2, "certificates", "operator", "../ca", "--directory", certificates))
         .contains("certificate name");

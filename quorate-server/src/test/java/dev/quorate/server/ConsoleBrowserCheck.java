@@ -152,7 +152,7 @@ class ConsoleBrowserCheck {
         client.openResource(new ResourceName("wallet"), batch -> new CompletableFuture<>());
     prepareBranch(wallet, "account").rollback();
     client.close();
-    waitForText("header", "unhealthy", "wallet has 1 pending orders and no instance");
+    waitForText("header", "unhealthy", "wallet has 1 pending order and no instance");
 
     cluster.killNode(2);
     cluster.killNode(3);

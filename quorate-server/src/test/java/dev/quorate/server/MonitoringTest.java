@@ -109,7 +109,7 @@ class MonitoringTest {
             () -> {
               assertThat(getPage(1, "/api/status"))
                   .contains(
-                      "\"health\":\"unhealthy\"", "stock has 1 pending orders and no instance");
+                      "\"health\":\"unhealthy\"", "stock has 1 pending order and no instance");
               assertThat(
                       List.of(
                           getPage(1, "/health"),

@@ -67,6 +67,12 @@ class TransactionDiagnosisTest {
     transaction.rollback();
 
     waitForReason(transaction, "Client shop rolled back: CouponExpired");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(inspectTransaction(transaction.getId()).diagnosis().timeline())
+                    .anyMatch(step -> step.description().startsWith("Was undone")));
     assertThat(listIds(Category.ROLLED_BACK)).startsWith(transaction.getId());
   }
 

@@ -124,6 +124,7 @@ final class ResourceLeader implements ResourceObserver {
 
   @Override
   public void onKeysReleased(Resource state, Participation holder, boolean isUndone) {
+    context.diagnostics.recordRelease(state.getId(), holder, isUndone, context.nowMs);
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.dependencies.onKeysReleased(holder, isUndone);
     }

@@ -9,10 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Parses TOML. Every error is an {@link IllegalArgumentException} with a message for the user. */
 public final class TomlReader {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** Code fences, typographic quotes and invisible characters, which come with pasted text. */
+  private static final Pattern PASTED_CHARACTER =
+      Pattern.compile("[`\\p{Pi}\\p{Pf}\\p{Cf}\\p{Zs}&&[^ ]]");
 
   private TomlReader() {}
 
@@ -41,13 +47,24 @@ public final class TomlReader {
 
   /** Parses a TOML document and returns its root table. */
   public static ObjectNode parseDocument(String toml) {
+    String text = toml.startsWith(BYTE_ORDER_MARK) ? toml.substring(1) : toml;
     try {
-      String text = toml.startsWith(BYTE_ORDER_MARK) ? toml.substring(1) : toml;
       return (ObjectNode) new TomlMapper().readTree(text);
     } catch (JsonProcessingException e) {
-      String position = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+      String position =
+          e.getLocation() == null ? "" : describeLine(text, e.getLocation().getLineNr());
       throw new IllegalArgumentException(
           "invalid TOML" + position + ": " + e.getOriginalMessage(), e);
     }
+  }
+
+  /** Does not quote the line, which may hold a secret. */
+  private static String describeLine(String text, int lineNumber) {
+    String line = text.lines().skip(Math.max(0, lineNumber - 1)).findFirst().orElse("");
+    Matcher match = PASTED_CHARACTER.matcher(line);
+    String position = " at line " + lineNumber;
+    return match.find()
+        ? position + ", which contains " + Character.getName(match.group().codePointAt(0))
+        : position;
   }
 }

@@ -61,7 +61,7 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
       problems.add(
           new Problem(
               "A replica does not vote in " + describeGroups(group -> !hasAllReplicas(group)),
-              "No reachable replica is catching up"));
+              "Every reachable replica votes"));
     }
     // Only a leader knows a resource's instances.
     groups.stream()

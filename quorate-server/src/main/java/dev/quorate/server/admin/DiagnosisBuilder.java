@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the timeline and the reason of one transaction from the records of all nodes. */
 final class DiagnosisBuilder {
+  /** A vote counts as the end of an interval if it follows within this fraction of its length. */
+  private static final int VOTE_DELAY_DIVISOR = 10;
+
   private final Decision decision;
   private final List<DiagnosticRecord> records;
   private final Map<Long, String> resourceNames;
@@ -88,8 +91,29 @@ final class DiagnosisBuilder {
     if (wait != null && wait.durationMs() >= intervalMs) {
       return explainWait("%s %d ms in a wait".formatted(prefix, wait.durationMs()), wait);
     }
-    String text = "%s %d ms %s".formatted(prefix, intervalMs, intervalEnd.precedingActivity());
-    return new Reason(text, intervalEnd.resourceId(), null);
+    long voterId = findOvertakenVoter(intervalEnd.timeMs(), intervalMs / VOTE_DELAY_DIVISOR);
+    String activity =
+        voterId == 0 ? intervalEnd.precedingActivity() : "in " + describeBranch(voterId);
+    String text = "%s %d ms %s".formatted(prefix, intervalMs, activity);
+    return new Reason(text, voterId == 0 ? intervalEnd.resourceId() : voterId, null);
+  }
+
+  /**
+   * Returns the resource of a branch that joined before {@code timeMs} and voted within {@code
+   * maxDelayMs} after it, or 0. Nobody waits for a vote, so the next branch can overtake it.
+   */
+  private long findOvertakenVoter(long timeMs, long maxDelayMs) {
+    List<Long> joinedIds = new ArrayList<>();
+    for (BranchStep step : streamRecords(BranchStep.class).toList()) {
+      if (step.timeMs() >= timeMs && step.timeMs() <= timeMs + maxDelayMs) {
+        if (step.kind() == BranchStep.Kind.JOINED) {
+          joinedIds.add(step.resourceId());
+        } else if (step.kind() == BranchStep.Kind.VOTED && !joinedIds.remove(step.resourceId())) {
+          return step.resourceId();
+        }
+      }
+    }
+    return 0;
   }
 
   /**
@@ -150,8 +174,12 @@ final class DiagnosisBuilder {
     streamRecords(LockWait.class).forEach(wait -> addWaitEvents(wait, events));
     for (Failure failure : streamRecords(Failure.class).toList()) {
       String description = describeFailure(failure, failure.resourceId(), failure.reason());
-      events.add(
-          new Event(failure.timeMs(), failure.resourceId(), description, 0, "before a failure"));
+      // Requests are repeated, and a branch reports its failure to both of its groups.
+      if (events.stream()
+          .noneMatch(event -> (event.description() + ":").startsWith(description + ":"))) {
+        events.add(
+            new Event(failure.timeMs(), failure.resourceId(), description, 0, "before a failure"));
+      }
     }
     long unvotedId = decision.unvotedResourceId();
     events.add(

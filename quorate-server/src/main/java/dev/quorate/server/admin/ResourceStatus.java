@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,9 @@ public record ResourceStatus(
   /** Three times what an order may take while its resource has one healthy instance. */
   private static final long MAX_HEALTHY_ORDER_AGE_MS = 30_000;
 
+  /** Instances reach a new leader within this time. An order's age restarts with that leader. */
+  private static final long RECONNECTION_TIME_MS = 2_000;
+
   public static ResourceStatus describeResource(ResourceStatistics resource) {
     return new ResourceStatus(
         resource.name(),
@@ -38,21 +42,26 @@ public record ResourceStatus(
         resource.delivery().lastFailure());
   }
 
+  /** Returns whether orders are pending, and no instance is there to take them. */
+  @JsonProperty(value = "is_unserved", access = JsonProperty.Access.READ_ONLY)
+  public boolean isUnserved() {
+    return instanceCount == 0 && oldestOrderAgeMs > RECONNECTION_TIME_MS;
+  }
+
   /** Describes each reason for which a decided transaction is not applied, as a leader sees it. */
   public List<Problem> listProblems() {
     List<Problem> problems = new ArrayList<>();
     if (conflictCount > 0) {
       problems.add(
           new Problem(
-              "%s has %d parked conflicts".formatted(name, conflictCount),
+              describeCount(conflictCount, "parked conflict"),
               name + " has no parked conflict left"));
     }
-    if (instanceCount == 0 && backlogCount > conflictCount) {
+    if (isUnserved()) {
       problems.add(
           new Problem(
-              "%s has %d pending orders and no instance"
-                  .formatted(name, backlogCount - conflictCount),
-              name + " no longer lacks an instance"));
+              describeCount(backlogCount - conflictCount, "pending order") + " and no instance",
+              name + " has an instance again, or no pending order"));
     }
     if (oldestOrderAgeMs > MAX_HEALTHY_ORDER_AGE_MS) {
       problems.add(
@@ -61,5 +70,9 @@ public record ResourceStatus(
               name + " has no overdue order left"));
     }
     return problems;
+  }
+
+  private String describeCount(long count, String noun) {
+    return "%s has %d %s%s".formatted(name, count, noun, count == 1 ? "" : "s");
   }
 }

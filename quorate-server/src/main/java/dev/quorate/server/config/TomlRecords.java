@@ -126,6 +126,8 @@ final class TomlRecords {
             Settings.require(
                 value.has(name) || component.getAnnotatedType().isAnnotationPresent(Nullable.class),
                 "missing field " + prefix + name);
+            Settings.require(
+                !"".equals(value.path(name).textValue()), prefix + name + " must not be empty");
             checkFields(value.path(name), component.getGenericType(), prefix + name + ".");
           });
     }

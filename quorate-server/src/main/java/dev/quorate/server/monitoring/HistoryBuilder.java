@@ -49,7 +49,12 @@ final class HistoryBuilder {
     }
     List<Event> events = new ArrayList<>(history.events());
     events.removeIf(event -> event.timeMs() < startMs);
-    addEvents(status, timeMs, events);
+    List<Problem> problems = new ArrayList<>(status.listProblems());
+    if (!status.isAvailable()) {
+      // Without a leader, a problem may be unknown instead of solved.
+      problems.addAll(subtractProblems(history.problems(), problems));
+    }
+    addEvents(status, problems, timeMs, events);
 
     previousReplicas = replicas;
     previousTimeMs = timeMs;
@@ -57,7 +62,7 @@ final class HistoryBuilder {
         new ClusterHistory(
             List.copyOf(samples),
             events.stream().skip(Math.max(0, events.size() - MAX_EVENT_COUNT)).toList(),
-            status.listProblems(),
+            List.copyOf(problems),
             status.groups().stream()
                 .map(group -> group.hasLeader() ? group.term() : getPreviousTerm(group))
                 .toList());
@@ -95,8 +100,8 @@ final class HistoryBuilder {
         status.groups().stream().mapToLong(GroupStatus::sumBacklog).sum());
   }
 
-  private void addEvents(ClusterStatus status, long timeMs, List<Event> events) {
-    List<Problem> problems = status.listProblems();
+  private void addEvents(
+      ClusterStatus status, List<Problem> problems, long timeMs, List<Event> events) {
     for (Problem problem : subtractProblems(problems, history.problems())) {
       events.add(new Event(timeMs, Event.Kind.PROBLEM, problem.description()));
     }

@@ -1,6 +1,6 @@
 // The header, the nodes and the databases, from the cluster's status.
 
-import { createElement, createTable, showContent } from './elements.js';
+import { createElement, createTable, showContent, showRowCount } from './elements.js';
 
 export function showHealth(health, problems) {
   document.querySelector('header').dataset.health = health;
@@ -45,6 +45,7 @@ function createReplica(node, group) {
 function showResources(resources) {
   const hasProblem = (resource) => describeProblem(resource) !== '';
   resources.sort((a, b) => hasProblem(b) - hasProblem(a) || a.name.localeCompare(b.name));
+  showRowCount('resources', resources.length);
   showContent('resources', createTable(resources, [
     ['Database', (resource) => createElement('strong', '', resource.name)],
     ['Problem', (resource) => describeProblem(resource), 'long-text error'],
@@ -62,7 +63,7 @@ function describeProblem(resource) {
   }
   return [
     resource.conflict_count > 0 && `${resource.conflict_count} parked`,
-    resource.instance_count === 0 && resource.backlog_count > resource.conflict_count && 'no instance',
+    resource.is_unserved && 'no instance',
     resource.last_failure,
   ].filter(Boolean).join(', ');
 }

@@ -43,6 +43,11 @@ export function createTable(rows, columns, emptyText) {
   return createElement('table', '', createElement('thead', '', createElement('tr', '', headings)), createElement('tbody', '', body));
 }
 
+/** Shows `rowCount`, unless it is 0, in the heading of a list that may need scrolling. */
+export function showRowCount(elementId, rowCount) {
+  document.getElementById(elementId).previousElementSibling.dataset.rowCount = rowCount || '';
+}
+
 /** Keeps unchanged content in place, so that a refresh does not clear a selection in it. */
 export function showContent(elementId, ...children) {
   const current = document.getElementById(elementId);

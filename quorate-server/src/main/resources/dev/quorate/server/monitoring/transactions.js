@@ -1,6 +1,8 @@
 // Conflicts, lock waits, the latest rollbacks and slow transactions, and the panel of one transaction.
 
-import { createElement, createTable, createTransactionLink, formatNumber, formatTime, showContent } from './elements.js';
+import {
+  createElement, createTable, createTransactionLink, formatNumber, formatTime, showContent, showRowCount,
+} from './elements.js';
 
 const OUTCOME_CLASSES = { COMMITTED: 'success', ROLLED_BACK: 'error' };
 
@@ -13,6 +15,7 @@ export function showDetails({ conflicts, hot_keys: hotKeys, lock_waits: lockWait
       !isComplete && 'No leader: the groups without one are not listed.',
       rows.length >= rowLimit && `Showing ${rows.length} ${total}. For more, run quorate transactions ${command}.`,
     ].filter(Boolean).map((notice) => createElement('p', 'warning', notice));
+    showRowCount(elementId, rows.length < rowLimit ? rows.length : 0);
     showContent(elementId, ...notices, createTable(rows, columns, isComplete ? emptyText : ''));
   };
 
@@ -48,8 +51,8 @@ export function showDiagnoses({ rollbacks, slow }) {
     ['Took, ms', (each) => each.duration_ms],
     ['Reason', (each) => each.reason, 'long-text'],
   ];
-  showContent('rollbacks', createTable(rollbacks, columns, 'No transaction has rolled back recently.'));
-  showContent('slow', createTable(slow, columns, 'No recent transaction took 1 s or more.'));
+  showContent('rollbacks', createTable(rollbacks, columns, 'No reachable node has recorded a rollback.'));
+  showContent('slow', createTable(slow, columns, 'No reachable node has recorded a transaction of 1 s or more.'));
 }
 
 export function showTransaction(transactionId, { outcome, notice, diagnosis, transaction, participations }) {

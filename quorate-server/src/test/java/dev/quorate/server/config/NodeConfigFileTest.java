@@ -132,6 +132,9 @@ class NodeConfigFileTest {
           :7450            | :99999                 | cluster.nodes.address: port must be between
           localhost        | local host             | is not a host name
           "data"           | ""                     | data_directory must not be empty
+          "shop"           | ""                     | cluster.id must not be empty
+          "shop"           | “shop”                 | line 5, which contains LEFT DOUBLE QUOTATION MARK
+          node_id =        | node_id\u00a0=         | line 1, which contains NO-BREAK SPACE
           """)
   void invalidFieldIsNamed(String original, String replacement, String message) {
     assertReadFails(MINIMAL.replace(original, replacement), message);

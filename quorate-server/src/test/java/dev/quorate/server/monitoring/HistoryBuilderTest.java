@@ -7,8 +7,10 @@ import dev.quorate.server.admin.ClusterHistory;
 import dev.quorate.server.admin.ClusterHistory.Event;
 import dev.quorate.server.admin.ClusterHistory.Sample;
 import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.server.admin.NodeStatus;
 import dev.quorate.server.admin.ReplicaStatus;
+import dev.quorate.server.admin.ResourceStatus;
 import dev.quorate.server.config.Address;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,24 @@ class HistoryBuilderTest {
         .containsExactly(
             new Event(40 * MINUTE_MS, Event.Kind.PROBLEM, "Node 2 is unreachable: refused"),
             new Event(50 * MINUTE_MS, Event.Kind.RECOVERY, "Node 2 is no longer unreachable"));
+  }
+
+  @Test
+  void lostLeaderIsNoRecoveryOfItsResources() {
+    builder.addStatus(createConflictStatus(/* leaderNodeId= */ 1), 0);
+    ClusterHistory history = builder.addStatus(createConflictStatus(/* leaderNodeId= */ 0), 5_000);
+
+    assertThat(history.events())
+        .extracting(Event::description)
+        .containsExactly("stock has 1 parked conflict", "No leader in group 0");
+  }
+
+  /** The resource also has a recent order and no instance, as just after an election. */
+  private static ClusterStatus createConflictStatus(int leaderNodeId) {
+    ResourceStatus stock = new ResourceStatus("stock", 2, 1, 1, 0, 0, 100, null);
+    GroupStatus group =
+        new GroupStatus(0, leaderNodeId, 1, List.of(), List.of(), List.of(), 0, 0, List.of(stock));
+    return new ClusterStatus("test", List.of(), List.of(group));
   }
 
   private static ClusterStatus createStatus(
