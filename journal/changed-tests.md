@@ -8,14 +8,20 @@ new test classes by their method names only. No existing workload, file of `blac
 
 | Test | Change | Judgement |
 |---|---|---|
-| `RandomTransactionTest`, committed transactions | Every write has `quorate:unvalidated` | Needed for ranges, which would wait for the test's own thread. The assertions are the same, but no write of this property takes the default path. The comment could be limited to ranges |
-| `ReadValidationRun.runReader` | The trailing positive counts of a branch that fails are not compared | Follows from deferred locks, and committed readers are compared in full. It also exempts writes by primary key, which are not deferred. The oracle has no savepoints, so it misses finding 15 of [the trial](orm-trial.md) |
 | `ProposalsTest` | Deleted with its shedder | No test shows that a disk with 200 ms of latency causes no refusal. The new signal excludes the disk by design |
 | `FlushQueueTest` | Deleted with its intervals | `BatchingTest` has the new rule. The queue's remaining rule, peers before clients, has no direct test |
 | `ConcurrentCallChangeTest` | One pause point on PostgreSQL instead of four | The separate lookups are gone. The ledger must still be empty |
 | `CheckoutTest` | No check that a label is printed once | The example was rewritten. The starter's tests have after-commit listeners |
-| `IndirectCallTest` | PostgreSQL's function updates one row instead of all | The assertions are the same; the commit gives no reason |
 | `WireFuzzTest` | Fields named `term` and `index` are always 0 | A position above the leader's halts a group by design. Lower ones other than 0 are not fuzzed |
+
+## Made strict again after the review
+
+| Test | Had become | Now |
+|---|---|---|
+| `RandomTransactionTest`, committed transactions | Every write had `quorate:unvalidated` | Only a scan has it: a range, or an equality on a column without an index. It would wait for the test's own thread |
+| `ReadValidationRun.runReader` | The trailing positive counts of a failed branch were not compared, and there were no savepoints | The counts of updates and deletes by an integer primary key are compared, unless the branch may already hold the row. A third of the writes of a multi-statement transaction are rolled back to a savepoint, and are always compared. Other trailing counts may precede their locks by design |
+| `IndirectCallTest` | PostgreSQL's function updated one row instead of all | As released |
+| An isolation level that SQL sets (ad8eaf6) | No test | `IsolationBySqlTest`. Writing it showed that the next borrower also inherited READ UNCOMMITTED unnoticed, which is now reset |
 
 ## Changed with a required behaviour
 

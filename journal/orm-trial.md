@@ -41,7 +41,7 @@ ran on bare PostgreSQL and MySQL. They were exact, except entity saves mixed wit
 | 11 | `UPDATE device SET version = ? WHERE version = ?` from 3 to 4, rolled back | The inference takes a business value for a version, and leaves 5 | Fixed |
 | 12 | As 7, if the undone write precedes the instance's first optimistic update, or with `SET revision = ? WHERE revision = ?` | The undo reissues the number | Open, also with the starter |
 | 13 | One thread: a credit commits, and the next transaction spends it | No row matches, or 23514 | Fixed |
-| 14 | `ROW_COUNT()` inside an `INSERT` on MySQL | 1 instead of the driver's -1 | Open |
+| 14 | `ROW_COUNT()` inside an `INSERT` on MySQL | 1 instead of the driver's -1 | Fixed; see [session-transparency.md](session-transparency.md) |
 
 ## Needless failures
 

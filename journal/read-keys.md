@@ -84,6 +84,15 @@ and a failure prints the round. It has no reservable or version columns, functio
 - One apparent wrong result was MariaDB 10.11's own: by an index on a binary collation, `id BETWEEN 'E' AND 'e '` returns only `'E'`.
   The generator avoids bounds that are equal in the connection's collation.
 
+## Gaps that were closed later
+
+| Gap | Options | Choice |
+|---|---|---|
+| A replaced view or function kept its keys for 10 s | No cache, at 30 ms per table; the fingerprint of the whole catalog, at up to 0.6 ms; a condition per body | A condition per body: its `xmin`, or a hash on MySQL. It runs when the keys are first computed. That is after the statement, so it needs no lock, and a read that is never validated pays nothing |
+| Operators, casts, domains and aggregates that read a table | Resolve types in the wrapper; `pg_locks` after the statement; match by name | By name, like the implicit writers. A cast or a domain has no certain name in the text, so its function's tables count for every statement. Most such functions read none |
+| `IGNORE` stores `0` or `''` for `NULL`, the zero date, or `?` for a character | Compute the stored value; the table's mark | The table's mark. An invalid `ENUM` member looked like a fourth case. Its test showed that no branch can write a row with that value, so nothing conflicts with it |
+| `FOR UPDATE` through a view or a subquery took no global lock | Lock all rows of the base tables; refuse; select the keys through the view | Select the keys, and refuse only a view that lacks them. A subquery runs again as a query of its own. The server's parser tells whether it is correlated, which replaced a draft with rules about its position |
+
 ## Limits
 
 `IN (SELECT ...)` does not restrict the outer table, and no predicate is pushed into a view or a derived table. The names of the

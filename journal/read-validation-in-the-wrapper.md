@@ -34,7 +34,7 @@ the bare database loses that update too, but a wait would widen its window from 
 
 A procedure or MySQL's `TRUNCATE` cannot be run, checked and rolled back. It waits first, runs after a savepoint, and is validated
 again only if the savepoint still exists. A writer that arrives in between can still get a parked undo; closing that needs a table
-lock in the coordinator, which every write would pay for. A rollback that MySQL reports as incomplete (MyISAM) now ends the replay,
+lock in the coordinator, which every write would pay for. That was wrong; see [self-committing-statements.md](self-committing-statements.md). A rollback that MySQL reports as incomplete (MyISAM) now ends the replay,
 which used to repeat such a write.
 
 ## Wrong guesses

@@ -28,6 +28,11 @@ leaves that stale, so updates were recorded as no change. The tests that had bee
 they cannot be restored. The wrapper saves them directly after the application's statement and substitutes them into the next one.
 That takes a round trip only if there are warnings, or for `SQL_CALC_FOUND_ROWS`.
 
+`ROW_COUNT()` inside an `INSERT` still differed on MySQL: the wrapper stored the previous statement's count, and the bare driver -1. The
+wrapper had the value that the manual describes. Connector/J queries the session's read-only state before a write by `execute` or
+`executeBatch`, though not by `executeUpdate`, and that query is what gets counted. Two driver properties and the server's version decide
+whether it does, so the wrapper tries it, in up to three round trips that only such a statement pays. Batches had no substitution at all.
+
 A replay gave an insert a new key unless `getGeneratedKeys` had returned it. MyBatis' `selectKey` reads it with SQL instead, and
 its child rows then referenced the old key. A replayed `INSERT ... VALUES` now keeps its keys, and sets `LAST_INSERT_ID()` in its
 last value, because earlier values may read it.

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -121,6 +122,11 @@ class DriverEquivalenceTest extends EngineTest {
       if (step.equals("BEGIN") || step.equals("END")) {
         connection.setAutoCommit(step.equals("END"));
         return List.copyOf(results);
+      } else if (step.startsWith("BATCH ")) {
+        for (String sql : step.substring("BATCH ".length()).split(" & ", -1)) {
+          statement.addBatch(sql);
+        }
+        return List.of(Arrays.toString(statement.executeBatch()));
       } else if (step.startsWith("KEYS ")) {
         try (PreparedStatement prepared =
             connection.prepareStatement(

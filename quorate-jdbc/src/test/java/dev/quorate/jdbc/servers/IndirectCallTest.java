@@ -112,7 +112,7 @@ final class IndirectCallTest extends EngineTest {
         + name
         + "() RETURNS INT "
         + chooseSql(
-            "LANGUAGE sql AS 'UPDATE stock SET quantity = quantity + 1 WHERE id = 3; SELECT 1'",
+            "LANGUAGE sql AS 'UPDATE stock SET quantity = quantity + 1; SELECT 1'",
             "DETERMINISTIC MODIFIES SQL DATA BEGIN UPDATE stock SET quantity = quantity + 1; RETURN 1; END");
   }
 }

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryStrings;
+import static dev.quorate.jdbc.servers.UndecidedWriteTest.catchSqlFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -50,6 +52,44 @@ final class LockingReadTest extends UndecidedWriteTest {
                 connection ->
                     assertThat(queryStrings(connection, query)).as(query).containsExactly("10")));
       }
+    }
+  }
+
+  @Test
+  void viewsAndSubqueriesTakeGlobalLocksOfTheirRows() throws Exception {
+    database.execute(
+        "CREATE TABLE depot (id INT PRIMARY KEY)",
+        "INSERT INTO depot VALUES (1), (2)",
+        "CREATE VIEW available AS SELECT quantity, depot AS id, id AS item FROM stock",
+        "CREATE VIEW placement AS SELECT d.id, a.item FROM available a JOIN depot d ON d.id = a.id");
+    for (String query :
+        List.of(
+            "SELECT quantity FROM available WHERE item = 1 FOR UPDATE",
+            "SELECT quantity FROM available ORDER BY item LIMIT 1 FOR UPDATE SKIP LOCKED",
+            "SELECT p.id FROM placement p WHERE item = 1 FOR UPDATE",
+            "SELECT quantity FROM (SELECT * FROM stock WHERE id = 1) derived FOR UPDATE",
+            "SELECT quantity FROM (SELECT * FROM stock WHERE depot = 1 FOR UPDATE) derived",
+            "WITH locked AS (SELECT id FROM stock WHERE id = 1 FOR UPDATE) SELECT * FROM locked",
+            "SELECT id FROM depot WHERE id IN (SELECT depot FROM stock WHERE id = 1 FOR UPDATE)")) {
+      wrapped.assertWaits(query, WRITE);
+      wrapped.assertDoesNotWait(query, "UPDATE stock SET quantity = 7 WHERE id = 2");
+    }
+  }
+
+  @Test
+  void rowsThatCannotBeIdentifiedAreRefusedOnlyInGlobalTransaction() throws Exception {
+    database.execute("CREATE VIEW amount AS SELECT quantity FROM stock");
+    Map<String, String> constructsByQuery =
+        Map.of(
+            "SELECT * FROM amount FOR UPDATE",
+            "does not select the key",
+            "SELECT * FROM (SELECT id FROM stock LIMIT 1 FOR UPDATE SKIP LOCKED) derived",
+            "SKIP LOCKED on a subquery",
+            "SELECT (SELECT id FROM stock WHERE id = s.depot FOR UPDATE) FROM stock s",
+            "names of the enclosing query");
+    for (Map.Entry<String, String> entry : constructsByQuery.entrySet()) {
+      wrapped.assertRefused("stock", entry.getKey(), entry.getValue());
+      startReader(Scope.LOCAL, connection -> executeSql(connection, entry.getKey())).join();
     }
   }
 

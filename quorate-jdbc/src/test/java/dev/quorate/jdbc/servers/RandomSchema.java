@@ -35,6 +35,17 @@ record RandomSchema(List<Table> tables) {
     return elements.get(random.nextInt(elements.size()));
   }
 
+  /** Returns whether {@code sql} selects rows by a range or by a column without an index. */
+  boolean needsScan(String sql) {
+    return sql.contains(" BETWEEN ")
+        || (sql.contains("WHERE code = ")
+            && tables.stream()
+                .anyMatch(
+                    table ->
+                        sql.contains(table.name())
+                            && !table.definition().contains("UNIQUE (code)")));
+  }
+
   void createTables(ScratchDatabase database) throws SQLException {
     for (Table table : tables) {
       database.execute(table.definition());

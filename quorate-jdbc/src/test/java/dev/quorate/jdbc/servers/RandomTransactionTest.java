@@ -167,9 +167,11 @@ class RandomTransactionTest {
           connection.setAutoCommit(isAutoCommit);
           for (Step step : steps) {
             List<Integer> counts = new ArrayList<>();
-            // A range predicate would wait for the other partitions, which this thread decides
-            // later.
-            SqlWrite write = step.write().withoutReadValidation();
+            // A scan would wait for the other partitions, which this thread decides later.
+            SqlWrite write =
+                schema.needsScan(step.write().sql())
+                    ? step.write().withoutReadValidation()
+                    : step.write();
             assertThat(catchThrowable(() -> counts.addAll(write.execute(connection))))
                 .as("%s in %s", step, schema)
                 .doesNotThrowAnyException();

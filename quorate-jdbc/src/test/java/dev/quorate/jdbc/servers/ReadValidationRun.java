@@ -11,10 +11,13 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -55,6 +58,13 @@ final class ReadValidationRun implements AutoCloseable {
   private final Deque<Writer> undecidedWriters = new ArrayDeque<>();
   private final List<String> trace = new ArrayList<>();
   private final List<SqlCall> undoneWrites = new ArrayList<>();
+
+  /** Separate, so that savepoints do not change the statements of a seed. */
+  private final Random savepointRandom = new Random(0);
+
+  /** The reader's writes that it rolls back to a savepoint. */
+  private final Set<SqlCall> discardedWrites = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private boolean hasRollback;
 
   /** A write after the reader's snapshot can also fail it on a bare database. */
@@ -85,6 +95,7 @@ final class ReadValidationRun implements AutoCloseable {
       }
       trace.clear();
       undoneWrites.clear();
+      discardedWrites.clear();
       trace.add("round " + round + " on " + ReadSchema.readRows(oracle));
       hasRollback = false;
       hasLateWriter = false;
@@ -149,6 +160,14 @@ final class ReadValidationRun implements AutoCloseable {
         random.nextInt(4) == 0 ? random.nextInt(calls.size()) : calls.size(),
         SqlCall.of("INSERT INTO receipt VALUES (?)", round));
     Mode mode = RandomSchema.pickElement(List.of(Mode.values()), random);
+    for (SqlCall call : calls) {
+      if (mode != Mode.BRANCH_PER_STATEMENT
+          && call.isWrite()
+          && !call.sql().contains("receipt")
+          && savepointRandom.nextInt(3) == 0) {
+        discardedWrites.add(call);
+      }
+    }
     List<List<String>> results = new ArrayList<>();
     boolean isCommitted = runTransaction(mode, calls, results);
     List<List<String>> expected = runOnOracle(calls.subList(0, results.size()), isCommitted);
@@ -161,12 +180,37 @@ final class ReadValidationRun implements AutoCloseable {
       if (isCommitted || takesLocks(call)) {
         List<String> result = results.get(index);
         mayBeUnconfirmed &= result.size() == 1 && result.get(0).matches("update count [1-9]\\d*");
+        mayBeUnconfirmed &= mayDeferLocks(call, calls.subList(0, index));
         if (!mayBeUnconfirmed) {
           assertEqualsOracle("the result of " + call, result, expected.get(index));
         }
       }
     }
     commitAfterRollbackCount += isCommitted && hasRollback ? 1 : 0;
+  }
+
+  /** A write by primary key asks for its locks first, unless the branch may hold its rows. */
+  private boolean mayDeferLocks(SqlCall write, List<SqlCall> earlierCalls) {
+    String table = schema.findTableWrittenByKey(write.sql());
+    return !discardedWrites.contains(write)
+        && (table == null
+            || earlierCalls.stream()
+                .anyMatch(
+                    call ->
+                        takesLocks(call)
+                            && call.sql().matches(".*(DELETE|filtered|" + table + ").*")));
+  }
+
+  /** Runs {@code sql} in place of the text of {@code call}. */
+  private List<String> executeCall(Connection connection, SqlCall call, String sql)
+      throws SQLException {
+    Savepoint savepoint = discardedWrites.contains(call) ? connection.setSavepoint() : null;
+    List<String> result =
+        new SqlCall(sql, call.values(), call.maxRowCount()).executeUnlessViolating(connection);
+    if (savepoint != null) {
+      connection.rollback(savepoint);
+    }
+    return result;
   }
 
   /** Few random statements see a given write, so a third of the time this searches for one. */
@@ -222,10 +266,10 @@ final class ReadValidationRun implements AutoCloseable {
       trace.add("reader in " + mode + (keepsSnapshot ? " with one snapshot" : ""));
       boolean holdsLocks = false;
       for (SqlCall call : calls) {
-        trace.add("reader: " + call);
+        trace.add("reader: " + call + (discardedWrites.contains(call) ? ", rolled back" : ""));
         try (TransactionContext.Scope ignored =
             transaction == null ? null : transaction.getContext().bind()) {
-          results.add(call.executeUnlessViolating(connection));
+          results.add(executeCall(connection, call, call.sql()));
         }
         if (results.contains(SqlCall.VIOLATION)) {
           return false;
@@ -262,9 +306,7 @@ final class ReadValidationRun implements AutoCloseable {
       results.add(
           results.contains(SqlCall.VIOLATION)
               ? List.of("not run")
-              : new SqlCall(
-                      call.sql().replace(" FOR UPDATE", ""), call.values(), call.maxRowCount())
-                  .executeUnlessViolating(connection));
+              : executeCall(connection, call, call.sql().replace(" FOR UPDATE", "")));
     }
     if (!commits) {
       connection.rollback();

@@ -229,7 +229,8 @@ class StatementShapeTest extends EngineTest {
   void unrecognizedWritesAreRefused() throws Exception {
     createStock();
     wrapped.assertRefused("stock", "DROP TABLE stock", "DROP");
-    wrapped.assertRefused("stock", "SELECT 1; DROP TABLE stock", "statement");
+    wrapped.assertRefused(
+        "stock", "SELECT 1; DROP TABLE stock", engine == Engine.POSTGRESQL ? "DROP" : "statement");
     // Elsewhere the database reports its own syntax error.
     if (engine != Engine.SQLITE) {
       wrapped.assertRefused("stock", "TRUNCATE stock", "TRUNCATE");

@@ -8,24 +8,39 @@ import dev.quorate.jdbc.internal.sql.SqlFragment;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of {@code SELECT ... FOR UPDATE}, in each table that it names. */
 public final class LockingReadPlan implements Plan {
   private final LockingRead statement;
   private final List<RowSelector> selectors;
   private final boolean hasRowLocks;
+  private final List<LockingReadPlan> nestedPlans;
+  private final @Nullable String refusal;
 
-  LockingReadPlan(LockingRead statement, List<RowSelector> selectors, boolean hasRowLocks) {
+  LockingReadPlan(
+      LockingRead statement,
+      List<RowSelector> selectors,
+      boolean hasRowLocks,
+      List<LockingReadPlan> nestedPlans,
+      @Nullable String refusal) {
     this.statement = statement;
     this.selectors = selectors;
     this.hasRowLocks = hasRowLocks;
+    this.nestedPlans = nestedPlans;
+    this.refusal = refusal;
+  }
+
+  /** Returns why some rows of the query cannot get global locks, or null. */
+  @Nullable String getRefusal() {
+    return refusal;
   }
 
   public LockingRead getStatement() {
     return statement;
   }
 
-  /** Returns false if the query names no table whose rows can be determined, such as a view. */
+  /** Returns false if the outermost query has no rows that global transactions write. */
   public boolean selectsRows() {
     return !selectors.isEmpty();
   }
@@ -70,8 +85,11 @@ public final class LockingReadPlan implements Plan {
    * @return the number of locked rows, or -1 if a lock may be that of a row that does not exist
    */
   public int collectLocks(Capture capture, Parameters parameters) throws SQLException {
+    for (LockingReadPlan nested : nestedPlans) {
+      nested.collectLocks(capture, parameters);
+    }
     int rowCount = 0;
-    boolean isCountKnown = true;
+    boolean isCountKnown = nestedPlans.isEmpty();
     for (RowSelector selector : selectors) {
       List<Tuple> keys = selector.computeKeys(parameters);
       if (keys != null) {

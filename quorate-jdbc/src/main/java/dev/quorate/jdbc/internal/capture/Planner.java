@@ -62,8 +62,11 @@ public final class Planner {
           : null;
     }
 
-    /** Returns why a global transaction could not undo this write to its table, or null. */
+    /** Returns why a global transaction could not undo or lock its rows, or null. */
     public @Nullable String findTableRefusal() {
+      if (plan instanceof LockingReadPlan read) {
+        return read.getRefusal();
+      }
       if (!(plan instanceof Plan.Write write)) {
         return plan instanceof Plan.Uncaptured uncaptured ? uncaptured.construct() : null;
       }
@@ -108,7 +111,7 @@ public final class Planner {
     Resolver resolver = new Resolver(sessions, schema, namespace);
     FunctionCalls calls =
         entry != null ? entry.calls : FunctionCalls.findCalls(sql, dialect.getSyntax());
-    Plan plan = resolver.createPlan(statement);
+    Plan plan = resolver.createPlan(statement, sql);
     String writeRefusal =
         plan instanceof Plan.Write write
             ? write.listTables().stream()
@@ -166,11 +169,11 @@ public final class Planner {
       this.namespace = namespace;
     }
 
-    Plan createPlan(ParsedStatement statement) throws SQLException {
+    Plan createPlan(ParsedStatement statement, String sql) throws SQLException {
       if (statement instanceof Direct direct) {
         return new Plan.Unmodified(direct);
       } else if (statement instanceof LockingRead read) {
-        return planLockingRead(read);
+        return new LockingReadPlanner(dialect, sessions, this::resolveTable).createPlan(read, sql);
       } else if (statement instanceof Unsupported unsupported) {
         return planUnsupported(unsupported);
       }
@@ -224,17 +227,6 @@ public final class Planner {
         throws SQLException {
       return new RowSelector(
           table, target, Subqueries.addLocks(selection, dialect), SqlFragment.EMPTY);
-    }
-
-    private Plan planLockingRead(LockingRead read) throws SQLException {
-      List<RowSelector> selectors = new ArrayList<>();
-      for (TableReference reference : read.selection().tables()) {
-        Table table = resolveTable(reference).orElse(null);
-        if (table != null && table.getPolicy().refusalReason() == null && table.hasKey()) {
-          selectors.add(new RowSelector(table, reference, read.selection(), read.selectList()));
-        }
-      }
-      return new LockingReadPlan(read, selectors, !dialect.getLockingClause(null).isEmpty());
     }
 
     private Plan planUnsupported(Unsupported statement) throws SQLException {

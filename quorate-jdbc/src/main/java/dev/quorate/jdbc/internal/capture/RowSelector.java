@@ -30,12 +30,25 @@ final class RowSelector {
   private final RowSelection selection;
   private final SqlFragment selectList;
 
+  /** The quoted columns that hold the key; empty unless {@code reference} is a view. */
+  private final List<String> viewKeyColumns;
+
   /** The values to which WHERE restricts each key column; empty unless it restricts all of them. */
   private final List<List<Operand>> keyOperands = new ArrayList<>();
 
   /** {@code selectList} is what the ORDER BY of a query may refer to. */
   RowSelector(
       Table table, TableReference reference, RowSelection selection, SqlFragment selectList) {
+    this(table, reference, selection, selectList, List.of());
+  }
+
+  RowSelector(
+      Table table,
+      TableReference reference,
+      RowSelection selection,
+      SqlFragment selectList,
+      List<String> viewKeyColumns) {
+    this.viewKeyColumns = viewKeyColumns;
     this.table = table;
     this.reference = reference;
     this.selection = selection;
@@ -49,7 +62,8 @@ final class RowSelector {
     }
     double combinationCount =
         keyOperands.stream().mapToDouble(List::size).reduce(1, (left, right) -> left * right);
-    if (keyOperands.size() < table.getKey().size()
+    if (!viewKeyColumns.isEmpty()
+        || keyOperands.size() < table.getKey().size()
         || combinationCount > MAX_KEY_COMBINATION_COUNT) {
       keyOperands.clear();
     }
@@ -68,7 +82,7 @@ final class RowSelector {
             selection.predicateNames(),
             selection.orderClause(),
             selection.limitClause());
-    return new RowSelector(table, reference, replaced, selectList);
+    return new RowSelector(table, reference, replaced, selectList, viewKeyColumns);
   }
 
   Table getTable() {
@@ -78,6 +92,14 @@ final class RowSelector {
   /** Returns the text before a column of this table in the statement. */
   String getQualifier() {
     return selection.isJoin() ? reference.qualifierSql() + "." : "";
+  }
+
+  /** Returns how the statement names the key's column at {@code position}. */
+  String getKeyColumnSql(int position) {
+    return getQualifier()
+        + (viewKeyColumns.isEmpty()
+            ? table.getKey().getColumnSql(position)
+            : viewKeyColumns.get(position));
   }
 
   /** Returns the distinct keys of all rows that can match, or null if only a query can tell. */
@@ -160,7 +182,7 @@ final class RowSelector {
   List<Tuple> queryRows(
       Session session, Parameters parameters, String selectionSuffix, String imageSuffix)
       throws SQLException {
-    boolean selectsImages = !selection.isJoin() && selectList.isEmpty();
+    boolean selectsImages = !selection.isJoin() && selectList.isEmpty() && viewKeyColumns.isEmpty();
     if (!selectsImages && !table.hasKey()) {
       SqlBuilder join =
           new SqlBuilder("")
@@ -184,7 +206,7 @@ final class RowSelector {
     } else {
       query.appendFragment("", selectList, parameters);
       for (int position = 0; position < key.size(); position++) {
-        String column = getQualifier() + key.getColumnSql(position);
+        String column = getKeyColumnSql(position);
         query.appendText(position == 0 && selectList.isEmpty() ? "" : ", ");
         query.appendText(key.getColumn(position).codec().formatSelection(column));
         query.appendText(" AS quorate_key_" + position);

@@ -110,11 +110,12 @@ public final class SkipLockedQuery {
         parameterIndexes.add(parameters.arguments().size());
       }
     }
-    String qualifier = selector.getQualifier();
+
     String membership =
-        key.formatPredicate(dialect, qualifier, key, parameterIndexes.size() / key.size());
+        key.formatPredicate(
+            dialect, selector::getKeyColumnSql, key, parameterIndexes.size() / key.size());
     String absence =
-        qualifier.isEmpty() ? "" : " OR " + qualifier + key.getColumnSql(0) + " IS NULL";
+        selector.getQualifier().isEmpty() ? "" : " OR " + selector.getKeyColumnSql(0) + " IS NULL";
     return predicate.appendFragment(
         " AND ",
         new SqlFragment("((" + membership + ") " + test + absence + ")", parameterIndexes));

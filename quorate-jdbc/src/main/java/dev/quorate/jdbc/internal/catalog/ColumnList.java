@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -74,6 +75,12 @@ public final class ColumnList {
    */
   public String formatPredicate(
       Dialect dialect, String qualifier, ColumnList source, int tupleCount) {
+    return formatPredicate(dialect, index -> qualifier + getColumnSql(index), source, tupleCount);
+  }
+
+  /** Likewise, where {@code columnSql} gives the text of the column at each position. */
+  public String formatPredicate(
+      Dialect dialect, IntFunction<String> columnSql, ColumnList source, int tupleCount) {
     List<String> columns =
         IntStream.range(0, size())
             .mapToObj(
@@ -81,7 +88,7 @@ public final class ColumnList {
                     source
                         .getColumn(index)
                         .codec()
-                        .formatReference(qualifier + getColumnSql(index), getColumn(index).codec()))
+                        .formatReference(columnSql.apply(index), getColumn(index).codec()))
             .toList();
     List<String> placeholders =
         IntStream.range(0, size())

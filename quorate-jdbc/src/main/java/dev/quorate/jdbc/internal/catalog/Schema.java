@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class Schema {
   private final Lock loadLock = new ReentrantLock();
 
   private final CallInspector callInspector;
+  private volatile @Nullable List<StoredCode.ImplicitUse> implicitUses;
 
   Schema(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
@@ -89,6 +91,23 @@ public final class Schema {
       routines.put(name, found);
     }
     return found;
+  }
+
+  /** Returns the implicit uses of the functions of this resource. */
+  public List<StoredCode.ImplicitUse> findImplicitUses(
+      SessionSupplier sessions, StoredCode storedCode) throws SQLException {
+    List<StoredCode.ImplicitUse> uses = implicitUses;
+    if (uses == null) {
+      Connection connection = sessions.getSession().getConnection();
+      uses = new ArrayList<>();
+      for (StoredCode.ImplicitUse use : storedCode.findImplicitUses(connection)) {
+        if (!isOtherResource(connection, use.function().schema())) {
+          uses.add(use);
+        }
+      }
+      implicitUses = uses;
+    }
+    return uses;
   }
 
   /** Makes the next {@link #findRoutines} of the folded {@code name} query the database. */
@@ -152,6 +171,7 @@ public final class Schema {
       if (!parents.containsKey(foreignKey.parentTable())) {
         dialect
             .loadTable(connection, foreignKey.parentTable())
+            .filter(parent -> !parent.columns().isEmpty()) // The account may see only its name.
             .ifPresent(parent -> parents.put(parent.name(), parent));
       }
     }

@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param domain two columns of one domain are equal only if their key values give equal keys
  * @param keyQuery selects the key value of the text in its one parameter, if the server can
- * @param truncationTest whether an assignment may store only a prefix of a value
+ * @param conversionTest whether an assignment may store another value than the given one
  */
 public record Comparison(
     String domain,
     Converter converter,
     @Nullable String keyQuery,
-    Predicate<Object> truncationTest) {
+    Predicate<Object> conversionTest) {
   /** Longer numbers would be inexact where MySQL compares text with a number as doubles. */
   private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,15}");
 

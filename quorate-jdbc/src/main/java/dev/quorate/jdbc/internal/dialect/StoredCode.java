@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.dialect;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up a database's stored functions and views as they are now. Thread-safe. */
@@ -14,6 +15,9 @@ public interface StoredCode {
    */
   record Function(
       String schema, String name, boolean mayWrite, @Nullable String version, SqlBody body) {}
+
+  /** A function that SQL in which {@code pattern} occurs can call without naming it as one. */
+  record ImplicitUse(Pattern pattern, Function function) {}
 
   /** The name of a table, a view or a function, as written. */
   record Name(@Nullable Identifier schema, Identifier name) {}
@@ -46,6 +50,17 @@ public interface StoredCode {
   List<Relation> findRelations(
       Connection connection, String namespace, @Nullable Identifier schema, Identifier name)
       throws SQLException;
+
+  /** Returns the uses of functions by operators, casts, domains and the like. */
+  default List<ImplicitUse> findImplicitUses(Connection connection) throws SQLException {
+    return List.of();
+  }
+
+  /**
+   * Returns the query that gives the rows of a view or a partition, with every column named; null
+   * for another relation, and empty if the account may not see it.
+   */
+  @Nullable String findViewQuery(Connection connection, TableName view) throws SQLException;
 
   /**
    * Returns the implicit calls without a round trip. They are at least as recent as the last lookup

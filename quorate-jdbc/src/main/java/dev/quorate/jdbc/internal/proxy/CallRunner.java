@@ -6,12 +6,14 @@ import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Diagnostics;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +38,41 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
     }
   }
 
-  Result runCommands(List<Command> commands, boolean isBatch) throws SQLException {
+  Result runBatch(List<Command> commands) throws SQLException {
+    boolean readsRowCount = false;
+    for (Command command : router.isPrepared() ? commands.subList(0, 1) : commands) {
+      readsRowCount |= isWriteOfRowCount(command);
+    }
+    if (!readsRowCount) {
+      return runCommands(commands, true);
+    }
+    recordReadOnlyCheck(commands.get(0));
+    List<Long> updateCounts = new ArrayList<>();
+    for (Command command : commands) {
+      try {
+        updateCounts.addAll(runStatement(command).execution().updateCounts());
+      } catch (SQLException failure) {
+        throw StatementRouter.createBatchFailure(failure, updateCounts);
+      }
+    }
+    return new Result(new Execution(updateCounts, null, null, null), null);
+  }
+
+  /** See {@link Diagnostics#recordReadOnlyCheck}. */
+  void recordReadOnlyCheck(Command command) throws SQLException {
+    if (isWriteOfRowCount(command)) {
+      Session session = router.connection().getHolder().getSession();
+      session.getDiagnostics().recordReadOnlyCheck(session.getConnection());
+    }
+  }
+
+  private boolean isWriteOfRowCount(Command command) throws SQLException {
+    Dialect dialect = router.connection().getParticipant().sessions().getDialect();
+    return dialect.hasDiagnosticsArea()
+        && DiagnosticCalls.isWriteOfRowCount(command.sql(), dialect.getSyntax());
+  }
+
+  private Result runCommands(List<Command> commands, boolean isBatch) throws SQLException {
     Execution execution;
     try {
       execution = router.executeCommands(commands, isBatch);

@@ -5,15 +5,17 @@ import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.internal.proxy.ValidatedStep.Comparison;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
-import dev.quorate.jdbc.internal.sql.CommitScanner;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.SessionUse;
+import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
@@ -47,23 +49,30 @@ record DirectRunner(
         return switch (direct.kind()) {
           case READ -> runQuery(planned, direct);
           case SESSION -> runSessionStatement(planned, direct);
-          case ADMINISTRATION -> runAdministration();
+          case ADMINISTRATION -> runCommittingStatement();
         };
       } else if (!(planned.statement() instanceof Unsupported)) {
         return runWrite(router.planReads(commands.get(0)));
       } else if (!TransactionControl.mayCommit(commands.get(0).sql(), getDialect().getSyntax())) {
         return runUncapturedWrite();
       }
-      if (CommitScanner.isAnonymousBlock(commands.get(0).sql(), getDialect().getSyntax())) {
-        checkCannotCommit();
-      }
-      Execution execution = runOpaqueWrite(planUncapturedWrite(), /* changesSchema= */ false);
-      getHolder().markSessionModified();
-      return execution;
+      return runCommittingStatement();
     } catch (SQLException failure) {
-      getConnection().getParticipant().sessions().recordFailure(failure);
+      Participant participant = getConnection().getParticipant();
+      if (participant.sessions().recordFailure(failure) == FailureKind.SCHEMA) {
+        participant.catalog().invalidateSchema(); // A migration may yet create what it lacks.
+      }
       throw failure;
     }
+  }
+
+  private Execution runCommittingStatement() throws SQLException {
+    Execution execution =
+        getDialect().canProcedureCommitCaller()
+            ? getConnection().getMysqlCommandRunner().runCommand(this, commands.get(0).sql())
+            : runOtherCommand();
+    getHolder().markSessionModified();
+    return execution;
   }
 
   /** Runs a local write that cannot be captured although its table can. */
@@ -111,10 +120,10 @@ record DirectRunner(
     boolean isCall = query.construct().equals("CALL");
     boolean isLocalCall = isCall && TransactionContext.getCurrent() == null;
     if (isLocalCall) {
-      checkCannotCommit();
+      checkCannotCommit(commands.get(0).sql());
     }
     if (plan.hasUncapturedWrites()) {
-      return isLocalCall ? runOpaqueWrite(plan, /* changesSchema= */ false) : runWrite(plan);
+      return isLocalCall ? runOpaqueWrite(plan, OpaqueStep.Kind.ROUTINE) : runWrite(plan);
     }
     boolean needsTransaction =
         isInTransaction() || (!plan.isEmpty() && TransactionContext.getCurrent() != null);
@@ -165,15 +174,17 @@ record DirectRunner(
         : Comparison.CONCLUSIVE;
   }
 
-  /** CREATE TABLE ... AS SELECT is a write that reads rows. */
-  private Execution runAdministration() throws SQLException {
+  /** Runs DDL, or another statement that changes no rows if it commits by itself. */
+  Execution runOtherCommand() throws SQLException {
+    if (!StatementParser.isAdministration(commands.get(0).sql(), getDialect().getSyntax())) {
+      return runOpaqueWrite(planUncapturedWrite(), OpaqueStep.Kind.OTHER);
+    }
     ReadPlan plan = router.planReads(commands.get(0));
     if (plan.isEmpty()) {
       return runCommand(Direct.Kind.ADMINISTRATION);
     }
-    Execution execution = runOpaqueWrite(plan, /* changesSchema= */ true);
+    Execution execution = runOpaqueWrite(plan, OpaqueStep.Kind.DDL); // It copies rows.
     getConnection().getParticipant().catalog().invalidateSchema();
-    getHolder().markSessionModified();
     return execution;
   }
 
@@ -200,15 +211,19 @@ record DirectRunner(
     return createExecution(step);
   }
 
-  private Execution runOpaqueWrite(ReadPlan plan, boolean changesSchema) throws SQLException {
+  OpaqueStep createOpaqueStep(DirectStep step, ReadPlan plan, OpaqueStep.Kind kind) {
+    return new OpaqueStep(
+        new ValidatedStep(getConnection(), step, plan, Comparison.INCONCLUSIVE),
+        getConnection().getTransaction().getLog(),
+        kind);
+  }
+
+  Execution runOpaqueWrite(ReadPlan plan, OpaqueStep.Kind kind) throws SQLException {
     LogicalConnection connection = getConnection();
     DirectStep step = createStep(Access.WRITE, true);
-    OpaqueStep write =
-        new OpaqueStep(
-            new ValidatedStep(connection, step, plan, Comparison.INCONCLUSIVE),
-            connection.getTransaction().getLog());
+    OpaqueStep write = createOpaqueStep(step, plan, kind);
     connection.runUncommittedStep(write.createWait(), /* precedesCommit= */ true);
-    if (changesSchema) {
+    if (kind == OpaqueStep.Kind.DDL) {
       connection.getTransaction().recordSchemaChange();
     }
     try {
@@ -228,12 +243,12 @@ record DirectRunner(
   }
 
   /** A commit inside the statement would precede the validation of its reads and writes. */
-  private void checkCannotCommit() throws SQLException {
+  void checkCannotCommit(String sql) throws SQLException {
     String cause =
         getConnection()
             .getParticipant()
             .readAnalyzer()
-            .findCommitCause(getHolder(), getHolder().getNamespace(), commands.get(0).sql());
+            .findCommitCause(getHolder(), getHolder().getNamespace(), sql);
     if (cause != null) {
       throw createCommitRefusal(cause, null);
     }
@@ -249,7 +264,7 @@ record DirectRunner(
         failure);
   }
 
-  private ReadPlan planUncapturedWrite() throws SQLException {
+  ReadPlan planUncapturedWrite() throws SQLException {
     return getConnection()
         .getParticipant()
         .readAnalyzer()
@@ -260,7 +275,7 @@ record DirectRunner(
     return !usedNames.isEmpty() || !getConnection().isAutoCommit();
   }
 
-  private DirectStep createStep(Access access, boolean needsTransaction) {
+  DirectStep createStep(Access access, boolean needsTransaction) {
     LogicalConnection connection = getConnection();
     LocalTransaction transaction = connection.getTransaction();
     if (!needsTransaction) {
@@ -282,7 +297,7 @@ record DirectRunner(
         new RecordedResultSet(router.statement(), transaction));
   }
 
-  private static Execution createExecution(DirectStep step) {
+  static Execution createExecution(DirectStep step) {
     return new Execution(
         Arrays.stream(step.getUpdateCounts()).boxed().toList(),
         null,

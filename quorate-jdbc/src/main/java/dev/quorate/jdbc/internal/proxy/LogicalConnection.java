@@ -29,6 +29,7 @@ public final class LogicalConnection extends JdbcProxy {
   private final Participant participant;
   private final SessionHolder holder;
   private @Nullable LocalTransaction transaction;
+  private @Nullable MysqlCommandRunner mysqlCommandRunner;
   private boolean isAutoCommit;
 
   /** Whether BEGIN has suspended autocommit mode for one transaction. */
@@ -55,6 +56,13 @@ public final class LogicalConnection extends JdbcProxy {
 
   SessionHolder getHolder() {
     return holder;
+  }
+
+  MysqlCommandRunner getMysqlCommandRunner() {
+    if (mysqlCommandRunner == null) {
+      mysqlCommandRunner = new MysqlCommandRunner(this);
+    }
+    return mysqlCommandRunner;
   }
 
   boolean isClosed() {

@@ -107,7 +107,11 @@ final class LogicalStatement extends JdbcProxy {
     }
     KeyRequest keyRequest =
         preparedSql == null ? StatementOptions.parseKeyRequest(arguments) : preparedKeyRequest;
-    execute(proxy, List.of(createCommand(arguments)), false, keyRequest);
+    Command command = createCommand(arguments);
+    if (methodName.equals("execute")) {
+      createRunner(proxy, keyRequest).recordReadOnlyCheck(command);
+    }
+    execute(proxy, List.of(command), false, keyRequest);
     long count = openResult(proxy);
     return switch (methodName) {
       case "execute" -> resultSet != null;
@@ -141,12 +145,9 @@ final class LogicalStatement extends JdbcProxy {
     closeExecution();
     isExecuting = true;
     try {
-      CallRunner runner =
-          new CallRunner(
-              new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest),
-              connectionProxy);
+      CallRunner runner = createRunner(proxy, keyRequest);
       if (isBatch) {
-        results.add(runner.runCommands(commands, true));
+        results.add(runner.runBatch(commands));
       } else {
         runner.runCommand(commands.get(0), results);
       }
@@ -156,6 +157,12 @@ final class LogicalStatement extends JdbcProxy {
     } finally {
       isExecuting = false;
     }
+  }
+
+  private CallRunner createRunner(Statement proxy, KeyRequest keyRequest) {
+    return new CallRunner(
+        new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest),
+        connectionProxy);
   }
 
   /** Makes the result at {@link #resultIndex} the current one, and returns its count. */

@@ -10,11 +10,20 @@ import dev.quorate.jdbc.internal.transaction.WaitLimit;
 import java.sql.SQLException;
 
 /**
- * A write outside a global transaction that may commit by itself, such as DDL or MySQL's TRUNCATE.
- * No rollback reverts that, so it first waits for the writers that it may meet. If it has not ended
- * the transaction, it is then validated like any other write.
+ * A write outside a global transaction that may end the transaction, such as DDL or a procedure. No
+ * replay follows that, so it first waits for the writers that it may meet.
  */
-record OpaqueStep(ValidatedStep write, ReplayLog log) implements Step {
+record OpaqueStep(ValidatedStep write, ReplayLog log, Kind kind) implements Step {
+  /** How the statement can end the transaction. */
+  enum Kind {
+    /** Only by a rollback, so its remaining writes can still be validated. */
+    ROUTINE,
+    /** Only by a commit, and then it has changed no rows. */
+    OTHER,
+    /** Likewise, and it changes the schema. */
+    DDL
+  }
+
   private static final String SAVEPOINT_SQL = "SAVEPOINT quorate_opaque";
 
   /** Returns the step that must precede this one, and confirm all conditions of a commit. */
@@ -53,8 +62,10 @@ record OpaqueStep(ValidatedStep write, ReplayLog log) implements Step {
       if (session.getDialect().classifyFailure(missingSavepoint) == FailureKind.CONNECTION) {
         throw missingSavepoint;
       }
-      log.discardSteps("one of its statements has committed");
-      getRead().discardKeys();
+      log.discardSteps("one of its statements has ended the transaction");
+      if (kind != Kind.ROUTINE) {
+        getRead().discardKeys();
+      }
       if ("3B001".equals(missingSavepoint.getSQLState())) {
         session.rollback(); // The error has aborted PostgreSQL's new, empty transaction.
       }

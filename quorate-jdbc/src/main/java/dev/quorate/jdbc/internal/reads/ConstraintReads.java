@@ -201,6 +201,15 @@ final class ConstraintReads {
           ? new ValueSource.Operands(List.of())
           : null;
     }
-    return new ValueSource.Operands(List.of(operand), table.findComparison(columnIndex));
+    Comparison comparison = table.findComparison(columnIndex);
+    // IGNORE and a non-strict sql_mode replace NULL by the implicit default of the type.
+    boolean replacesNull =
+        column.hasTrait(Trait.NOT_NULL) && !column.hasTrait(Trait.AUTO_INCREMENT);
+    return new ValueSource.Operands(
+        List.of(operand),
+        value ->
+            value == null
+                ? replacesNull
+                : comparison != null && comparison.conversionTest().test(value));
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.jdbc.internal.dialect.SqlBody;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -9,7 +10,19 @@ import org.jspecify.annotations.Nullable;
 /** A set of table reads, which is filled while a statement is planned. */
 final class Dependencies {
   private final Set<TableRead> reads = new LinkedHashSet<>();
+  private final Set<String> validityConditions = new LinkedHashSet<>();
   private @Nullable String unknownCause;
+
+  /** Returns the SQL conditions under which the reads of views and routines are as planned. */
+  Set<String> getValidityConditions() {
+    return validityConditions;
+  }
+
+  void addDefinition(SqlBody body) {
+    if (body.validitySql() != null) {
+      validityConditions.add(body.validitySql());
+    }
+  }
 
   Collection<TableRead> getReads() {
     return reads;

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.reads;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
@@ -9,6 +11,7 @@ import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,20 +99,21 @@ final class IndirectAccess {
     }
   }
 
-  /** Adds the bodies of the routines that {@code effects}, of code in {@code schemas}, call. */
-  void addCalls(SqlEffects effects, List<String> schemas, boolean collectsWrites)
+  /** Adds the routines that {@code sql}, which is code in {@code schemas}, calls. */
+  void addCalls(String sql, SqlEffects effects, List<String> schemas, boolean collectsWrites)
       throws SQLException {
+    List<StoredCode.Function> routines = new ArrayList<>(resolver.resolveImplicitCalls(sql));
     for (Call call : effects.calls()) {
-      List<StoredCode.Function> routines = resolver.resolveRoutines(call, schemas);
-      if (routines.isEmpty() && effects.procedureNames().contains(call.name())) {
+      if (!routines.addAll(resolver.resolveRoutines(call, schemas))
+          && effects.procedureNames().contains(call.name())) {
         addUnknownAccess("the procedure " + call.name(), collectsWrites);
       }
-      for (StoredCode.Function routine : routines) {
-        addBody(
-            routine.body(),
-            "the routine " + routine.name(),
-            collectsWrites && !resolver.schema().isSafeFunction(routine.name()));
-      }
+    }
+    for (StoredCode.Function routine : routines) {
+      addBody(
+          routine.body(),
+          "the routine " + routine.name(),
+          collectsWrites && !resolver.schema().isSafeFunction(routine.name()));
     }
   }
 
@@ -136,11 +140,12 @@ final class IndirectAccess {
         addWrite(name, body.schemas());
       }
     }
-    addCalls(effects, body.schemas(), collectsWrites);
+    addCalls(requireNonNull(body.text()), effects, body.schemas(), collectsWrites);
   }
 
   /** Returns null, and adds an access to any table, unless the text of {@code body} tells. */
   private @Nullable SqlEffects findEffects(SqlBody body, String owner, boolean collectsWrites) {
+    reads.addDefinition(body);
     SqlEffects effects = SqlEffects.findStaticEffects(body, resolver.dialect().getSyntax());
     if (effects == null) {
       addUnknownAccess(owner, collectsWrites);

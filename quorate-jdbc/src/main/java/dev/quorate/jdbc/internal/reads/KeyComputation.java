@@ -164,10 +164,9 @@ final class KeyComputation {
       List<Object> values = new ArrayList<>(list.operands().size());
       for (Operand operand : list.operands()) {
         Object value = parameters.evaluateOperand(operand);
-        if (value != null) {
-          if (list.mayTruncateValue(value)) {
-            return null;
-          }
+        if (list.conversionTest().test(value)) {
+          return null;
+        } else if (value != null) {
           values.add(value);
         }
       }
@@ -222,11 +221,16 @@ final class KeyComputation {
           .filter(result -> result instanceof Long || result instanceof byte[])
           .orElse(null);
     } catch (SQLException failure) {
-      if ("25P02".equals(failure.getSQLState())) {
-        return null; // An earlier error has aborted the transaction.
+      if (isTransactionAborted(failure)) {
+        return null;
       }
       throw failure;
     }
+  }
+
+  /** Returns whether a query has failed because an earlier error has aborted its transaction. */
+  static boolean isTransactionAborted(SQLException failure) {
+    return "25P02".equals(failure.getSQLState());
   }
 
   private static boolean canQuery(Comparison comparison, Object value) {

@@ -69,6 +69,18 @@ record NameResolver(Dialect dialect, Schema schema, SessionSupplier sessions, St
     return routines.isEmpty() ? candidates : routines;
   }
 
+  /** Returns the functions that the operators, casts and the like in {@code sql} may call. */
+  List<StoredCode.Function> resolveImplicitCalls(String sql) throws SQLException {
+    StoredCode storedCode = dialect.getStoredCode();
+    if (storedCode == null || !storedCode.mayCallImplicitly(sql)) {
+      return List.of();
+    }
+    return schema.findImplicitUses(sessions, storedCode).stream()
+        .filter(use -> use.pattern().matcher(sql).find())
+        .map(StoredCode.ImplicitUse::function)
+        .toList();
+  }
+
   private boolean isInScope(String schemaName, Call call, List<String> schemas) {
     Identifier qualifier = call.schema();
     return qualifier != null

@@ -45,7 +45,7 @@ public final class ReadAnalyzer {
     }
     StatementAnalysis analysis =
         new StatementAnalysis(new NameResolver(dialect, schema, sessions, namespace), sql, false);
-    ReadPlan plan = new ReadPlan(analysis.findReads(), remedy -> logRemedy(sql, remedy));
+    ReadPlan plan = new ReadPlan(analysis.findReads(), catalog, remedy -> logRemedy(sql, remedy));
     if (analysis.isCacheable()) {
       entries.put(sql, new Entry(schema, namespace, plan));
     }
@@ -57,7 +57,9 @@ public final class ReadAnalyzer {
       throws SQLException {
     NameResolver resolver = new NameResolver(dialect, catalog.getSchema(), sessions, namespace);
     return new ReadPlan(
-        new StatementAnalysis(resolver, sql, true).findReads(), remedy -> logRemedy(sql, remedy));
+        new StatementAnalysis(resolver, sql, true).findReads(),
+        catalog,
+        remedy -> logRemedy(sql, remedy));
   }
 
   /**

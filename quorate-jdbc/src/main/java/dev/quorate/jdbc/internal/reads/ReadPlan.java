@@ -1,8 +1,12 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
+import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import java.sql.SQLException;
@@ -35,11 +39,13 @@ public final class ReadPlan {
       Set<TableName> assignedCounterTables) {}
 
   private final Reads reads;
+  private final Catalog catalog;
   private final Consumer<String> remedyLogger;
   private final AtomicBoolean isRemedyLogged = new AtomicBoolean();
   private final List<ResultColumn> resultColumns;
 
-  ReadPlan(Reads reads, Consumer<String> remedyLogger) {
+  ReadPlan(Reads reads, Catalog catalog, Consumer<String> remedyLogger) {
+    this.catalog = catalog;
     this.reads = reads;
     this.remedyLogger = remedyLogger;
     resultColumns =
@@ -90,6 +96,34 @@ public final class ReadPlan {
     return reads.others.getUnknownCause() != null
         || (reads.target != null && isMatch.test(reads.target.table()))
         || reads.others.getReads().stream().map(TableRead::table).anyMatch(isMatch);
+  }
+
+  /** Returns whether an execution must be followed by {@link #computeRedefinitionKeys}. */
+  public boolean usesStoredCode() {
+    return !reads.others.getValidityConditions().isEmpty();
+  }
+
+  /** Returns the key of every writer if DDL may have replaced a view or a routine of the plan. */
+  public ReadKeys computeRedefinitionKeys(SessionSupplier sessions) throws SQLException {
+    String sql = "SELECT " + String.join(" AND ", reads.others.getValidityConditions());
+    CatalogReader.CatalogQuery<Boolean> query =
+        connection -> Queries.queryRows(connection, sql, row -> row.getBoolean(1)).get(0);
+    ReadKeys keys = new ReadKeys();
+    try {
+      CatalogReader outsideReader = sessions.findOutsideReader();
+      if (outsideReader == null
+          ? query.runQuery(sessions.getSession().getConnection())
+          : outsideReader.readCatalog(query)) {
+        return keys;
+      }
+      catalog.invalidateSchema();
+    } catch (SQLException failure) {
+      if (!KeyComputation.isTransactionAborted(failure)) {
+        throw failure;
+      }
+    }
+    keys.addKey(ReadKey.EVERY_WRITER);
+    return keys;
   }
 
   /** Starts an execution, without computing anything. */

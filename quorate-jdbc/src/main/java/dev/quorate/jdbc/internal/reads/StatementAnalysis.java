@@ -77,6 +77,8 @@ final class StatementAnalysis {
       if (!(statement instanceof Direct direct && direct.kind() == Direct.Kind.ADMINISTRATION)
           || QueryStructure.createsTableFromQuery(sql, syntax)) {
         analyzeStatement(statement, syntax);
+      } else {
+        analyzeRefresh(QueryStructure.findRefreshedView(sql, syntax));
       }
       if (QueryStructure.hasComment(sql, syntax, ReadAnalyzer.OPT_OUT_COMMENT)) {
         // The keys of its writes protect other transactions, so they remain.
@@ -97,6 +99,14 @@ final class StatementAnalysis {
         assignedCounterTables);
   }
 
+  private void analyzeRefresh(@Nullable RelationName view) throws SQLException {
+    Table table = view == null ? null : resolver.resolveTable(view).orElse(null);
+    isCacheable = false;
+    if (table != null) {
+      indirectAccess.addWriteBodies(table, true);
+    }
+  }
+
   private void analyzeStatement(ParsedStatement statement, SqlSyntax syntax) throws SQLException {
     SqlEffects effects = SqlEffects.findEffects(sql, syntax);
     QueryStructure structure = QueryStructure.parseStructure(sql, syntax);
@@ -107,7 +117,7 @@ final class StatementAnalysis {
             indirectAccess,
             statement instanceof Direct || statement instanceof LockingRead);
     isCacheable = !binder.hasMissingTable();
-    indirectAccess.addCalls(effects, List.of(), true);
+    indirectAccess.addCalls(sql, effects, List.of(), true);
     boolean isUnsupported = statement instanceof Unsupported;
     if (effects.isDynamic() || (isUnsupported && !SqlEffects.hasOnlyKnownVerbs(sql, syntax))) {
       indirectAccess.addUnknownAccess("the statement", isUnsupported);

@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.reads;
 
-import dev.quorate.jdbc.internal.dialect.Comparison;
 import dev.quorate.jdbc.internal.sql.Operand;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Where an execution finds the values that a column can have in the rows that it reads. */
@@ -10,15 +10,12 @@ sealed interface ValueSource {
   /**
    * Parameters and literals.
    *
-   * @param target the comparison of the column to which they are assigned, if any
+   * @param conversionTest whether the column to which they are assigned may store another value
    */
-  record Operands(List<Operand> operands, @Nullable Comparison target) implements ValueSource {
+  record Operands(List<Operand> operands, Predicate<@Nullable Object> conversionTest)
+      implements ValueSource {
     Operands(List<Operand> operands) {
-      this(operands, null);
-    }
-
-    boolean mayTruncateValue(Object value) {
-      return target != null && target.truncationTest().test(value);
+      this(operands, value -> false);
     }
   }
 

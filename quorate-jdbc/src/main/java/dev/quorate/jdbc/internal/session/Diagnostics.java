@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.session;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -68,6 +69,18 @@ public final class Diagnostics {
   /** {@code count} is -1 after a query or an error. */
   public void recordRowCount(long count) {
     rowCount = count;
+  }
+
+  /**
+   * Precedes a write by {@code execute} or {@code executeBatch}. Connector/J then asks the server
+   * whether the session is read-only, unless its settings say otherwise, and that query is counted.
+   */
+  public void recordReadOnlyCheck(Connection connection) throws SQLException {
+    Queries.executeSql(connection, "DO 0");
+    connection.isReadOnly();
+    if (Queries.queryString(connection, "SELECT ROW_COUNT()").equals("-1")) {
+      rowCount = -1L;
+    }
   }
 
   /** Follows a failed statement, whose error and warnings the server still has. */

@@ -11,16 +11,6 @@ public final class CommitScanner {
 
   private CommitScanner() {}
 
-  /** Returns whether {@code sql} is a compound statement outside a routine. */
-  public static boolean isAnonymousBlock(String sql, SqlSyntax syntax) {
-    try {
-      return Lexer.tokenize(sql, syntax)
-          .isKeyword(0, "BEGIN", "DECLARE", "IF", "CASE", "LOOP", "WHILE", "REPEAT", "FOR");
-    } catch (SQLException malformed) {
-      return false;
-    }
-  }
-
   /** Returns whether {@code body} may commit, apart from its calls and its dynamic SQL. */
   public static boolean containsCommit(String body, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(body, syntax);

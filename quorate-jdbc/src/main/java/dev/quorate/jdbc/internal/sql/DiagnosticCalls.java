@@ -22,6 +22,12 @@ public final class DiagnosticCalls {
     return false;
   }
 
+  /** Returns whether {@code sql} is a write that calls {@code ROW_COUNT()}. */
+  public static boolean isWriteOfRowCount(String sql, SqlSyntax syntax) throws SQLException {
+    return !substituteValue(sql, syntax, ROW_COUNT, 0).equals(sql)
+        && !TransactionControl.mayCommit(sql, syntax);
+  }
+
   /** Replaces each call of the function, or use of the system variable, {@code name}. */
   public static String substituteValue(String sql, SqlSyntax syntax, String name, long value)
       throws SQLException {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a statement reads tables.
@@ -60,9 +61,18 @@ public record QueryStructure(
     Tokens tokens = Lexer.tokenize(sql, syntax);
     int tableIndex = tokens.findKeyword(1, "TABLE", "VIEW", "FUNCTION", "PROCEDURE", "TRIGGER");
     return tokens.isKeyword(0, "CREATE")
-        && tokens.isKeyword(tableIndex, "TABLE")
+        && (tokens.isKeyword(tableIndex, "TABLE") || tokens.isKeyword(1, "MATERIALIZED"))
         && tokens.containsMatch(
             index -> index > tableIndex && tokens.isKeyword(index, "SELECT", "TABLE"));
+  }
+
+  /** Returns the materialized view that {@code sql} fills, or null. */
+  public static @Nullable RelationName findRefreshedView(String sql, SqlSyntax syntax)
+      throws SQLException {
+    Tokens tokens = Lexer.tokenize(sql, syntax);
+    return tokens.isKeyword(0, "REFRESH")
+        ? RelationScanner.parseName(tokens, tokens.isKeyword(3, "CONCURRENTLY") ? 4 : 3)
+        : null;
   }
 
   private static boolean hasIgnoreModifier(Tokens tokens) {

@@ -113,7 +113,7 @@ final class RelationScanner {
     }
   }
 
-  private static RelationName parseName(Tokens tokens, int startIndex) throws SQLException {
+  static RelationName parseName(Tokens tokens, int startIndex) throws SQLException {
     int index = findLastPart(tokens, startIndex);
     return new RelationName(
         index == startIndex ? null : tokens.getIdentifier(index - 2), tokens.getIdentifier(index));

@@ -7,13 +7,10 @@ import java.util.List;
 
 /** Splits the text of a call that has several statements. */
 public final class Scripts {
-  private static final String[] VERBS = {
-    "SELECT", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE", "SET", "SHOW"
-  };
 
   private Scripts() {}
 
-  /** Returns nothing unless {@code sql} has several statements, all queries, writes or settings. */
+  /** Returns nothing unless {@code sql} has several statements. A compound one is the last. */
   public static List<SqlFragment> splitStatements(String sql, SqlSyntax syntax) {
     int semicolonOffset = sql.indexOf(';');
     if (semicolonOffset < 0 || sql.substring(semicolonOffset + 1).isBlank()) {
@@ -28,13 +25,25 @@ public final class Scripts {
     List<SqlFragment> statements = new ArrayList<>();
     for (int start = 0; start < tokens.size(); ) {
       int end = tokens.findIndex(start, index -> tokens.isSymbol(index, ";"));
-      if (tokens.isKeyword(start, VERBS)) {
-        statements.add(tokens.slice(start, end).toFragment());
-      } else if (end > start) {
-        return List.of();
+      Tokens statement = tokens.slice(start, end);
+      if (isAnonymousBlock(statement)
+          || (statement.isKeyword(0, "CREATE", "ALTER")
+              && statement.findKeyword(0, "BEGIN", "THEN", "DO", "LOOP", "UNTIL", "REPEAT")
+                  < statement.size())) {
+        end = tokens.size(); // The body's end is unknown.
+        statement = tokens.sliceFrom(start);
+      }
+      if (end > start) {
+        statements.add(statement.toFragment());
       }
       start = end + 1;
     }
     return statements.size() > 1 ? List.copyOf(statements) : List.of();
+  }
+
+  /** Returns whether {@code statement} starts a compound statement outside a routine. */
+  static boolean isAnonymousBlock(Tokens statement) {
+    return statement.isKeyword(0, "IF", "CASE", "LOOP", "WHILE", "REPEAT", "FOR")
+        || (statement.isKeyword(0, "BEGIN") && statement.isKeyword(1, "NOT"));
   }
 }

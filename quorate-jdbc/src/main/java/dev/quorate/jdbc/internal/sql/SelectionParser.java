@@ -40,10 +40,8 @@ final class SelectionParser {
     } else if (!tokens.containsMatch(index -> isLockingClause(tokens, index))) {
       return new Direct(Direct.Kind.READ, "SELECT");
     }
-    int lockIndex = tokens.findIndex(verbIndex, index -> isLockingClause(tokens, index));
-    int fromIndex = findFrom(tokens, verbIndex);
-    int sourcesEnd = Math.min(findTail(fromIndex), lockIndex);
-    if (fromIndex > lockIndex
+    int lockIndex = findLockingClause();
+    if (findFrom(tokens, verbIndex) > lockIndex
         || lockIndex == tokens.size()
         || tokens.findKeyword(verbIndex, "UNION", "INTERSECT", "EXCEPT") < tokens.size()) {
       Tokens none = tokens.slice(0, 0);
@@ -56,6 +54,18 @@ final class SelectionParser {
           SqlFragment.EMPTY,
           findWaitPolicy(tokens));
     }
+    return parseLockingRead();
+  }
+
+  private int findLockingClause() {
+    return tokens.findIndex(verbIndex, index -> isLockingClause(tokens, index));
+  }
+
+  /** Parses a query without set operations, with or without a locking clause. */
+  LockingRead parseLockingRead() throws SQLException {
+    int lockIndex = findLockingClause();
+    int fromIndex = findFrom(tokens, verbIndex);
+    int sourcesEnd = Math.min(findTail(fromIndex), lockIndex);
     // PostgreSQL also accepts LIMIT after the locking clause.
     int lockEnd = tokens.findKeyword(lockIndex, "LIMIT", "OFFSET", "FETCH");
     int groupIndex = tokens.findKeyword(fromIndex, "GROUP", "HAVING", "WINDOW");
@@ -108,7 +118,7 @@ final class SelectionParser {
     return new SqlFragment(String.join(" ", texts).strip(), parameterIndexes);
   }
 
-  private static boolean hasAggregate(Tokens list) {
+  static boolean hasAggregate(Tokens list) {
     return list.findIndex(
             0,
             index ->

@@ -62,6 +62,16 @@ public final class StatementParser {
     };
   }
 
+  /** Returns whether {@code sql} is DDL or maintenance. */
+  public static boolean isAdministration(String sql, SqlSyntax syntax) {
+    try {
+      return parseStatement(sql, syntax) instanceof Direct direct
+          && direct.kind() == Direct.Kind.ADMINISTRATION;
+    } catch (SQLException unsupported) {
+      return false;
+    }
+  }
+
   /** Doubles the question marks of a plain statement, where they are operators. */
   public static String escapeQuestionMarks(String sql, SqlSyntax syntax) throws SQLException {
     if (!syntax.hasFeature(SqlSyntax.Feature.ESCAPED_QUESTION_MARKS) || sql.indexOf('?') < 0) {

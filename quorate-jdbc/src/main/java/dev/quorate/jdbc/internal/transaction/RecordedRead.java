@@ -50,7 +50,10 @@ public final class RecordedRead {
 
   private final List<Execution> executions = new ArrayList<>(1);
 
-  /** The keys of a constraint error, and those of merged reads. */
+  /** The plans whose views and routines may have been replaced before the run. */
+  private final List<ReadPlan> unverifiedPlans = new ArrayList<>(0);
+
+  /** The keys of a constraint error or a redefinition, and those of merged reads. */
   private @Nullable ReadKeys addedKeys;
 
   private Set<ReadKey> validatedKeys = Set.of();
@@ -77,7 +80,10 @@ public final class RecordedRead {
     StatementRead read = plan.beginRead(parameters);
     executions.add(new Execution(plan, parameters, read));
     openResult = read.needsRows() ? read : null;
-    if (!plan.isEmpty() || plan.hasUncapturedWrites()) {
+    if (plan.usesStoredCode() && !unverifiedPlans.contains(plan)) {
+      unverifiedPlans.add(plan);
+    }
+    if (!plan.isEmpty() || plan.hasUncapturedWrites() || plan.usesStoredCode()) {
       recordChange();
     }
     return read;
@@ -198,6 +204,7 @@ public final class RecordedRead {
   /** Forgets a run of which the application has received nothing. */
   public synchronized void discardKeys() {
     executions.clear();
+    unverifiedPlans.clear();
     mayLoseValidation = false;
     awaitsCredits = false;
     addedKeys = null;
@@ -292,6 +299,10 @@ public final class RecordedRead {
   }
 
   private ReadKeys computeKeys(SessionSupplier sessions) throws SQLException {
+    for (ReadPlan plan : unverifiedPlans) {
+      addKeys(plan.computeRedefinitionKeys(sessions));
+    }
+    unverifiedPlans.clear();
     ReadKeys keys = new ReadKeys();
     for (Execution execution : executions) {
       execution.addKeysTo(keys, sessions);

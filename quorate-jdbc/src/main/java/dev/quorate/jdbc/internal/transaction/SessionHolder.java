@@ -325,6 +325,13 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
         cursors.remove(cursors.size() - 1).closeCursor();
       }
       current.rollback();
+      if (hasSetReadUncommitted) {
+        // The first call keeps a driver that caches the level from skipping the second.
+        current.getConnection().setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+        current
+            .getConnection()
+            .setTransactionIsolation(participant.poolDefaults().isolationLevel());
+      }
       // Plans assume that every pooled connection resolves table names alike.
       if (!namespace.equals(defaultNamespace)) {
         current.getDialect().restoreNamespace(current.getConnection(), defaultNamespace);

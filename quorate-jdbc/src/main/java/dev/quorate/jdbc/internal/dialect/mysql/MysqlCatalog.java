@@ -199,9 +199,10 @@ final class MysqlCatalog {
   private List<SqlBody> readViewQueries(Connection connection, TableName view) throws SQLException {
     return queryTableRows(
         connection,
-        "SELECT table_schema, table_name, NULLIF(view_definition, '') FROM information_schema.views"
+        "SELECT table_schema, table_name, NULLIF(view_definition, ''), SHA2(view_definition, 256)"
+            + " FROM information_schema.views"
             + TABLE_FILTER,
-        row -> new SqlBody(row.getString(3), List.of(view.schema())),
+        row -> MysqlDefinition.mapView(row, settings),
         view);
   }
 
@@ -212,7 +213,9 @@ final class MysqlCatalog {
         "SELECT event_object_schema, event_object_table, trigger_name, action_statement"
             + " FROM information_schema.triggers"
             + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
-        row -> new MysqlDefinition("TRIGGER", table.schema(), row.getString(3), row.getString(4)),
+        row ->
+            new MysqlDefinition(
+                "TRIGGER", table.schema(), row.getString(3), row.getString(4), null),
         table);
   }
 

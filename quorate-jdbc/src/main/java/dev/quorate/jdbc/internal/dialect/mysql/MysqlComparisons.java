@@ -5,6 +5,8 @@ import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.ParameterConverter;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -30,9 +32,11 @@ final class MysqlComparisons {
     return switch (type.name()) {
       case "binary", "varbinary" ->
           new Comparison(
-              "bytes", codec::convertParameter, null, value -> mayTruncateValue(type, value));
+              "bytes", codec::convertParameter, null, value -> mayConvertValue(type, value));
       case "uuid" -> new Comparison("uuid", ParameterConverter.acceptUuids()::convertParameter);
-      case "date" -> Comparison.compareDates();
+      case "date" ->
+          new Comparison(
+              "date", Comparison.compareDates().converter(), null, MysqlComparisons::isInvalidDate);
       case "char", "varchar", "tinytext", "text", "mediumtext", "longtext", "enum" ->
           compareText(connection, type, codec.getLockCodec());
       default -> null;
@@ -47,7 +51,7 @@ final class MysqlComparisons {
         ParameterConverter.acceptStrings(text -> !isEnum || !NUMBER.matcher(text).lookingAt());
     if (lockCodec == null) {
       return new Comparison(
-          collation, storedText::convertParameter, null, value -> mayTruncateValue(type, value));
+          collation, storedText::convertParameter, null, value -> mayConvertValue(type, value));
     }
     String keyQuery =
         "SELECT %s FROM (SELECT %s AS content) AS sought"
@@ -65,12 +69,31 @@ final class MysqlComparisons {
           return text == null ? null : weights.computeKey(text);
         },
         isEnum ? null : keyQuery,
-        value -> mayTruncateValue(type, value));
+        value -> mayConvertValue(type, value));
   }
 
-  /** IGNORE and a non-strict sql_mode truncate a value that exceeds the length of its column. */
-  private static boolean mayTruncateValue(MysqlType type, Object value) {
+  /** IGNORE and a non-strict sql_mode store the zero date instead. */
+  private static boolean isInvalidDate(Object value) {
+    try {
+      return LocalDate.parse(value.toString()).getYear() == 0;
+    } catch (DateTimeParseException invalid) {
+      return true;
+    }
+  }
+
+  /**
+   * IGNORE and a non-strict sql_mode truncate a long value, and replace a character that the column
+   * cannot encode. No branch can write a row with the error value of an ENUM.
+   */
+  private static boolean mayConvertValue(MysqlType type, Object value) {
     if (value instanceof String text) {
+
+      String characterSet = String.valueOf(type.characterSet());
+      int maxCodePoint = characterSet.startsWith("utf8") ? Character.MAX_VALUE : Byte.MAX_VALUE;
+      if (!characterSet.equals("utf8mb4")
+          && text.codePoints().anyMatch(codePoint -> codePoint > maxCodePoint)) {
+        return true;
+      }
       // The length of a TEXT or binary type is in bytes, and a character takes at most four.
       long unitsPerCharacter =
           type.name().endsWith("text") || type.name().endsWith("binary") ? 4 : 1;

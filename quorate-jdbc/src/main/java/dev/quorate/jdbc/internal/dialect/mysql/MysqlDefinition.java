@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  * A function, a procedure or a trigger.
  *
  * @param catalogText its body in {@code information_schema}; null if the account may not see it
+ * @param validitySql see {@link SqlBody}
  */
-record MysqlDefinition(String type, String schema, String name, @Nullable String catalogText) {
+record MysqlDefinition(
+    String type,
+    String schema,
+    String name,
+    @Nullable String catalogText,
+    @Nullable String validitySql) {
   private static final Pattern HEADER =
       Pattern.compile("(?is)CREATE\\b.*?\\b(FOR\\s+EACH\\s+ROW|(FUNCTION|PROCEDURE) [^(]*)");
 
@@ -31,6 +38,19 @@ record MysqlDefinition(String type, String schema, String name, @Nullable String
               .map(definition -> HEADER.matcher(definition).replaceFirst(""))
               .orElse(null);
     }
-    return new SqlBody(text, List.of(schema));
+    return new SqlBody(text, List.of(schema), validitySql);
+  }
+
+  /** Maps a row with the schema, the name, the query and the query's hash of a view. */
+  static SqlBody mapView(ResultSet row, ServerSettings settings) throws SQLException {
+    String query = row.getString(3);
+    String validitySql =
+        ("EXISTS (SELECT 1 FROM information_schema.views WHERE table_schema = %s"
+                + " AND table_name = %s AND SHA2(view_definition, 256) = '%s')")
+            .formatted(
+                settings.quoteString(row.getString(1)),
+                settings.quoteString(row.getString(2)),
+                row.getString(4));
+    return new SqlBody(query, List.of(row.getString(1)), query == null ? null : validitySql);
   }
 }

@@ -17,6 +17,7 @@ final class MysqlErrors {
   private static final int LOCK_TABLE_FULL = 1206;
   private static final int RECORD_CHANGED = 1020;
   private static final int DATA_TRUNCATED = 1265;
+  private static final int NO_SUCH_ROUTINE = 1305;
   static final int VIEW_INVALID = 1356;
   private static final int NO_DEFAULT_FOR_FIELD = 1364;
   private static final int INCORRECT_VALUE = 1366;
@@ -45,7 +46,8 @@ final class MysqlErrors {
       case DUPLICATE_ENTRY, DUPLICATE_ENTRY_WITH_KEY_NAME -> FailureKind.DUPLICATE_KEY;
       case DATA_TRUNCATED, NO_DEFAULT_FOR_FIELD, INCORRECT_VALUE, CHECK_CONSTRAINT_VIOLATED ->
           FailureKind.CONSTRAINT;
-      case BAD_FIELD, NO_SUCH_TABLE, TABLE_DEFINITION_CHANGED -> FailureKind.SCHEMA;
+      case BAD_FIELD, NO_SUCH_TABLE, NO_SUCH_ROUTINE, TABLE_DEFINITION_CHANGED ->
+          FailureKind.SCHEMA;
       default -> SqlStates.classifyFailure(failure);
     };
   }

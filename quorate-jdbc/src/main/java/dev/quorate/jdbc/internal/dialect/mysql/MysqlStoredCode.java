@@ -5,9 +5,11 @@ import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,13 +61,18 @@ final class MysqlStoredCode implements StoredCode {
             connection,
             """
             SELECT routine_type, routine_schema, routine_name,
-              IF(routine_schema = 'sys' AND routine_type = 'FUNCTION', '', routine_definition)
+              IF(routine_schema = 'sys' AND routine_type = 'FUNCTION', '', routine_definition),
+              SHA2(routine_definition, 256)
             FROM information_schema.routines WHERE routine_name IN (?%s)
             """
                 .formatted(", ?".repeat(names.size() - 1)),
             row ->
                 new MysqlDefinition(
-                    row.getString(1), row.getString(2), row.getString(3), row.getString(4)),
+                    row.getString(1),
+                    row.getString(2),
+                    row.getString(3),
+                    row.getString(4),
+                    formatValidity(row)),
             names.toArray(String[]::new))) {
       SqlBody body = routine.readBody(connection, settings);
       SqlEffects effects = SqlEffects.findStaticEffects(body, settings.getSyntax());
@@ -78,6 +85,29 @@ final class MysqlStoredCode implements StoredCode {
               body));
     }
     return functions;
+  }
+
+  /** Returns null for a body that the account cannot see, of which a plan assumes nothing. */
+  private @Nullable String formatValidity(ResultSet routine) throws SQLException {
+    String hash = routine.getString(5);
+    return hash == null
+        ? null
+        : ("EXISTS (SELECT 1 FROM information_schema.routines WHERE routine_schema = %s"
+                + " AND routine_name = %s AND SHA2(routine_definition, 256) = '%s')")
+            .formatted(
+                settings.quoteString(routine.getString(2)),
+                settings.quoteString(routine.getString(3)),
+                hash);
+  }
+
+  @Override
+  public @Nullable String findViewQuery(Connection connection, TableName view) throws SQLException {
+    String sql = "SELECT COALESCE(view_definition, '') FROM information_schema.views";
+    return Queries.queryStrings(
+            connection, sql + MysqlCatalog.TABLE_FILTER, view.schema(), view.name())
+        .stream()
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
@@ -99,13 +129,7 @@ final class MysqlStoredCode implements StoredCode {
     if (!types.contains("VIEW") || Grants.SYSTEM_SCHEMAS.contains(schemaName)) {
       return types.stream().map(type -> new Relation(null)).toList();
     }
-    return Queries.queryRows(
-        connection,
-        "SELECT COALESCE(view_definition, '') FROM information_schema.views"
-            + MysqlCatalog.TABLE_FILTER,
-        row -> new Relation(row.getString(1)),
-        schemaName,
-        name.text());
+    return List.of(new Relation(findViewQuery(connection, new TableName(schemaName, name.text()))));
   }
 
   /** A view has no indexes, so the hint fails for it, and for a table without a primary key. */

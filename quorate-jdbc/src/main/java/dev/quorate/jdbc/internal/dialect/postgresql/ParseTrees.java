@@ -16,9 +16,9 @@ final class ParseTrees {
   static String formatUsedNames(String treeSql) {
     return """
     concat('SELECT ', (SELECT string_agg(DISTINCT quote_ident(
-          (SELECT proname FROM pg_catalog.pg_proc WHERE oid = CAST(concat(id[1], id[2]) AS oid))
+          (SELECT proname FROM pg_catalog.pg_proc WHERE oid = CAST(concat(id[1], id[2], id[3]) AS oid))
         ) || '()', ', ') FROM regexp_matches(CAST(%1$s AS text),
-          ':funcid ([0-9]+) [^{]*:funcformat 0|:(?:agg|win)fnoid ([0-9]+)', 'g') AS id),
+          ':funcid ([0-9]+) [^{]*:funcformat 0|:(?:agg|win)fnoid ([0-9]+)|:opfuncid ([0-9]{5,})', 'g') AS id),
       ' FROM ' || (SELECT string_agg(DISTINCT CAST(CAST(id[1] AS oid)::regclass AS text), ', ')
         FROM regexp_matches(CAST(%1$s AS text), ':relid ([1-9][0-9]*)', 'g') AS id))\
     """

@@ -19,30 +19,35 @@ final class PostgresqlBodies {
       """
           .formatted(formatCommand("prosqlbody"));
 
-  /** The two columns of {@code pg_proc routine} that {@link #mapBody} reads. */
+  /** The columns of {@code pg_proc routine} that {@link #mapBody} reads. */
   static final String ROUTINE_BODY_SQL =
       ROUTINE_TEXT_SQL
           + """
            AS body, current_schemas(false) || ARRAY(SELECT nspname FROM pg_namespace, unnest(proconfig) AS setting
-            WHERE starts_with(setting, 'search_path=') AND strpos(setting, nspname) > 0) AS schemas\
-          """;
+            WHERE starts_with(setting, 'search_path=') AND strpos(setting, nspname) > 0) AS schemas,
+          CASE WHEN prolang > 13 THEN %s END AS validity\
+          """
+              .formatted(formatValidity("routine"));
 
   /** A partition is written through its ancestors, and a read includes the inheriting tables. */
   private static final String SOURCES_SQL =
       """
-      SELECT body, current_schemas(false) AS schemas FROM CAST(? AS oid) AS relation (relation_id), LATERAL (
-        SELECT %s FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+      SELECT body, current_schemas(false) AS schemas, validity FROM CAST(? AS oid) AS relation (relation_id), LATERAL (
+        SELECT %s, %s FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
           WHERE ev_class = relation_id AND ev_type = '1' AND relkind = 'v'
-        UNION ALL SELECT %s FROM pg_policy
+        UNION ALL SELECT %s, %s FROM pg_policy
           WHERE polrelid = relation_id AND row_security_active(relation_id)
         UNION ALL SELECT 'TABLE ' || CAST(CAST(
-            CASE WHEN relispartition THEN inhparent ELSE inhrelid END AS regclass) AS text)
+            CASE WHEN relispartition THEN inhparent ELSE inhrelid END AS regclass) AS text), NULL
           FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
           WHERE relation_id IN (inhrelid, inhparent) AND relispartition = (inhrelid = relation_id)
-        ) AS source (body)
+        ) AS source (body, validity)
       """
           .formatted(
-              ParseTrees.formatUsedNames("ev_action"), ParseTrees.formatUsedNames("polqual"));
+              ParseTrees.formatUsedNames("ev_action"),
+              formatValidity("pg_rewrite"),
+              ParseTrees.formatUsedNames("polqual"),
+              formatValidity("pg_policy"));
 
   /**
    * A table and its partitions. The planner expects 1,000 rows of the function but 10 elements of
@@ -73,19 +78,25 @@ final class PostgresqlBodies {
       """
           .formatted(WRITTEN_SQL);
 
+  /** The query of a materialized view runs when that is written. */
   private static final String RULES_SQL =
       """
-      SELECT %s AS body, current_schemas(false) AS schemas FROM pg_rewrite
-      WHERE ev_class = CAST(? AS oid) AND ev_type <> '1'
+      SELECT %s AS body, current_schemas(false) AS schemas, %s AS validity
+      FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+      WHERE ev_class = CAST(? AS oid) AND (ev_type <> '1' OR relkind = 'm')
       """
-          .formatted(formatCommand("ev_action"));
+          .formatted(formatCommand("ev_action"), formatValidity("pg_rewrite"));
 
-  /** The listed C functions assign the column that a trigger's first argument names. */
+  /**
+   * The listed C functions assign the column that a trigger's first argument names. The table's own
+   * validity condition covers the function.
+   */
   private static final String FUNCTION_SQL =
       """
       SELECT CASE WHEN body = ''
             AND proname IN ('moddatetime', 'tsvector_update_trigger', 'tsvector_update_trigger_column')
-          THEN 'BEGIN NEW.' || quote_ident(?) || ' := NULL; END' ELSE body END AS body, schemas
+          THEN 'BEGIN NEW.' || quote_ident(?) || ' := NULL; END' ELSE body END AS body, schemas,
+        NULL AS validity
       FROM (SELECT proname, %s FROM pg_proc routine WHERE oid = CAST(? AS oid)) AS called
       """
           .formatted(ROUTINE_BODY_SQL);
@@ -114,7 +125,9 @@ final class PostgresqlBodies {
 
   static SqlBody mapBody(ResultSet row) throws SQLException {
     return new SqlBody(
-        row.getString("body"), List.of((String[]) row.getArray("schemas").getArray()));
+        row.getString("body"),
+        List.of((String[]) row.getArray("schemas").getArray()),
+        row.getString("validity"));
   }
 
   /** Reads the bodies of the functions that the query {@code sql} lists for a table. */
@@ -132,6 +145,12 @@ final class PostgresqlBodies {
           Queries.queryRows(connection, FUNCTION_SQL, PostgresqlBodies::mapBody, parameters));
     }
     return bodies;
+  }
+
+  /** Returns an expression for the condition that the catalog row {@code alias} is unchanged. */
+  private static String formatValidity(String alias) {
+    return "format('(SELECT xmin = %%L FROM %%s WHERE oid = %%L)', %1$s.xmin, CAST(%1$s.tableoid AS regclass), %1$s.oid)"
+        .formatted(alias);
   }
 
   /** Returns the names in a parse tree, as a DELETE instead of a SELECT if it contains a write. */

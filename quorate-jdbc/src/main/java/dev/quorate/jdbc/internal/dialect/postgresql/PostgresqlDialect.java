@@ -297,6 +297,8 @@ final class PostgresqlDialect implements Dialect {
       case "55P03" -> FailureKind.LOCK_TIMEOUT;
       case "23505" -> FailureKind.DUPLICATE_KEY;
       case "42P01", "42703", "42704", "42804", "42883", "428C9" -> FailureKind.SCHEMA;
+      // A function has changed the statement's own row, so DDL may have made it write.
+      case "27000" -> FailureKind.SCHEMA;
       // A prepared statement's result type changed; other unsupported features share the state.
       case "0A000" ->
           String.valueOf(failure.getMessage()).contains("cached plan")

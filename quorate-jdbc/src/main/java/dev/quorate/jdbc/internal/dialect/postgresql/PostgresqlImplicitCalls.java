@@ -208,15 +208,18 @@ record PostgresqlImplicitCalls(
           ? new ImplicitCall.Write(new TableName(row.getString("schema_name"), name))
           : new ImplicitCall.Read(name);
     }
-    String regex =
-        name.isEmpty() || KEYWORD_OPERATOR.matcher(name).matches() ? "" : Pattern.quote(name);
-    if (catalogName.equals("pg_proc")) {
-      String nameRegex = CallGraph.formatNameRegex(name);
-      regex =
-          nameRegex
-              + CallGraph.CALL_SUFFIX_REGEX
-              + (routine.takesRow() ? "|\\.\\s*\"?" + nameRegex : "");
+    return new ImplicitCall.Text(
+        compileUse(name, catalogName.equals("pg_proc"), routine.takesRow()));
+  }
+
+  /** Matches the SQL that can use the object {@code name}; any SQL if that is empty. */
+  static Pattern compileUse(String name, boolean isFunction, boolean takesRow) {
+    if (!isFunction) {
+      return Pattern.compile(
+          name.isEmpty() || KEYWORD_OPERATOR.matcher(name).matches() ? "" : Pattern.quote(name));
     }
-    return new ImplicitCall.Text(Pattern.compile(regex));
+    String nameRegex = CallGraph.formatNameRegex(name);
+    return Pattern.compile(
+        nameRegex + CallGraph.CALL_SUFFIX_REGEX + (takesRow ? "|\\.\\s*\"?" + nameRegex : ""));
   }
 }

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -78,6 +79,37 @@ final class PostgresqlStoredCode implements StoredCode {
           WHERE relkind = 'r' AND (oid >= 16384 OR oid = 'pg_catalog.pg_class'::regclass)
             AND relpersistence <> 't' ORDER BY 1) AS text),
         (SELECT max(oid) FROM pg_catalog.pg_class WHERE relpersistence <> 't')
+      """;
+
+  /**
+   * The functions, other than those in C, of operators, aggregates, casts, types and operator
+   * classes, and those that {@code alias.function} can call.
+   */
+  private static final String IMPLICIT_USES_SQL =
+      """
+      SELECT user_name, is_function, proname, %s,
+        (SELECT nspname FROM pg_namespace WHERE oid = pronamespace) AS schema_name
+      FROM (
+        SELECT refobjid, CASE classid
+            WHEN 'pg_operator'::regclass THEN (SELECT oprname FROM pg_operator WHERE oid = objid)
+            WHEN 'pg_proc'::regclass THEN (SELECT proname FROM pg_proc WHERE oid = objid AND prokind = 'a')
+            WHEN 'pg_constraint'::regclass THEN (SELECT name '' FROM pg_constraint WHERE oid = objid AND contypid <> 0)
+            ELSE '' END, classid = 'pg_proc'::regclass
+        %s AND classid = ANY ('{pg_operator, pg_proc, pg_constraint, pg_cast, pg_type, pg_amproc}'::regclass[])
+        UNION
+        SELECT p.oid, proname, true FROM pg_proc p JOIN pg_type t ON t.oid = proargtypes[0]
+        WHERE p.oid >= 16384 AND pronargs - pronargdefaults <= 1 AND typtype IN ('c', 'p')
+        ) AS used (id, user_name, is_function)
+      JOIN pg_proc routine ON routine.oid = id WHERE prolang > 13 AND user_name IS NOT NULL
+      """
+          .formatted(PostgresqlBodies.ROUTINE_BODY_SQL, CallGraph.USES_SQL);
+
+  private static final String VIEW_QUERY_SQL =
+      """
+      SELECT CASE WHEN relkind = 'v' THEN pg_get_viewdef(oid) ELSE format('SELECT %s FROM %s',
+        (SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+          WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped), pg_partition_root(oid)) END
+      FROM pg_class c WHERE oid = to_regclass(?) AND (relkind = 'v' OR relispartition)
       """;
 
   private static final String IS_READ_COMMITTED_SQL =
@@ -175,6 +207,30 @@ final class PostgresqlStoredCode implements StoredCode {
   @Override
   public List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
     return readImplicitCalls(connection).calls();
+  }
+
+  @Override
+  public List<ImplicitUse> findImplicitUses(Connection connection) throws SQLException {
+    return CatalogQueries.queryRows(
+        connection,
+        IMPLICIT_USES_SQL,
+        row ->
+            new ImplicitUse(
+                PostgresqlImplicitCalls.compileUse(
+                    row.getString(1), row.getBoolean(2), /* takesRow= */ true),
+                new Function(
+                    row.getString("schema_name"),
+                    row.getString(3),
+                    false,
+                    null,
+                    PostgresqlBodies.mapBody(row))));
+  }
+
+  @Override
+  public @Nullable String findViewQuery(Connection connection, TableName view) throws SQLException {
+    return Queries.queryStrings(connection, VIEW_QUERY_SQL, dialect.quoteTable(view)).stream()
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

@@ -50,8 +50,8 @@ record PostgresqlValidity(
       """;
 
   /**
-   * The domains of a table's columns, and the functions of their defaults and its defaults and
-   * triggers.
+   * The domains of a table's columns, and the functions of their defaults and its defaults,
+   * constraints and triggers.
    */
   private static final String DEPENDENCIES_SQL =
       """
@@ -60,9 +60,11 @@ record PostgresqlValidity(
         WHERE attrelid = CAST(? AS oid) AND typtype = 'd')
       SELECT 'pg_type', oid, CAST(version AS text), NULL FROM column_domain
       UNION
-      SELECT 'pg_proc', routine.oid, CAST(routine.xmin AS text), CASE WHEN %s THEN proname END
+      SELECT 'pg_proc', routine.oid, CAST(routine.xmin AS text),
+        CASE WHEN class_id <> 'pg_constraint'::regclass AND %s THEN proname END
       FROM (SELECT 'pg_type'::regclass, oid FROM column_domain UNION ALL
           SELECT 'pg_attrdef'::regclass, oid FROM pg_attrdef WHERE adrelid = CAST(? AS oid) UNION ALL
+          SELECT 'pg_constraint'::regclass, oid FROM pg_constraint WHERE conrelid = CAST(? AS oid) UNION ALL
           SELECT 'pg_trigger'::regclass, oid FROM pg_trigger WHERE tgrelid = CAST(? AS oid)
         ) AS expression (class_id, object_id)
       JOIN pg_depend ON classid = class_id AND objid = object_id
@@ -120,6 +122,7 @@ record PostgresqlValidity(
                             .contains(row.getString(2) + ":" + row.getString(3))
                         ? null
                         : row.getString(4)),
+            oid,
             oid,
             oid,
             oid);

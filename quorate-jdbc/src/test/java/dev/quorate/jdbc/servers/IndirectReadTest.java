@@ -1,0 +1,73 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static dev.quorate.jdbc.servers.UndecidedWriteTest.catchSqlFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A read is validated although the statement does not name its table. */
+@MethodSource("dev.quorate.jdbc.servers.LockingReadTest#listEngines")
+final class IndirectReadTest extends UndecidedWriteTest {
+  private static final String WRITE = "UPDATE stock SET quantity = 7 WHERE id = 1";
+  private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    createStock();
+    database.execute("CREATE TABLE report (id INT PRIMARY KEY, total INT)");
+  }
+
+  @Test
+  void redefinedViewsAndFunctionsAreValidatedAtOnce() throws Exception {
+    for (Scope scope : Scope.values()) {
+      for (String query : List.of("SELECT quantity FROM amount", "SELECT get_amount()")) {
+        defineAmount("SELECT 10 AS quantity");
+        for (int index = 0; index < 2; index++) {
+          startReader(scope, createCopy(query)).join();
+          wrapped.waitUntilSettled();
+          database.execute("DELETE FROM report");
+        }
+        defineAmount(READ);
+        assertCopyOfUndoneValueFails(scope, query);
+      }
+    }
+  }
+
+  @Test
+  void functionThatWasMissingIsValidatedAtOnce() throws Exception {
+    String query = "SELECT get_amount()";
+    assertThat(catchSqlFailure(startReader(Scope.LOCAL, createCopy(query))::join).getSQLState())
+        .startsWith("42");
+    defineAmount(READ);
+    assertCopyOfUndoneValueFails(Scope.LOCAL, query);
+  }
+
+  static ConnectionAction createCopy(String query) {
+    return inTransaction(
+        connection ->
+            executeSql(
+                connection,
+                "INSERT INTO report VALUES (1, " + queryString(connection, query) + ")"));
+  }
+
+  private void defineAmount(String query) throws SQLException {
+    database.execute(
+        "CREATE OR REPLACE VIEW amount AS " + query,
+        "DROP FUNCTION IF EXISTS get_amount",
+        "CREATE FUNCTION get_amount() RETURNS INT "
+            + chooseSql(
+                "LANGUAGE sql AS '" + query + "'", "READS SQL DATA RETURN (" + query + ")"));
+  }
+
+  private void assertCopyOfUndoneValueFails(Scope scope, String query) throws SQLException {
+    assertSerializationFailure(() -> runAfterUndo(WRITE, scope, createCopy(query)));
+    assertThat(database.queryRows("SELECT * FROM report")).isEmpty();
+  }
+}
