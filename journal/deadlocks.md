@@ -47,6 +47,9 @@ path a field, and a second log command to reorder the queue. Instead the resourc
 is already locked, and logs the answer with the acquire. That delays such a request by one round trip between leaders,
 while it would be waiting anyway. Admission counts only the waiters that the request would not pass.
 
+A review proposed to delete that query and carry the count in the propagated context. The context flows only from caller to callee, so a
+caller does not know the branches of its earlier callees. Responses would need a header, in every RPC framework, and a missing one would restore the collapse. The query stays.
+
 A request that has not queued passes nobody, and reservations have no priority, so they cannot starve a writer.
 
 Priority is strict. Two forms of aging were built so that no waiter could starve, and both collapse again, because long

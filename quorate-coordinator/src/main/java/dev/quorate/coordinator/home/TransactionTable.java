@@ -117,7 +117,7 @@ public final class TransactionTable {
   }
 
   /** Makes a branch of the group {@code resourceGroupId} a member, if it still can be one. */
-  public EnlistmentResult enlistment(
+  public EnlistmentResult enlistBranch(
       long transactionId, int resourceGroupId, long resourceId, long branchId) {
     Transaction transaction = enforceDeadline(transactionId);
     if (transaction == null) {

@@ -211,7 +211,7 @@ public final class GroupState {
     for (int index = 0; enlistments.hasNext(); index++) {
       Enlistment enlistment = Enlistment.readFrom(enlistments);
       EnlistmentResult result =
-          transactions.enlistment(
+          transactions.enlistBranch(
               enlistment.transactionId(),
               delivery.getSourceGroupId(),
               enlistment.resourceId(),
@@ -230,8 +230,7 @@ public final class GroupState {
     WordReader resolves = new WordReader(delivery.getResolves());
     while (resolves.hasNext()) {
       Resolve outcome = Resolve.readFrom(resolves);
-      // An enlistment precedes the commit of its entry, so the registration may have been lost with
-      // it.
+      // An enlistment precedes the commit of its entry, which may be lost with the registration.
       if (findResource(outcome.resourceId()) instanceof Resource resource) {
         resource.resolve(outcome);
       }

@@ -42,7 +42,7 @@ class StoredConstantsTest {
   @Test
   void transactionAccepts1000Branches() {
     table.begin(60_000, 0, /* allowsUnloggedMembers= */ false);
-    LongStream.range(0, 1_010).forEach(branchId -> table.enlistment(FIRST_ID, 0, 0, branchId));
+    LongStream.range(0, 1_010).forEach(branchId -> table.enlistBranch(FIRST_ID, 0, 0, branchId));
 
     assertThat(table.find(FIRST_ID).getMemberCount()).isEqualTo(1_000);
   }
@@ -50,7 +50,7 @@ class StoredConstantsTest {
   @Test
   void commitRequestWaits3000MsForVotes() {
     table.begin(60_000, 0, /* allowsUnloggedMembers= */ false);
-    table.enlistment(FIRST_ID, 0, 0, 0);
+    table.enlistBranch(FIRST_ID, 0, 0, 0);
     table.decide(FIRST_ID, null);
 
     assertThat(table.find(FIRST_ID).getDeadlineMs()).isEqualTo(3_000);

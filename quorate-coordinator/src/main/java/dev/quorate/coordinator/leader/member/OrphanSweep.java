@@ -45,7 +45,7 @@ public final class OrphanSweep {
         due.remove();
       } else if (resource.find(candidates.transactionIds().popLong())
           instanceof Participation.Open open) {
-        enlistment(resource, open);
+        repeatEnlistment(resource, open);
       }
     }
   }
@@ -56,7 +56,7 @@ public final class OrphanSweep {
         .toList();
   }
 
-  private void enlistment(Resource resource, Participation.Open open) {
+  private void repeatEnlistment(Resource resource, Participation.Open open) {
     GroupChannel home = context.getHomeChannel(open.transactionId());
     if (home.isFull()) {
       return; // The next sweep tries again.
