@@ -5,9 +5,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** The user and system time of a deployment's processes. */
-record CpuTimes(double postgresqlMs, double mysqlMs, double servicesMs, double coordinatorsMs) {
+/**
+ * The user and system time of a deployment's processes.
+ *
+ * @param compilersMs the part of {@code servicesMs} that their JIT compilers take
+ */
+record CpuTimes(
+    double postgresqlMs,
+    double mysqlMs,
+    double servicesMs,
+    double compilersMs,
+    double coordinatorsMs) {
   private static final int MS_PER_CLOCK_TICK = 10;
 
   /** The index of {@code utime} among the fields after the command name in /proc/PID/stat. */
@@ -19,6 +29,7 @@ record CpuTimes(double postgresqlMs, double mysqlMs, double servicesMs, double c
         sumTimesMs(deployment.databases().mysql().listProcesses()),
         sumTimesMs(
             deployment.services().stream().map(service -> service.process().toHandle()).toList()),
+        deployment.services().stream().mapToDouble(CpuTimes::readCompilerTimeMs).sum(),
         sumTimesMs(deployment.coordinators().processes()));
   }
 
@@ -27,17 +38,34 @@ record CpuTimes(double postgresqlMs, double mysqlMs, double servicesMs, double c
         (postgresqlMs - start.postgresqlMs) / (double) checkoutCount,
         (mysqlMs - start.mysqlMs) / (double) checkoutCount,
         (servicesMs - start.servicesMs) / (double) checkoutCount,
+        (compilersMs - start.compilersMs) / (double) checkoutCount,
         (coordinatorsMs - start.coordinatorsMs) / (double) checkoutCount);
   }
 
   private static double sumTimesMs(List<ProcessHandle> processes) {
-    return processes.stream().mapToDouble(CpuTimes::readTimeMs).sum();
+    return processes.stream()
+        .mapToDouble(process -> readTimeMs(Path.of("/proc/" + process.pid()), ""))
+        .sum();
   }
 
-  /** Includes exited children, such as autovacuum workers, which {@link ProcessHandle} omits. */
-  private static double readTimeMs(ProcessHandle process) {
+  private static double readCompilerTimeMs(Service service) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + service.process().pid() + "/task"))) {
+      return threads.mapToDouble(thread -> readTimeMs(thread, "CompilerThre")).sum();
+    } catch (IOException exited) {
+      return 0;
+    }
+  }
+
+  /**
+   * Returns 0 unless the name of the process or thread contains {@code namePart}. Includes exited
+   * children, such as autovacuum workers, which {@link ProcessHandle} omits.
+   */
+  private static double readTimeMs(Path procDirectory, String namePart) {
     try {
-      String status = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
+      String status = Files.readString(procDirectory.resolve("stat"));
+      if (!status.contains(namePart)) {
+        return 0;
+      }
       String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
       return MS_PER_CLOCK_TICK
           * Arrays.stream(fields, USER_TIME_INDEX, USER_TIME_INDEX + 4)

@@ -32,6 +32,8 @@ record Deployment(
           "-Xms" + HEAP_SIZE_MIB / 2 + "m",
           "-Xmx" + HEAP_SIZE_MIB / 2 + "m",
           "-XX:+AlwaysPreTouch",
+          "-XX:-UseDynamicNumberOfCompilerThreads", // The CPU time of an exited thread is
+          // unreadable.
           "-XX:+UseTransparentHugePages",
           "-Dlogging.level.root=WARN",
           "-Dspring.sql.init.mode=never",

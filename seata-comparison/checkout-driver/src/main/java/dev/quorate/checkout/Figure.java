@@ -14,6 +14,7 @@ enum Figure {
   RATE("Highest rate (/s)"),
   PEAK_P99("  p99 there (ms)"),
   PEAK_SERVICE_CPU("  services' CPU (ms)"),
+  PEAK_COMPILER_CPU("    of that, JIT"),
   PEAK_DATABASE_CPU("  databases' CPU"),
   PEAK_COORDINATOR_CPU("  coordinators' CPU"),
   FLASH_SALE("Flash sale (/s)");

@@ -2,6 +2,7 @@ package dev.quorate.checkout;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
@@ -26,7 +28,11 @@ import org.apache.hc.core5.http.io.entity.StringEntity;
 final class Load implements AutoCloseable {
   static final int MAX_OPEN_COUNT = 4_096;
 
-  private static final int MAX_FAILURE_LENGTH = 200;
+  private static final int MAX_FAILURE_LENGTH = 300;
+  private static final int MAX_LISTED_CAUSE_COUNT = 8;
+
+  /** Ids, amounts and times, which differ between failures with one cause. */
+  private static final Pattern VARIABLE_WORD = Pattern.compile("\\b(?!\\d{3} )\\w*\\d\\w*");
 
   /**
    * An interval of load.
@@ -62,7 +68,7 @@ final class Load implements AutoCloseable {
   private final Set<String> confirmedOrderIds = ConcurrentHashMap.newKeySet();
   private final AtomicInteger rolledBackCount = new AtomicInteger();
   private final AtomicInteger unknownCount = new AtomicInteger();
-  private volatile String lastFailure = "none";
+  private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
 
   Load(String url, Scenario scenario, long seed) {
     this.url = URI.create(url);
@@ -113,9 +119,19 @@ final class Load implements AutoCloseable {
     return unknownCount.get();
   }
 
+  /**
+   * Returns the numbers of the outcomes, and a line for each of the commonest causes of failure.
+   */
   String describeResponses() {
-    return "%d committed, %s rolled back, %s unknown; last failure: %s"
-        .formatted(confirmedOrderIds.size(), rolledBackCount, unknownCount, lastFailure);
+    StringBuilder text =
+        new StringBuilder(
+            "%d committed, %s rolled back, %s unknown"
+                .formatted(confirmedOrderIds.size(), rolledBackCount, unknownCount));
+    failureCounts.entrySet().stream()
+        .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+        .limit(MAX_LISTED_CAUSE_COUNT)
+        .forEach(cause -> text.append("%n%8d %s".formatted(cause.getValue(), cause.getKey())));
+    return text.toString();
   }
 
   @Override
@@ -138,13 +154,17 @@ final class Load implements AutoCloseable {
             }
             (response.getCode() == HttpStatus.SC_CONFLICT ? rolledBackCount : unknownCount)
                 .incrementAndGet();
-            lastFailure = body;
+            recordFailure(response.getCode() + " " + body);
             return false;
           });
     } catch (IOException | RuntimeException e) {
       unknownCount.incrementAndGet();
-      lastFailure = e.toString();
+      recordFailure(e.toString());
       return false;
     }
+  }
+
+  private void recordFailure(String description) {
+    failureCounts.merge(VARIABLE_WORD.matcher(description).replaceAll("#"), 1, Integer::sum);
   }
 }

@@ -23,6 +23,11 @@ final class Measurement {
   /** Leaves processors to the JIT compilers. */
   private static final int WARMUP_CONCURRENCY = Math.clamp(PROCESSOR_COUNT, 4, 64);
 
+  /** The JIT compilers count calls, so equal durations would leave a slower mode less compiled. */
+  private static final int WARMUP_CHECKOUT_COUNT = 80_000;
+
+  private static final double MAX_WARMUP_S = 70;
+  private static final double WARMUP_STEP_S = 2;
   private static final double WARMUP_DECLINED_SHARE = 0.01;
   private static final double SEARCH_STEP_S = 2;
   private static final double MEASURED_STEP_S = 6;
@@ -66,17 +71,26 @@ final class Measurement {
         : List.of("undo records remain after " + DRAIN_TIMEOUT);
   }
 
-  /** A rate needs compiled services. The declined payments give Quorate's audit undos to check. */
+  /** The declined payments give Quorate's audit undos to check. */
   private void runWarmup(List<Part> parts) {
-    double durationS = parts.contains(Part.FLASH_SALE) ? 10 : 4;
-    if (parts.contains(Part.RATE)) {
-      durationS = deployment.mode() == Mode.SEATA ? 45 : 30;
-    }
     double declinedShare = deployment.mode() == Mode.QUORATE ? WARMUP_DECLINED_SHARE : 0;
     load.runStep(createStep(0.1, OVERLOAD_PER_S, 1));
-    load.runStep(
-        new Load.Step(
-            durationS * options.timeScale, OVERLOAD_PER_S, WARMUP_CONCURRENCY, declinedShare));
+    double durationS =
+        parts.contains(Part.RATE) ? MAX_WARMUP_S : parts.contains(Part.FLASH_SALE) ? 10 : 4;
+    for (double elapsedS = 0;
+        elapsedS < durationS
+            && load.getConfirmedOrderIds().size() < WARMUP_CHECKOUT_COUNT * options.timeScale;
+        elapsedS += WARMUP_STEP_S) {
+      // Once the interpreter has handed over, the latency would limit the rate of a low
+      // concurrency.
+      int concurrency = elapsedS < 10 ? WARMUP_CONCURRENCY : 2 * WARMUP_CONCURRENCY;
+      load.runStep(
+          new Load.Step(
+              WARMUP_STEP_S * options.timeScale, OVERLOAD_PER_S, concurrency, declinedShare));
+    }
+    System.err.printf(
+        "%tT   warmed up with %d checkouts%n",
+        System.currentTimeMillis(), load.getConfirmedOrderIds().size());
   }
 
   private void measureHighestRate() {
@@ -85,6 +99,7 @@ final class Measurement {
     figures.put(Figure.RATE, peak.result().committedPerS());
     figures.put(Figure.PEAK_P99, peak.result().getLatencyMs(99));
     figures.put(Figure.PEAK_SERVICE_CPU, cpu.servicesMs());
+    figures.put(Figure.PEAK_COMPILER_CPU, cpu.compilersMs());
     figures.put(Figure.PEAK_DATABASE_CPU, cpu.postgresqlMs() + cpu.mysqlMs());
     figures.put(Figure.PEAK_COORDINATOR_CPU, cpu.coordinatorsMs());
   }

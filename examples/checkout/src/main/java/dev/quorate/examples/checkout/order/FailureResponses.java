@@ -1,8 +1,10 @@
 package dev.quorate.examples.checkout.order;
 
 import dev.quorate.client.OutcomeUnknownException;
-import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.QuorateException;
+import org.springframework.dao.DataAccessException;
 import org.springframework.http.HttpStatus;
+import org.springframework.transaction.TransactionException;
 import org.springframework.web.bind.annotation.ExceptionHandler;
 import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.bind.annotation.RestControllerAdvice;
@@ -11,7 +13,12 @@ import org.springframework.web.client.RestClientException;
 /** Tells the customer whether a failed checkout may be repeated. */
 @RestControllerAdvice
 class FailureResponses {
-  @ExceptionHandler({RestClientException.class, TransactionRolledBackException.class})
+  @ExceptionHandler({
+    RestClientException.class,
+    DataAccessException.class,
+    TransactionException.class,
+    QuorateException.class
+  })
   @ResponseStatus(HttpStatus.CONFLICT)
   String describeRollback(Exception failure) {
     return "Rolled back: " + failure.getMessage();
