@@ -62,6 +62,7 @@ public final class AdmissionWindow<T> {
   private int inFlightCount;
   private int peakInFlightCount;
   private int limit = IDLE_LIMIT;
+  private long backlogCount;
   private boolean isGrowingQuickly = true;
   private long congestedMs;
   private long overloadEndMs = Long.MIN_VALUE;
@@ -82,7 +83,7 @@ public final class AdmissionWindow<T> {
       adjustLimit(nowMs < overloadEndMs);
       advanceToInterval(nowMs / INTERVAL_MS);
     }
-    while (!waiters.isEmpty() && inFlightCount < limit) {
+    while (!waiters.isEmpty() && inFlightCount < limit + backlogCount) {
       Waiter<T> waiter = waiters.remove();
       recordStart(nowMs);
       listener.startRequest(waiter.request(), nowMs - waiter.arrivalMs());
@@ -91,6 +92,14 @@ public final class AdmissionWindow<T> {
       overloadEndMs = nowMs + HISTORY_MS;
       listener.refuseRequest(waiters.remove().request());
     }
+  }
+
+  /**
+   * Sets the number of requests that an outage has delayed. They fit in addition to the limit,
+   * which congestion would otherwise reduce just when the most work is due.
+   */
+  public void setBacklogCount(long backlogCount) {
+    this.backlogCount = backlogCount;
   }
 
   /** Counts work that started without this window, such as under an earlier leader. */
@@ -119,10 +128,13 @@ public final class AdmissionWindow<T> {
   }
 
   private long getMaxWaitMs(long nowMs) {
+    if (backlogCount > limit) {
+      return HISTORY_MS; // By then the backlog has left the window.
+    }
     if (nowMs < overloadEndMs) {
       return OVERLOAD_WAIT_MS;
     }
-    return isGrowingQuickly ? Long.MAX_VALUE : BURST_TOLERANCE_MS;
+    return isGrowingQuickly ? HISTORY_MS : BURST_TOLERANCE_MS;
   }
 
   /** Scales what is in flight and not the limit, which therefore never runs far ahead of it. */
@@ -132,12 +144,13 @@ public final class AdmissionWindow<T> {
     isGrowingQuickly = level < CongestionMeter.TARGET_LEVEL / 2;
     double factor = Math.pow(2, gain * (1 - level / CongestionMeter.TARGET_LEVEL));
     congestedMs = factor < 1 ? congestedMs + INTERVAL_MS : 0;
+    long usedCount = peakInFlightCount - backlogCount;
     if (factor >= 1) {
       limit = Math.max(limit, Math.min(IDLE_LIMIT, (int) (factor * limit)));
-      limit = Math.max(limit, (int) (factor * peakInFlightCount));
+      limit = Math.max(limit, (int) (factor * usedCount));
     } else if (isOverloaded || congestedMs >= BURST_TOLERANCE_MS / 2) {
       // Shrinking for a mere pause would block new work until enough slow work has left the window.
-      limit = Math.max(MIN_LIMIT, (int) (factor * Math.min(limit, peakInFlightCount)));
+      limit = Math.max(MIN_LIMIT, (int) (factor * Math.min(limit, usedCount)));
     }
   }
 

@@ -19,6 +19,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
 
   private final int timeoutMs;
   private int currentGroupId = ANY_GROUP;
+  private boolean isDelayed;
 
   BeginCall(Dispatcher dispatcher, int timeoutMs) {
     super(
@@ -57,12 +58,18 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   /** The timeout counts from the caller's begin, so a delayed request does not extend it. */
   @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
+    BeginThrottle throttle = dispatcher.getBeginThrottle();
+    if (!isDelayed && nowNanos > getStartNanos()) {
+      isDelayed = true;
+      throttle.recordDelayedBegin();
+    }
     frame.addRequest(
         RequestBatch.BEGINS_FIELD_NUMBER,
         BeginRequest.newBuilder()
             .setRequestId(requestId)
             .setInitiatorToken(dispatcher.getInitiatorToken())
             .setTimeoutMs(computeRemainingMs(nowNanos))
+            .setBacklogCount(throttle.getBacklogCount())
             .build());
   }
 
@@ -72,9 +79,10 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
       throw WireConversions.convertRefusal("Begin in group " + currentGroupId, reply);
     }
 
-    dispatcher.getBeginThrottle().recordSuccess();
+    long nowNanos = dispatcher.getEnvironment().getTimeNanos();
+    dispatcher.getBeginThrottle().recordSuccess(nowNanos);
     long id = reply.getTransactionId();
-    int remainingMs = computeRemainingMs(dispatcher.getEnvironment().getTimeNanos());
+    int remainingMs = computeRemainingMs(nowNanos);
     return new TransactionHandle(
         dispatcher,
         new TransactionHeader(

@@ -8,38 +8,58 @@ import dev.quorate.protocol.AdmissionWindow;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the unanswered begins while the home group refuses some, and refuses the excess in the
+ * A client's part in the admission of its begins. It is thread-safe. See journal/overload.md.
+ *
+ * <p>While the home group refuses some, it bounds the unanswered ones and refuses the excess in the
  * calling thread. Otherwise waking the callers that retry would saturate the event loop, whose
- * delay would keep the admission window closed. It is thread-safe. See journal/overload.md.
+ * delay would keep the admission window closed.
+ *
+ * <p>It also counts the backlog: the begins that an outage has delayed. To a leader they look like
+ * an overload, and only the client knows that their rate was accepted before.
  */
 final class BeginThrottle {
+  /** The time constant of the backlog's decay. Services drain it with their spare capacity only. */
+  private static final double BACKLOG_LIFETIME_MS = 10_000;
+
   private int inFlightCount;
   private long intervalIndex;
   private int successCount;
   private int previousSuccessCount;
   private long overloadEndMs = Long.MIN_VALUE;
   private String refusalMessage = "";
+  private boolean isRateAccepted;
+  private double backlogCount;
 
   /** Counts a new begin, or returns the group's latest refusal instead. */
   synchronized @Nullable QuorateException tryStartBegin(long nowNanos) {
     long nowMs = NANOSECONDS.toMillis(nowNanos);
     if (nowMs / AdmissionWindow.INTERVAL_MS > intervalIndex) {
-      intervalIndex = nowMs / AdmissionWindow.INTERVAL_MS;
-      previousSuccessCount = successCount;
-      successCount = 0;
+      advanceToInterval(nowMs / AdmissionWindow.INTERVAL_MS);
     }
     // A window at most doubles in an interval, so it could not admit more begins than these.
     if (nowMs < overloadEndMs
-        && inFlightCount >= AdmissionWindow.MIN_LIMIT + 2 * previousSuccessCount) {
+        && inFlightCount >= AdmissionWindow.MIN_LIMIT + 2 * previousSuccessCount + backlogCount) {
       return new RefusalException(ErrorCode.OVERLOADED, refusalMessage);
     }
     inFlightCount++;
     return null;
   }
 
-  synchronized void recordSuccess() {
+  /** Records a begin that had to wait for a leader. */
+  synchronized void recordDelayedBegin() {
+    if (isRateAccepted) {
+      backlogCount++;
+    }
+  }
+
+  synchronized int getBacklogCount() {
+    return (int) backlogCount;
+  }
+
+  synchronized void recordSuccess(long nowNanos) {
     inFlightCount--;
     successCount++;
+    isRateAccepted = NANOSECONDS.toMillis(nowNanos) >= overloadEndMs;
   }
 
   synchronized void recordFailure(QuorateException failure, long nowNanos) {
@@ -47,6 +67,15 @@ final class BeginThrottle {
     if (failure.getCode() == ErrorCode.OVERLOADED) {
       overloadEndMs = NANOSECONDS.toMillis(nowNanos) + AdmissionWindow.HISTORY_MS;
       refusalMessage = String.valueOf(failure.getMessage());
+      isRateAccepted = false;
     }
+  }
+
+  private void advanceToInterval(long nextIndex) {
+    long elapsedMs = (nextIndex - intervalIndex) * AdmissionWindow.INTERVAL_MS;
+    backlogCount *= StrictMath.exp(-elapsedMs / BACKLOG_LIFETIME_MS);
+    intervalIndex = nextIndex;
+    previousSuccessCount = successCount;
+    successCount = 0;
   }
 }

@@ -56,6 +56,39 @@ class RoutingTest extends ClientFixture {
   }
 
   @Test
+  void beginsThatAnOutageDelayedAreReportedAsADecayingBacklog() {
+    beginTransaction();
+    delayBeginsByACrash(1_000);
+
+    assertThat(readReportedBacklog()).isBetween(950, 1_000);
+    cluster.runFor(10_000);
+    assertThat(readReportedBacklog()).isBetween(340, 370);
+  }
+
+  @Test
+  void outageDuringAnOverloadLeavesNoBacklog() {
+    beginTransaction();
+    cluster.scripts[0].beginStatus = Status.OVERLOADED;
+    assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    cluster.scripts[0].beginStatus = Status.OK;
+    cluster.runFor(2_000);
+    delayBeginsByACrash(1_000);
+
+    assertThat(readReportedBacklog()).isZero();
+  }
+
+  private void delayBeginsByACrash(int beginCount) {
+    cluster.crashNode(1);
+    getResult(CompletableFuture.allOf(startBegins(beginCount).toArray(CompletableFuture[]::new)));
+  }
+
+  private int readReportedBacklog() {
+    cluster.leaderFrames.clear();
+    beginTransaction();
+    return cluster.listRequests(RequestBatch::getBeginsList).get(0).getBacklogCount();
+  }
+
+  @Test
   void repliesOfABusyMachineAreNotShed() {
     beginTransaction();
     cluster.oneWayDelayNanos = TimeUnit.MILLISECONDS.toNanos(100);

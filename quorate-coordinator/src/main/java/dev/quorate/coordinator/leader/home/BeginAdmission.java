@@ -32,6 +32,7 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
   private final CongestionMeter beginMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
   private final CongestionMeter branchMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
   private final CompletionMeter completionMeter = new CompletionMeter();
+  private final ClientBacklogs backlogs = new ClientBacklogs();
 
   /** {@code beginHandler} receives each admitted begin, and the milliseconds that it has waited. */
   BeginAdmission(LeaderContext context, ObjLongConsumer<PendingBegin> beginHandler) {
@@ -41,6 +42,9 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
   }
 
   void addBegin(Request request, BeginRequest message) {
+    if (message.getBacklogCount() > 0) {
+      backlogs.recordReport(request.session(), message.getBacklogCount(), context.nowMs);
+    }
     window.addRequest(new PendingBegin(request, message), context.nowMs);
   }
 
@@ -50,6 +54,7 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
 
   /** Serves the waiting begins. It follows all other requests of a turn. */
   void flush() {
+    window.setBacklogCount(backlogs.sumCounts(context.nowMs));
     window.serveRequests(context.nowMs);
   }
 
