@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * A TCP proxy for a loopback port that counts round trips: each time that a client sends again
@@ -17,6 +19,7 @@ final class RoundTripCounter implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final AtomicInteger roundTripCount = new AtomicInteger();
+  private volatile Consumer<String> requestListener = request -> {};
 
   RoundTripCounter(int serverPort) throws IOException {
     runUntilClosed(() -> acceptConnections(serverPort));
@@ -24,6 +27,11 @@ final class RoundTripCounter implements AutoCloseable {
 
   int getPort() {
     return listener.getLocalPort();
+  }
+
+  /** Passes what clients send to {@code listener}, which delays it by blocking. */
+  void setRequestListener(Consumer<String> listener) {
+    requestListener = listener;
   }
 
   /** Returns the number of round trips since the previous call. */
@@ -57,24 +65,27 @@ final class RoundTripCounter implements AutoCloseable {
       Socket client = listener.accept();
       Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
       AtomicBoolean hasReply = new AtomicBoolean();
-      runUntilClosed(() -> forwardBytes(server, client, () -> hasReply.set(true)));
+      runUntilClosed(() -> forwardBytes(server, client, reply -> hasReply.set(true)));
       runUntilClosed(
           () ->
               forwardBytes(
                   client,
                   server,
-                  () -> roundTripCount.addAndGet(hasReply.getAndSet(false) ? 1 : 0)));
+                  request -> {
+                    roundTripCount.addAndGet(hasReply.getAndSet(false) ? 1 : 0);
+                    requestListener.accept(request);
+                  }));
     }
   }
 
-  private static void forwardBytes(Socket source, Socket target, Runnable beforeWrite)
+  private static void forwardBytes(Socket source, Socket target, Consumer<String> beforeWrite)
       throws IOException {
     try (source;
         target) {
       target.setTcpNoDelay(true);
       byte[] buffer = new byte[1 << 16];
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
-        beforeWrite.run();
+        beforeWrite.accept(new String(buffer, 0, length, StandardCharsets.ISO_8859_1));
         target.getOutputStream().write(buffer, 0, length);
       }
     }

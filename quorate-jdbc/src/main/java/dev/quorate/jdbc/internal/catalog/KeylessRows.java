@@ -57,6 +57,13 @@ public record KeylessRows(Table table) {
 
   /** Returns a statement that deletes one of the rows that equal {@code image}. */
   public SqlBuilder composeDelete(Tuple image, Dialect dialect) {
+    SqlBuilder predicate = composePredicate(image);
+    return new SqlBuilder(dialect.formatSingleRowDelete(table.getSqlName(), predicate.getText()))
+        .addBindings(predicate);
+  }
+
+  /** Returns a predicate that matches exactly the rows that equal {@code image}. */
+  public SqlBuilder composePredicate(Tuple image) {
     SqlBuilder predicate = composeScope(List.of(image), "");
     ColumnList columns = table.getStoredColumns();
     for (int position = 0; position < columns.size(); position++) {
@@ -71,8 +78,7 @@ public record KeylessRows(Table table) {
             .addImageValue(codec, value);
       }
     }
-    return new SqlBuilder(dialect.formatSingleRowDelete(table.getSqlName(), predicate.getText()))
-        .addBindings(predicate);
+    return predicate;
   }
 
   private void appendValueList(

@@ -1,86 +1,62 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.session.Session;
-import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** Applies operations in order, and sends consecutive writes with the same SQL as a JDBC batch. */
+/** Applies operations in order, with one statement for each {@link OperationGroup}. */
 final class BatchWriter {
   private static final String SAVEPOINT = "SAVEPOINT quorate_undo_batch";
 
-  /** A batch costs three round trips with its savepoint. */
-  private static final int MIN_BATCH_SIZE = 4;
+  /** A group costs three round trips with its savepoint. */
+  private static final int MIN_GROUP_SIZE = 4;
 
-  private static final int MAX_BATCH_SIZE = 1_000;
-
-  private final Session session;
-  private final List<RowOperation> pendingOperations = new ArrayList<>();
-  private final List<SqlBuilder> pendingStatements = new ArrayList<>();
-
-  BatchWriter(Session session) {
-    this.session = session;
-  }
+  private BatchWriter() {}
 
   /** After a failure the caller must roll back. */
-  void applyOperations(List<RowOperation> operations) throws SQLException {
+  static void applyOperations(Session session, List<RowOperation> operations) throws SQLException {
+    for (OperationGroup group : listGroups(operations)) {
+      if (!tryApplyGroup(session, group)) {
+        for (RowOperation operation : group.getOperations()) {
+          operation.applyOperation(session);
+        }
+      }
+    }
+  }
+
+  static List<OperationGroup> listGroups(List<RowOperation> operations) {
+    List<OperationGroup> groups = new ArrayList<>();
     for (RowOperation operation : operations) {
-      if (operation instanceof RowOperation.Write write && isBatchable(write)) {
-        addWrite(write);
-      } else {
-        flushWrites();
-        operation.applyOperation(session);
+      while (groups.isEmpty() || !groups.get(groups.size() - 1).tryAddOperation(operation)) {
+        groups.add(new OperationGroup());
       }
     }
-    flushWrites();
+    return groups;
   }
 
-  private boolean isBatchable(RowOperation.Write write) {
-    if (write instanceof RowOperation.Update update) {
-      return update.hasAssignments();
+  /** Returns false, and changes nothing, if the caller must apply each operation by itself. */
+  static boolean tryApplyGroup(Session session, OperationGroup group) throws SQLException {
+    if (group.getOperations().size() < MIN_GROUP_SIZE) {
+      return false;
     }
-    // MariaDB's driver sends batched inserts by its bulk protocol, which encodes values
-    // differently.
-    return !(write instanceof RowOperation.Insert)
-        || session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL;
-  }
-
-  private void addWrite(RowOperation.Write write) throws SQLException {
-    SqlBuilder sql = write.appendSql(new SqlBuilder(""), session.getDialect());
-    if (pendingStatements.size() == MAX_BATCH_SIZE
-        || (!pendingStatements.isEmpty()
-            && !pendingStatements.get(0).getText().equals(sql.getText()))) {
-      flushWrites();
-    }
-    pendingOperations.add(write);
-    pendingStatements.add(sql);
-  }
-
-  private void flushWrites() throws SQLException {
-    if (pendingOperations.size() < MIN_BATCH_SIZE || !tryExecuteBatch()) {
-      for (RowOperation operation : pendingOperations) {
-        operation.applyOperation(session);
-      }
-    }
-    pendingOperations.clear();
-    pendingStatements.clear();
-  }
-
-  /**
-   * Rolls the batch back and returns false unless every update count is 1, because an operation
-   * must check any other count before the next operation runs.
-   */
-  private boolean tryExecuteBatch() throws SQLException {
     session.executeSql(SAVEPOINT);
-    boolean hasExpectedCounts =
-        Arrays.stream(session.executeBatch(pendingStatements)).allMatch(count -> count == 1);
-    if (!hasExpectedCounts) {
+    boolean isApplied = false;
+    try {
+      isApplied = group.executeStatement(session);
+    } catch (SQLException failure) {
+      FailureKind kind = session.getDialect().classifyFailure(failure);
+      if (kind == FailureKind.CONNECTION
+          || kind == FailureKind.LOCK_TIMEOUT
+          || kind == FailureKind.TRANSACTION_ROLLBACK) {
+        throw failure;
+      }
+    }
+    if (!isApplied) {
       session.executeSql("ROLLBACK TO " + SAVEPOINT);
     }
     session.executeSql("RELEASE " + SAVEPOINT);
-    return hasExpectedCounts;
+    return isApplied;
   }
 }

@@ -10,13 +10,15 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.References;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Reports the rows of other writers that deleting a transaction's inserted rows would reach. */
 final class CascadeCheck {
@@ -26,6 +28,9 @@ final class CascadeCheck {
   private final References references;
   private final ConflictReport report;
   private final Set<RowId> reportedRows = new HashSet<>();
+
+  /** The keys of the child rows whose reference the transaction wrote. */
+  private final Map<ForeignKey, Set<Tuple>> ownKeys = new HashMap<>();
 
   CascadeCheck(
       Session session,
@@ -82,23 +87,32 @@ final class CascadeCheck {
                 .toList(),
             "");
     if (!child.hasKey()) {
-      List<@Nullable Tuple> ownRows = new ArrayList<>();
-      changes.stream()
-          .filter(change -> change.layout().table().equals(child.getName()))
-          .forEach(change -> ownRows.add(change.after()));
-      children.removeIf(image -> ownRows.remove(child.getStoredColumns().selectValues(image)));
+      Map<Tuple, Integer> ownCounts = new HashMap<>();
+      streamChanges(child)
+          .map(RowChange::after)
+          .filter(Objects::nonNull)
+          .forEach(row -> ownCounts.merge(row, 1, Integer::sum));
+      children.removeIf(
+          image ->
+              ownCounts.merge(child.getStoredColumns().selectValues(image), -1, Integer::sum) >= 0);
       return children;
     }
+    Set<Tuple> keys = ownKeys.computeIfAbsent(key, absent -> collectOwnKeys(key, child));
+    children.removeIf(image -> keys.contains(child.getKey().selectValues(image)));
+    return children;
+  }
+
+  private Set<Tuple> collectOwnKeys(ForeignKey key, Table child) {
     // No change lists a generated column.
     boolean isGenerated = !child.getStoredColumns().getNames().containsAll(key.childColumns());
-    Set<Tuple> ownKeys =
-        changes.stream()
-            .filter(change -> change.layout().table().equals(child.getName()))
-            .filter(change -> isGenerated || writesAnyColumn(change, key.childColumns()))
-            .map(Change::getKey)
-            .collect(Collectors.toSet());
-    children.removeIf(image -> ownKeys.contains(child.getKey().selectValues(image)));
-    return children;
+    return streamChanges(child)
+        .filter(change -> isGenerated || writesAnyColumn(change, key.childColumns()))
+        .map(Change::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<RowChange> streamChanges(Table table) {
+    return changes.stream().filter(change -> change.layout().table().equals(table.getName()));
   }
 
   private static boolean writesAnyColumn(RowChange change, List<String> columnNames) {

@@ -43,10 +43,12 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private final Catalog catalog;
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
+  private final @Nullable BackgroundUndo backgroundUndo;
 
   /** The transactions whose records become barriers with the commit, in one statement. */
   private final List<Long> appliedIds = new ArrayList<>();
 
+  private long term;
   private boolean isLastAttempt;
   private @Nullable OrderApplier applier;
 
@@ -56,7 +58,9 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       Session session,
       Catalog catalog,
       UndoTable undoTable,
-      ResourceTable resourceTable) {
+      ResourceTable resourceTable,
+      @Nullable BackgroundUndo backgroundUndo) {
+    this.backgroundUndo = backgroundUndo;
     this.sessions = sessions;
     this.guard = guard;
     this.session = session;
@@ -67,6 +71,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
 
   @Override
   public long beginTransaction(long term, boolean isLastAttempt) {
+    this.term = term;
     this.isLastAttempt = isLastAttempt;
     applier = null;
     appliedIds.clear();
@@ -104,18 +109,26 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
 
   @Override
   public List<StoredBranch<byte[]>> claimBranches(long transactionId) {
+    if (backgroundUndo != null && backgroundUndo.isRunning(transactionId)) {
+      throw createDeferral();
+    }
     return runCall(() -> undoTable.claimBranches(session, transactionId));
   }
 
   @Override
   public void undoRecords(Undo undo, List<byte[]> payloads) {
+    List<UndoRecord> records = runCall(() -> decodeRecords(payloads));
+    int changeCount =
+        records.stream().flatMap(record -> record.statements().stream()).mapToInt(List::size).sum();
+    if (backgroundUndo != null
+        && changeCount >= BackgroundUndo.MIN_CHANGE_COUNT
+        && backgroundUndo.tryDeferUndo(undo, term)) {
+      throw createDeferral();
+    }
     runAction(
         () ->
             getApplier()
-                .undoChanges(
-                    undo.transactionId(),
-                    decodeRecords(payloads),
-                    undo.mode() == UndoMode.RESTORE));
+                .undoChanges(undo.transactionId(), records, undo.mode() == UndoMode.RESTORE));
     appliedIds.add(undo.transactionId());
   }
 
@@ -133,6 +146,10 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   @Override
   public void deleteBarriers(List<EndedBranch> branches) {
     runAction(() -> undoTable.deleteBarriers(session, branches));
+  }
+
+  private static BranchStoreException createDeferral() {
+    return new BranchStoreException(Kind.BLOCKED, "The undo runs on a second connection", null);
   }
 
   private long lockTerm(long term) throws SQLException {

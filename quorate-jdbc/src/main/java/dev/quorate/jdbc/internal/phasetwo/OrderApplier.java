@@ -61,18 +61,20 @@ final class OrderApplier {
     changes.addAll(UndoRecord.combineRecords(records).listCreditedVersions());
     LayoutBindings bindings = new LayoutBindings(session, schema);
     VersionPlan versions = new VersionPlan(bindings, changes);
+    List<RowOperation> operations = new ArrayList<>();
     for (CounterChange credit : credits) {
       LayoutBinding binding = bindings.getCounterBinding(credit);
       int versionIndex = versions.takeColumnIndex(new RowId(binding.table(), credit.key()));
-      new RowOperation.Addition(
+      operations.add(
+          new RowOperation.Addition(
               binding.table(),
               credit.key(),
               binding.getCounterIndex(),
               credit.amount(),
-              versionIndex)
-          .applyOperation(session);
+              versionIndex));
     }
-    applyOperations(versions.listRemainingIncrements());
+    operations.addAll(versions.listRemainingIncrements());
+    applyOperations(operations);
   }
 
   /**
@@ -99,6 +101,6 @@ final class OrderApplier {
   }
 
   private void applyOperations(List<RowOperation> operations) throws SQLException {
-    new BatchWriter(session).applyOperations(operations);
+    BatchWriter.applyOperations(session, operations);
   }
 }

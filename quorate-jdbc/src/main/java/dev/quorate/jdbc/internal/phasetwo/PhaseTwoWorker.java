@@ -41,6 +41,9 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
   private final ResourceTable resourceTable;
   private final Executor executor;
 
+  /** Null on a single-writer database, where a second connection could not write. */
+  private final @Nullable BackgroundUndo backgroundUndo;
+
   /** A null {@code executor} selects threads that all workers share. */
   public PhaseTwoWorker(
       PhaseTwoSession phaseTwoSession,
@@ -55,24 +58,30 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     this.undoTable = undoTable;
     this.resourceTable = resourceTable;
     this.executor = executor == null ? THREADS : executor;
+    SessionSource sessions = phaseTwoSession.getSessions();
+    backgroundUndo =
+        sessions.getDialect().getSingleWriter().isPresent()
+            ? null
+            : new BackgroundUndo(sessions, this::executeBatch);
   }
 
   @Override
   public CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
-    return CompletableFuture.supplyAsync(() -> executeBatch(batch), executor);
+    return CompletableFuture.supplyAsync(() -> executeBatch(phaseTwoSession, batch), executor);
   }
 
-  private PhaseTwoReport executeBatch(PhaseTwoBatch batch) {
+  private PhaseTwoReport executeBatch(PhaseTwoSession owner, PhaseTwoBatch batch) {
     try {
-      return phaseTwoSession.runAction(session -> applyInSession(session, batch));
+      return owner.runAction(session -> applyInSession(owner, session, batch));
     } catch (SQLException failure) {
       return new PhaseTwoReport.Failed(
           String.valueOf(failure.getMessage()), /* isUnapplied= */ true);
     }
   }
 
-  private PhaseTwoReport applyInSession(Session session, PhaseTwoBatch batch) throws SQLException {
-    SessionSource sessions = phaseTwoSession.getSessions();
+  private PhaseTwoReport applyInSession(PhaseTwoSession owner, Session session, PhaseTwoBatch batch)
+      throws SQLException {
+    SessionSource sessions = owner.getSessions();
     boolean hasFailed = true;
     try {
       if (guard.isOnFormerServer(session.getConnectionForSettings())) {
@@ -83,7 +92,14 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
       applyBinding(session, batch.binding());
       PhaseTwoReport report =
           BatchExecution.applyBatch(
-              new JdbcBranchStore(sessions, guard, session, catalog, undoTable, resourceTable),
+              new JdbcBranchStore(
+                  sessions,
+                  guard,
+                  session,
+                  catalog,
+                  undoTable,
+                  resourceTable,
+                  owner.equals(phaseTwoSession) ? backgroundUndo : null),
               batch,
               System::nanoTime);
       if (report instanceof PhaseTwoReport.Applied) {
@@ -93,7 +109,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
       return report;
     } finally {
       if (hasFailed) {
-        phaseTwoSession.discardSession();
+        owner.discardSession();
       }
     }
   }

@@ -11,9 +11,12 @@ import dev.quorate.jdbc.internal.undo.Counters;
 import dev.quorate.jdbc.internal.undo.Versions;
 import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One write of phase two. Values are keyed by column index. */
@@ -21,6 +24,11 @@ sealed interface RowOperation {
   Table table();
 
   Tuple key();
+
+  /** Returns the image values that the operation assigns. */
+  default Map<Integer, @Nullable Object> values() {
+    return Collections.emptyMap();
+  }
 
   default RowId getRowId() {
     return new RowId(table(), key());
@@ -41,17 +49,28 @@ sealed interface RowOperation {
   record Insert(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
     @Override
     public SqlBuilder appendSql(SqlBuilder sql, Dialect dialect) {
-      sql.appendText("INSERT INTO " + table.getSqlName());
-      StringJoiner columns = new StringJoiner(", ", " (", ")");
-      StringJoiner placeholders = new StringJoiner(", ", " VALUES (", ")");
-      values.forEach(
-          (columnIndex, value) -> {
-            ValueCodec codec = table.getColumn(columnIndex).codec();
-            columns.add(table.getImageFormat().getColumnSql(columnIndex));
-            placeholders.add(codec.formatPlaceholder(value));
-            sql.addImageValue(codec, value);
-          });
-      return sql.appendText(columns + dialect.getIdentityOverrideClause() + placeholders);
+      String columns =
+          values.keySet().stream()
+              .map(table.getImageFormat()::getColumnSql)
+              .collect(Collectors.joining(", ", " (", ")"));
+      return appendRow(
+          sql.appendText(
+              "INSERT INTO "
+                  + table.getSqlName()
+                  + columns
+                  + dialect.getIdentityOverrideClause()
+                  + " VALUES "),
+          values.keySet());
+    }
+
+    SqlBuilder appendRow(SqlBuilder sql, Collection<Integer> columnIndexes) {
+      StringJoiner placeholders = new StringJoiner(", ", "(", ")");
+      for (int columnIndex : columnIndexes) {
+        ValueCodec codec = table.getColumn(columnIndex).codec();
+        placeholders.add(codec.formatPlaceholder(values.get(columnIndex)));
+        sql.addImageValue(codec, values.get(columnIndex));
+      }
+      return sql.appendText(placeholders.toString());
     }
   }
 

@@ -16,10 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the operations of an undo whose plain reverse order violates a constraint. That costs a
- * savepoint per row.
+ * Applies the operations of an undo whose plain reverse order violates a constraint. That can cost
+ * a savepoint per row.
  */
 final class UndoWriter {
   private static final String ROW_SAVEPOINT = "SAVEPOINT quorate_row";
@@ -98,6 +99,10 @@ final class UndoWriter {
   }
 
   private void applyStatements(List<List<RowOperation>> plan) throws SQLException {
+    // With the checks deferred or disabled, the plain order usually succeeds.
+    if (tryApplyOperations(plan.stream().flatMap(List::stream).toList()) == null) {
+      return;
+    }
     for (List<RowOperation> operations : plan) {
       applyInAnyOrder(operations);
     }
@@ -108,31 +113,48 @@ final class UndoWriter {
     List<RowOperation> remaining = operations;
     while (!remaining.isEmpty()) {
       List<RowOperation> rejected = new ArrayList<>();
-      UndoConflictException conflict = null;
-      for (RowOperation operation : remaining) {
-        session.executeSql(ROW_SAVEPOINT);
-        try {
-          operation.applyOperation(session);
-        } catch (SQLException failure) {
-          checkIsViolation(failure);
-          rejected.add(operation);
-          conflict =
-              new UndoConflictException(
-                  "A row of "
-                      + operation.table()
-                      + " cannot be restored. "
-                      + ConflictReport.describeFailure(failure));
-          conflict.initCause(failure);
-          session.executeSql("ROLLBACK TO " + ROW_SAVEPOINT);
+      SQLException violation = null;
+      for (OperationGroup group : BatchWriter.listGroups(remaining)) {
+        if (BatchWriter.tryApplyGroup(session, group)) {
+          continue;
         }
-        session.executeSql("RELEASE " + ROW_SAVEPOINT);
+        for (RowOperation operation : group.getOperations()) {
+          SQLException failure = tryApplyOperations(List.of(operation));
+          if (failure != null) {
+            violation = failure;
+            rejected.add(operation);
+          }
+        }
       }
-      if (conflict != null && rejected.size() == remaining.size() && !removeCycle(rejected)) {
+      if (violation != null && rejected.size() == remaining.size() && !removeCycle(rejected)) {
+        UndoConflictException conflict =
+            new UndoConflictException(
+                "A row of "
+                    + rejected.get(rejected.size() - 1).table()
+                    + " cannot be restored. "
+                    + ConflictReport.describeFailure(violation));
+        conflict.initCause(violation);
         throw conflict;
       }
       Collections.reverse(rejected);
       remaining = rejected;
     }
+  }
+
+  /** Returns null, or else the violation after which it has rolled {@code operations} back. */
+  private @Nullable SQLException tryApplyOperations(List<RowOperation> operations)
+      throws SQLException {
+    SQLException violation = null;
+    session.executeSql(ROW_SAVEPOINT);
+    try {
+      BatchWriter.applyOperations(session, operations);
+    } catch (SQLException failure) {
+      checkIsViolation(failure);
+      violation = failure;
+      session.executeSql("ROLLBACK TO " + ROW_SAVEPOINT);
+    }
+    session.executeSql("RELEASE " + ROW_SAVEPOINT);
+    return violation;
   }
 
   /**

@@ -62,14 +62,20 @@ public final class Versions {
       throws SQLException {
     SqlBuilder update =
         new SqlBuilder(
-            "UPDATE " + table.getSqlName() + " SET " + formatIncrement(table, columnIndex));
-    for (int index = 0; index < table.getColumnCount(); index++) {
-      if (table.getColumn(index).hasTrait(Trait.AUTO_UPDATED)) {
-        update.appendText(", %1$s = %1$s".formatted(table.getImageFormat().getColumnSql(index)));
-      }
-    }
+            "UPDATE " + table.getSqlName() + " SET " + formatSoleIncrement(table, columnIndex));
     session.executeUpdate(
         table.getKey().bindValues(update.appendText(" WHERE " + table.getKeyPredicate()), key));
+  }
+
+  /** Like {@link #formatIncrement}, and keeps the auto-updated columns. */
+  public static String formatSoleIncrement(Table table, int columnIndex) {
+    StringBuilder assignments = new StringBuilder(formatIncrement(table, columnIndex));
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      if (table.getColumn(index).hasTrait(Trait.AUTO_UPDATED)) {
+        assignments.append(", %1$s = %1$s".formatted(table.getImageFormat().getColumnSql(index)));
+      }
+    }
+    return assignments.toString();
   }
 
   /** Returns the SQL assignment of the next version. NULL stays NULL. */
