@@ -89,6 +89,7 @@ and a failure prints the round. It has no reservable or version columns, functio
 | Gap | Options | Choice |
 |---|---|---|
 | A replaced view or function kept its keys for 10 s | No cache, at 30 ms per table; the fingerprint of the whole catalog, at up to 0.6 ms; a condition per body | A condition per body: its `xmin`, or a hash on MySQL. It runs when the keys are first computed. That is after the statement, so it needs no lock, and a read that is never validated pays nothing |
+| A migration renames a table and creates a view of its old name, whose readers kept the old table's keys | Writers also mark dependent views; a mark with a hash of all table names; a lease that new writers wait out; a check before the commit | The check, for tables that are read and not written. It travels with PostgreSQL's commit, and a global transaction on MySQL has made it already. Reads by primary key match no mark, a hash would stall every reader after any `CREATE TABLE`, and a lease delays each first write |
 | Operators, casts, domains and aggregates that read a table | Resolve types in the wrapper; `pg_locks` after the statement; match by name | By name, like the implicit writers. A cast or a domain has no certain name in the text, so its function's tables count for every statement. Most such functions read none |
 | `IGNORE` stores `0` or `''` for `NULL`, the zero date, or `?` for a character | Compute the stored value; the table's mark | The table's mark. An invalid `ENUM` member looked like a fourth case. Its test showed that no branch can write a row with that value, so nothing conflicts with it |
 | `FOR UPDATE` through a view or a subquery took no global lock | Lock all rows of the base tables; refuse; select the keys through the view | Select the keys, and refuse only a view that lacks them. A subquery runs again as a query of its own. The server's parser tells whether it is correlated, which replaced a draft with rules about its position |

@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.servers.UndecidedWriteTest.catchSqlFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.SQLException;
 import java.util.List;
@@ -47,6 +48,41 @@ final class IndirectReadTest extends UndecidedWriteTest {
         .startsWith("42");
     defineAmount(READ);
     assertCopyOfUndoneValueFails(Scope.LOCAL, query);
+  }
+
+  @Test
+  void viewThatTakesNameOfRenamedTableFailsItsFirstReader() throws Exception {
+    ConnectionAction read = connection -> queryString(connection, READ);
+    ConnectionAction rolledBackRead =
+        connection -> {
+          connection.setAutoCommit(false);
+          read.runAction(connection);
+          connection.rollback();
+        };
+    assertFailsAfterRename(Scope.LOCAL, createCopy(READ));
+    assertFailsAfterRename(Scope.GLOBAL, createCopy(READ));
+    assertFailsAfterRename(Scope.GLOBAL, read);
+    assertFailsAfterRename(Scope.GLOBAL, rolledBackRead);
+  }
+
+  private void assertFailsAfterRename(Scope scope, ConnectionAction action) throws SQLException {
+    startReader(scope, action).join();
+    wrapped.waitUntilSettled();
+    database.execute(
+        "DELETE FROM report",
+        "ALTER TABLE stock RENAME TO inventory",
+        "CREATE VIEW stock AS SELECT * FROM inventory");
+    GlobalTransaction writer = beginWriter(WRITE.replace("stock", "inventory"));
+    assertSerializationFailure(startReader(scope, action)::join);
+    wrapped.rollBack(writer);
+    assertThat(database.queryRows("SELECT * FROM report")).isEmpty();
+    startReader(scope, action).join();
+    wrapped.waitUntilSettled();
+    database.execute("DELETE FROM report", "DROP VIEW stock");
+    startReader(
+            Scope.LOCAL,
+            connection -> executeSql(connection, "ALTER TABLE inventory RENAME TO stock"))
+        .join();
   }
 
   static ConnectionAction createCopy(String query) {

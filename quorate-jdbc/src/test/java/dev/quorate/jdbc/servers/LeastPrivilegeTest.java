@@ -220,7 +220,6 @@ final class LeastPrivilegeTest {
         "CREATE TABLE line (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES stock (id))");
     grantPrivileges(ALL_PRIVILEGES, "stock");
 
-    grantPrivileges("REFERENCES", "product");
     grantPrivileges("REFERENCES", "line");
 
     wrapped.assertUndone("stock", INSERT, "DELETE FROM stock WHERE id = 1");

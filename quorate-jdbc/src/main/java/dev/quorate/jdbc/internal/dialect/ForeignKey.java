@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.dialect;
 
 import java.util.List;
+import java.util.Locale;
 
 /**
  * A foreign key. Each child column references the parent column with the same index.
@@ -33,6 +34,15 @@ public record ForeignKey(
     RESTRICT,
     CASCADE,
     /** SET NULL or SET DEFAULT. */
-    SET_VALUE
+    SET_VALUE;
+
+    /** Parses the words that follow ON DELETE or ON UPDATE. */
+    public static Action parseRule(String rule) {
+      return switch (rule.toUpperCase(Locale.ROOT)) {
+        case "CASCADE" -> CASCADE;
+        case "SET NULL", "SET DEFAULT" -> SET_VALUE;
+        default -> RESTRICT;
+      };
+    }
   }
 }

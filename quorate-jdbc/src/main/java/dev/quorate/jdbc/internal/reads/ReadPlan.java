@@ -36,18 +36,27 @@ public final class ReadPlan {
       Dependencies uncapturedWrites,
       long skippableRowCount,
       boolean readsOnlyLockedRows,
-      Set<TableName> assignedCounterTables) {}
+      Set<TableName> assignedCounterTables,
+      Set<TableName> capturedTables) {}
 
   private final Reads reads;
   private final Catalog catalog;
   private final Consumer<String> remedyLogger;
   private final AtomicBoolean isRemedyLogged = new AtomicBoolean();
   private final List<ResultColumn> resultColumns;
+  private final List<TableName> readTables;
 
   ReadPlan(Reads reads, Catalog catalog, Consumer<String> remedyLogger) {
     this.catalog = catalog;
     this.reads = reads;
     this.remedyLogger = remedyLogger;
+    readTables =
+        Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
+            .map(TableRead::table)
+            .filter(table -> table.getPolicy().refusalReason() == null)
+            .map(Table::getName)
+            .distinct()
+            .toList();
     resultColumns =
         Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
             .flatMap(read -> read.alternatives().stream())
@@ -76,6 +85,16 @@ public final class ReadPlan {
   /** Returns the tables in which it assigns a reservable column, other than by adding to it. */
   public Set<TableName> getAssignedCounterTables() {
     return reads.assignedCounterTables;
+  }
+
+  /** Returns the tables that it reads and that global transactions can write. */
+  public List<TableName> getReadTables() {
+    return readTables;
+  }
+
+  /** Returns the tables whose definitions the capture of its write verifies. */
+  public Set<TableName> getCapturedTables() {
+    return reads.capturedTables;
   }
 
   /** Returns whether it may read a table with a reservable column. */

@@ -48,6 +48,7 @@ final class StatementAnalysis {
   private final IndirectAccess constraintAccess;
 
   private final Set<TableName> assignedCounterTables = new HashSet<>();
+  private final Set<TableName> capturedTables = new HashSet<>();
   private @Nullable TableRead target;
   private long skippableRowCount;
   private boolean readsOnlyLockedRows;
@@ -83,7 +84,8 @@ final class StatementAnalysis {
       if (QueryStructure.hasComment(sql, syntax, ReadAnalyzer.OPT_OUT_COMMENT)) {
         // The keys of its writes protect other transactions, so they remain.
         Dependencies none = new Dependencies();
-        return new Reads(null, none, none, uncapturedWrites, 0, true, assignedCounterTables);
+        return new Reads(
+            null, none, none, uncapturedWrites, 0, true, assignedCounterTables, capturedTables);
       }
     } catch (SQLFeatureNotSupportedException refusal) {
       indirectAccess.addUnknownAccess("the statement", mayWrite);
@@ -96,7 +98,8 @@ final class StatementAnalysis {
         uncapturedWrites,
         skippableRowCount,
         readsOnlyLockedRows,
-        assignedCounterTables);
+        assignedCounterTables,
+        capturedTables);
   }
 
   private void analyzeRefresh(@Nullable RelationName view) throws SQLException {
@@ -250,7 +253,9 @@ final class StatementAnalysis {
       return;
     }
     indirectAccess.addWriteBodies(table, !isCaptured(table));
-    if (!isCaptured(table)) {
+    if (isCaptured(table)) {
+      capturedTables.add(table.getName());
+    } else {
       // No global transaction writes the table itself, but one may write its parents or children.
       constraints.getReads().stream()
           .filter(read -> !read.table().equals(table))

@@ -206,7 +206,13 @@ public final class LocalTransaction {
   public void rollback() throws SQLException {
     if (!isEnded) {
       try {
-        holder.rollBackSession();
+        try {
+          if (!hasAttemptedWrite) {
+            reads.verifyTableNamesAtOnce();
+          }
+        } finally {
+          holder.rollBackSession();
+        }
       } finally {
         endTransaction(hasAttemptedWrite ? BranchVote.FAILED : BranchVote.READ_ONLY);
       }
@@ -242,6 +248,7 @@ public final class LocalTransaction {
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
     }
+    reads.verifyTableNames();
     for (int attemptCount = 1; locks != null; attemptCount++) {
       WrittenTables tables = holder.getSession().getWrittenTables();
       try {
@@ -265,6 +272,7 @@ public final class LocalTransaction {
           throw stale;
         }
         replayTransaction(stale);
+        reads.verifyTableNames();
         holder.getSession().getWriteCounter().scheduleVerification();
       }
     }

@@ -1,9 +1,12 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.client.BranchVote;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.TableNameCheck;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
@@ -22,6 +25,7 @@ public final class ReadTracker {
   private final Participant participant;
   private final SessionHolder holder;
   private final PendingReads ownReads = new PendingReads();
+  private final Set<ReadPlan> plans = new HashSet<>();
   private final Set<ReadKey> overwrittenKeys = new HashSet<>();
   private final Set<ReadKey> rereadKeys = new HashSet<>();
 
@@ -132,9 +136,49 @@ public final class ReadTracker {
   /** Follows each run of {@code step}, whether or not it has succeeded. */
   void addRead(Step step) {
     RecordedRead read = step.getRead();
-    if (read != null && !read.isComplete()) {
-      ownReads.addRead(read);
+    if (read != null) {
+      read.collectPlans(plans);
+      if (!read.isComplete()) {
+        ownReads.addRead(read);
+      }
     }
+  }
+
+  /** Precedes the end of the database transaction; see {@link TableNameCheck}. */
+  void verifyTableNames() throws SQLException {
+    if ((contextReads == null && !hasWrite) || !holder.isInTransaction()) {
+      return;
+    }
+    Set<TableName> names = new HashSet<>();
+    plans.forEach(plan -> names.addAll(plan.getReadTables()));
+    plans.forEach(plan -> names.removeAll(plan.getCapturedTables()));
+    if (!names.isEmpty()) {
+      new TableNameCheck(holder.getSession(), holder, this::failForReplacedTable)
+          .verifyNames(names);
+    }
+  }
+
+  /** Precedes a rollback, which the reads of a global transaction outlive. */
+  void verifyTableNamesAtOnce() throws SQLException {
+    try {
+      if (contextReads != null && holder.isInTransaction()) {
+        verifyTableNames();
+        holder.getSession().getConnection(); // Sends a scheduled check.
+      }
+    } catch (SQLException failure) {
+      if (!"25P02".equals(failure.getSQLState())) { // An earlier error has aborted it.
+        throw failure;
+      }
+    }
+  }
+
+  private SQLException failForReplacedTable() {
+    participant.catalog().invalidateSchema();
+    if (contextReads != null) {
+      participant.resource().openBranch(contextReads.getContext()).vote(BranchVote.FAILED);
+    }
+    return SqlErrors.createSerializationFailure(
+        "a view has replaced a table that it has read", null);
   }
 
   /** While the transaction {@code isReplayable}, its log bounds the number of its own reads. */

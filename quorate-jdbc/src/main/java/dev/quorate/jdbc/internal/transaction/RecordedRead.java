@@ -89,6 +89,10 @@ public final class RecordedRead {
     return read;
   }
 
+  synchronized void collectPlans(Set<ReadPlan> plans) {
+    executions.forEach(execution -> plans.add(execution.plan));
+  }
+
   private void addKeys(ReadKeys keys) {
     if (addedKeys == null) {
       addedKeys = new ReadKeys();

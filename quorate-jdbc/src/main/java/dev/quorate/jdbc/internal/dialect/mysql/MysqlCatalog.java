@@ -82,15 +82,20 @@ final class MysqlCatalog {
       return Optional.empty();
     }
     List<ColumnRow> columnRows = readColumns(connection, name);
-    String refusalReason = findRefusalReason(table.get());
+    String refusalReason =
+        columnRows.isEmpty()
+            ? "the account cannot see its columns"
+            : findRefusalReason(table.get());
     // Counted first, so that a foreign key that is added meanwhile fails the reference check.
     CascadeCounter cascades =
-        settings.isMariadb() && refusalReason == null && !columnRows.isEmpty()
+        settings.isMariadb() && refusalReason == null
             ? new CascadeCounter(connection, settings, name, columnRows.get(0).name())
             : null;
-    List<IndexPart> allIndexParts = readIndexParts(connection, name);
+    List<IndexPart> allIndexParts =
+        columnRows.isEmpty() ? List.of() : readIndexParts(connection, name);
     List<IndexPart> indexParts = allIndexParts.stream().filter(IndexPart::isUnique).toList();
-    List<Constraint> constraints = readConstraints(connection, name);
+    List<Constraint> constraints =
+        columnRows.isEmpty() ? List.of() : readConstraints(connection, name);
     String referenceCheck = cascades == null ? null : cascades.createCheck(connection, constraints);
     List<ForeignKey> foreignKeys = readForeignKeys(connection, name, constraints);
     Set<String> keyColumnNames = collectColumnNames(indexParts);
@@ -358,8 +363,8 @@ final class MysqlCatalog {
                 readTableName(row, 1),
                 row.getString(3),
                 readTableName(row, 4),
-                parseAction(row.getString(6)),
-                parseAction(row.getString(7))),
+                ForeignKey.Action.parseRule(row.getString(6)),
+                ForeignKey.Action.parseRule(row.getString(7))),
         table.name());
   }
 
@@ -436,13 +441,5 @@ final class MysqlCatalog {
 
   private static TableName readTableName(ResultSet row, int schemaIndex) throws SQLException {
     return new TableName(row.getString(schemaIndex), row.getString(schemaIndex + 1));
-  }
-
-  private static ForeignKey.Action parseAction(String rule) {
-    return switch (rule) {
-      case "RESTRICT", "NO ACTION" -> ForeignKey.Action.RESTRICT;
-      case "CASCADE" -> ForeignKey.Action.CASCADE;
-      default -> ForeignKey.Action.SET_VALUE;
-    };
   }
 }

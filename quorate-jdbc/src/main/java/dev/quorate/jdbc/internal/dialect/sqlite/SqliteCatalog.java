@@ -16,7 +16,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -244,8 +243,8 @@ final class SqliteCatalog {
                     key.stream().map(ReferencePart::childColumn).toList(),
                     new TableName(table.schema(), key.get(0).parentTable),
                     key.stream().map(ReferencePart::parentColumn).toList(),
-                    parseAction(key.get(0).deleteAction),
-                    parseAction(key.get(0).updateAction)))
+                    ForeignKey.Action.parseRule(key.get(0).deleteAction),
+                    ForeignKey.Action.parseRule(key.get(0).updateAction)))
         .toList();
   }
 
@@ -273,14 +272,6 @@ final class SqliteCatalog {
     return type.contains("REAL") || type.contains("FLOA") || type.contains("DOUB")
         ? Affinity.REAL
         : Affinity.NUMERIC;
-  }
-
-  private static ForeignKey.Action parseAction(String action) {
-    return switch (action.toUpperCase(Locale.ROOT)) {
-      case "CASCADE" -> ForeignKey.Action.CASCADE;
-      case "SET NULL", "SET DEFAULT" -> ForeignKey.Action.SET_VALUE;
-      default -> ForeignKey.Action.RESTRICT;
-    };
   }
 
   private static ColumnRow readColumnRow(ResultSet row) throws SQLException {
