@@ -3,6 +3,8 @@ package dev.quorate.spring;
 import static dev.quorate.spring.Applications.insertEntry;
 import static java.net.http.HttpResponse.BodyHandlers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.TransactionContext;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,6 +14,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -38,6 +42,11 @@ class DiagnosisTest {
     @Bean
     HttpClient httpClient() {
       return HttpClient.newHttpClient();
+    }
+
+    @GetMapping("/failure")
+    static String throwFailure() {
+      throw new IllegalStateException("a row value");
     }
 
     @GetMapping("/logged-id")
@@ -117,6 +126,28 @@ class DiagnosisTest {
   }
 
   @Test
+  void clusterLearnsTheClassOfAnExceptionButNotItsMessage() throws Exception {
+    try (ConfigurableApplicationContext application =
+        startService(DevelopmentCluster.SEED, "quorate.data-source.enabled=false")) {
+      Transactions transactions = application.getBean(Transactions.class);
+      List<String> ids = new ArrayList<>();
+
+      transactions.runAndRollBack(() -> ids.add(Service.getLoggedId()));
+      assertThatThrownBy(
+              () ->
+                  transactions.callGlobal(
+                      () -> {
+                        ids.add(Service.getLoggedId());
+                        return sendRequest(application, "/failure");
+                      }))
+          .hasStackTraceContaining("rolled back");
+
+      waitForReason(ids.get(0), "rolled back: \\S+IntendedFailure");
+      waitForReason(ids.get(1), "failed: java.lang.IllegalStateException");
+    }
+  }
+
+  @Test
   void healthIsDownWithoutCoordinators() throws Exception {
     try (DevelopmentCluster cluster = DevelopmentCluster.startCluster(1);
         ConfigurableApplicationContext withResource = startService(cluster.seed());
@@ -145,6 +176,18 @@ class DiagnosisTest {
         directory,
         "diagnosis",
         StringUtils.concatenateStringArrays(defaults, properties));
+  }
+
+  private static void waitForReason(String transactionId, String pattern) {
+    URI url =
+        URI.create("http://" + DevelopmentCluster.SEED + "/api/transactions/" + transactionId);
+    HttpClient client = HttpClient.newHttpClient();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(client.send(HttpRequest.newBuilder(url).build(), ofString()).body())
+                    .containsPattern("\"reason\":\"Client \\S+ " + pattern + "\""));
   }
 
   private static String sendRequest(ConfigurableApplicationContext application, String path)
