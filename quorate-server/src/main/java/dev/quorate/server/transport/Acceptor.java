@@ -218,7 +218,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
       String refusal = "Node " + hello.getNodeId() + " was removed from the cluster";
       refuseConnection(channel, Welcome.newBuilder().setRefusal(refusal));
     } else {
-      channel.setListener(new PeerListener(channel, target.getCore(), hello.getNodeId()));
+      channel.setListener(target.acceptPeer(channel, hello.getNodeId()));
       channel.sendFrame(target.getCore().createWelcome());
     }
   }

@@ -31,6 +31,9 @@ final class GroupLoop implements LoopRuntime {
   /** Snapshots have connections of their own, so that heartbeats never queue behind them. */
   private final Int2ObjectMap<PeerLink> bulkLinks = new Int2ObjectOpenHashMap<>();
 
+  /** The connections that peers have opened and that {@link #links} have yet to adopt. */
+  private final Int2ObjectMap<PeerConnection> acceptedConnections = new Int2ObjectOpenHashMap<>();
+
   private @Nullable LoopCore core;
   private int roundTripUs;
 
@@ -72,6 +75,19 @@ final class GroupLoop implements LoopRuntime {
     return eventLoop;
   }
 
+  /** Returns the listener for a peer's channel. Two nodes share the one that the lower id opens. */
+  PeerConnection acceptPeer(FramedChannel channel, int peerNodeId) {
+    return new PeerConnection(
+        channel,
+        getCore(),
+        peerNodeId,
+        connection -> {
+          if (peerNodeId < context.config().nodeId()) {
+            acceptedConnections.put(peerNodeId, connection);
+          }
+        });
+  }
+
   @Override
   public void execute(Runnable task) {
     eventLoop.execute(task);
@@ -89,8 +105,13 @@ final class GroupLoop implements LoopRuntime {
     if (link == null || !link.getPeer().equals(node)) {
       Runnable disconnectionHandler =
           message.isBulk() ? () -> {} : () -> getCore().handlePeerDisconnected(node.id());
-      link = new PeerLink(context, eventLoop, loopIndex, node, disconnectionHandler);
+      link = new PeerLink(context, eventLoop, getCore(), loopIndex, node, disconnectionHandler);
       linksByNodeId.put(node.id(), link);
+    }
+    if (!message.isBulk()
+        && acceptedConnections.remove(node.id()) instanceof PeerConnection accepted
+        && accepted.isOpen()) {
+      link.adoptConnection(accepted);
     }
     link.sendMessage(message);
   }

@@ -5,67 +5,52 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
 import dev.quorate.server.security.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One loop's outgoing connection to one peer. It connects when there is something to send, and
- * drops messages rather than buffer without bound: every sender retransmits.
- *
- * <p>TCP retransmits with a growing delay, so a connection can stay silent long after a partition
- * has healed. The link therefore replaces a connection on which the peer acknowledges nothing.
+ * One loop's way to send to one peer. It connects when there is something to send, unless it was
+ * given a connection that the peer opened.
  */
 final class PeerLink implements FrameListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final long HANDSHAKE_TIMEOUT_MS = 2_000;
 
-  /** Precedes TCP's third retransmission, after which it would stay silent for nearly 2 s. */
-  private static final long ACKNOWLEDGEMENT_TIMEOUT_MS = 1_000;
-
-  /**
-   * The peer acknowledges at each of its timeout checks, so this is two missed acknowledgements.
-   */
-  private static final long SUSPICION_TIMEOUT_MS = 2 * EventLoop.TIMEOUT_CHECK_INTERVAL_MS;
-
   private static final long RECONNECT_DELAY_MS = 50;
   private static final long REFUSED_RECONNECT_DELAY_MS = 1_000;
   private static final int MAX_QUEUED_BYTES = 1 << 20;
-  private static final WriteBufferWaterMark UNSENT_BYTES_LIMIT =
-      new WriteBufferWaterMark(16 << 20, 32 << 20);
-  private static final long NOT_WAITING = Long.MAX_VALUE;
-
-  private enum State {
-    DISCONNECTED,
-    CONNECTING,
-    CONNECTED
-  }
+  private static final long NO_HANDSHAKE = Long.MAX_VALUE;
 
   private final NodeContext context;
   private final EventLoop loop;
+  private final LoopCore core;
   private final int loopIndex;
   private final NodeEndpoint peer;
   private final Runnable disconnectionHandler;
   private final List<PeerMessage> queuedMessages = new ArrayList<>();
 
-  private RoundTripEstimator roundTrip = new RoundTripEstimator();
-  private State state = State.DISCONNECTED;
+  private @Nullable PeerConnection connection;
+
+  /** The channel that this link has opened, during and after its handshake. */
   private @Nullable FramedChannel channel;
+
+  private boolean isConnecting;
   private int queuedBytes;
-  private long waitingSinceMs = NOT_WAITING;
-  private long lastResponseMs;
+  private long handshakeStartMs = NO_HANDSHAKE;
   private long reconnectDelayMs;
   private boolean hasConnectionFailed;
   private String reportedFailure = "";
@@ -74,11 +59,13 @@ final class PeerLink implements FrameListener {
   PeerLink(
       NodeContext context,
       EventLoop loop,
+      LoopCore core,
       int loopIndex,
       NodeEndpoint peer,
       Runnable disconnectionHandler) {
     this.context = context;
     this.loop = loop;
+    this.core = core;
     this.loopIndex = loopIndex;
     this.peer = peer;
     this.disconnectionHandler = disconnectionHandler;
@@ -88,34 +75,41 @@ final class PeerLink implements FrameListener {
     return peer;
   }
 
-  /** Returns whether the last connection failed, or the peer's acknowledgement is overdue. */
+  /** Returns whether the last connection failed, or the peer's response is overdue. */
   boolean isFailing() {
     return hasConnectionFailed
-        || waitingSinceMs < EventLoop.getMonotonicTimeMs() - SUSPICION_TIMEOUT_MS;
+        || handshakeStartMs < EventLoop.getMonotonicTimeMs() - PeerConnection.SUSPICION_TIMEOUT_MS
+        || (connection != null && connection.isResponseOverdue());
   }
 
   int getRoundTripUs() {
-    return roundTrip.getRoundTripUs();
+    return connection == null ? 0 : connection.getRoundTripUs();
+  }
+
+  /** Sends on {@code accepted}, which the peer has opened, and closes this link's own channel. */
+  void adoptConnection(PeerConnection accepted) {
+    if (connection != null) {
+      connection.setCloseHandler(_ -> {});
+    }
+    if (channel != null) {
+      channel.setListener(FrameListener.IGNORE_ALL);
+      channel.closeAfterFlush();
+      channel = null;
+    }
+    useConnection(accepted);
   }
 
   void sendMessage(PeerMessage message) {
-    int sizeBytes = PeerMessageCodec.getEncodedSize(message);
-    if (state == State.CONNECTED && channel != null) {
-      if (channel.getChannel().isWritable()) {
-        channel.sendFrame(sizeBytes, output -> PeerMessageCodec.encode(message, output));
-        if (roundTrip.tryStartPing(System.nanoTime())) {
-          channel.sendFrame(PeerListener.PING, PeerListener.PING.length);
-        }
-        startWaitingForResponse();
-      }
+    if (connection != null) {
+      connection.sendMessage(message);
       return;
     }
     if (queuedBytes < MAX_QUEUED_BYTES) {
       queuedMessages.add(message);
-      queuedBytes += sizeBytes;
+      queuedBytes += PeerMessageCodec.getEncodedSize(message);
     }
-    if (state == State.DISCONNECTED) {
-      state = State.CONNECTING;
+    if (!isConnecting) {
+      isConnecting = true;
       loop.scheduleOnce(this::resolveAndConnect, reconnectDelayMs);
     }
   }
@@ -127,48 +121,44 @@ final class PeerLink implements FrameListener {
 
   @Override
   public void handleFrame(ByteBuffer frame) throws IOException {
-    waitingSinceMs = NOT_WAITING;
-    lastResponseMs = EventLoop.getMonotonicTimeMs();
-    if (state == State.CONNECTING && channel != null) {
-      reconnectDelayMs = REFUSED_RECONNECT_DELAY_MS;
-      verifyWelcome(Welcome.parseFrom(frame), channel.readIdentity());
-      reconnectDelayMs = 0;
-      state = State.CONNECTED;
-      hasConnectionFailed = false;
-      reportedFailure = "";
-      queuedMessages.forEach(this::sendMessage);
-      clearQueue();
-    } else if (frame.hasRemaining()) {
-      roundTrip.recordPingResponse(System.nanoTime());
-    }
+    FramedChannel opened = Objects.requireNonNull(channel);
+    reconnectDelayMs = REFUSED_RECONNECT_DELAY_MS;
+    verifyWelcome(Welcome.parseFrom(frame), opened.readIdentity());
+    PeerConnection established = new PeerConnection(opened, core, peer.id(), _ -> {});
+    opened.setListener(established);
+    useConnection(established);
   }
 
   @Override
   public void checkTimeouts(long nowMs) {
-    if (channel == null) {
-      return;
-    }
-    long timeoutMs = state == State.CONNECTED ? ACKNOWLEDGEMENT_TIMEOUT_MS : HANDSHAKE_TIMEOUT_MS;
-    if (waitingSinceMs < nowMs - timeoutMs) {
-      channel.close("no response for " + timeoutMs + " ms");
-    } else if (state == State.CONNECTED
-        && nowMs - lastResponseMs > FramedChannel.IDLE_TIMEOUT_MS / 2) {
-      // Closing before the peer does keeps the end of an idle link from looking like a crash.
-      channel.setListener(FrameListener.IGNORE_ALL);
-      channel.close("the link is idle");
-      resetConnection();
+    if (channel != null && handshakeStartMs < nowMs - HANDSHAKE_TIMEOUT_MS) {
+      channel.close("no response for " + HANDSHAKE_TIMEOUT_MS + " ms");
     }
   }
 
   @Override
   public void handleClosed() {
-    boolean wasConnected = state == State.CONNECTED;
-    if (channel != null) {
-      handleFailure(channel.getCloseReason());
-    }
-    if (wasConnected) {
-      disconnectionHandler.run();
-    }
+    handleFailure(Objects.requireNonNull(channel).getCloseReason());
+  }
+
+  private void useConnection(PeerConnection established) {
+    connection = established;
+    isConnecting = false;
+    handshakeStartMs = NO_HANDSHAKE;
+    reconnectDelayMs = 0;
+    hasConnectionFailed = false;
+    reportedFailure = "";
+    established.setCloseHandler(
+        reason -> {
+          if (established.isIdle()) {
+            resetConnection();
+          } else {
+            handleFailure(reason);
+            disconnectionHandler.run();
+          }
+        });
+    queuedMessages.forEach(established::sendMessage);
+    clearQueue();
   }
 
   private void resolveAndConnect() {
@@ -182,6 +172,9 @@ final class PeerLink implements FrameListener {
   }
 
   private void connect(InetSocketAddress address) {
+    if (!isConnecting || channel != null) {
+      return; // A connection was adopted after this attempt was scheduled.
+    }
     reconnectDelayMs = RECONNECT_DELAY_MS;
     if (address.isUnresolved()) {
       reconnectDelayMs = REFUSED_RECONNECT_DELAY_MS;
@@ -196,14 +189,13 @@ final class PeerLink implements FrameListener {
       return;
     }
     socket.attr(ChannelCustomizer.PURPOSE).set(Hello.Purpose.PEER);
-    socket.config().setWriteBufferWaterMark(UNSENT_BYTES_LIMIT);
     // TCP repeats a SYN only after a second, which would delay a majority that needs this link.
     socket.config().setConnectTimeoutMillis(context.config().raft().electionTimeoutMs() * 3 / 2);
     context.sockets().prepareChannel(socket, /* isOutgoing= */ true);
     FramedChannel connecting = new FramedChannel(socket, loop, this);
     channel = connecting;
     connecting.register();
-    startWaitingForResponse();
+    handshakeStartMs = EventLoop.getMonotonicTimeMs();
     socket
         .connect(address)
         .addListener(
@@ -243,12 +235,6 @@ final class PeerLink implements FrameListener {
     }
   }
 
-  private void startWaitingForResponse() {
-    if (waitingSinceMs == NOT_WAITING) {
-      waitingSinceMs = EventLoop.getMonotonicTimeMs();
-    }
-  }
-
   private void handleFailure(String reason) {
     hasConnectionFailed = true;
     // Every loop has a link to the peer, and one report is enough.
@@ -260,10 +246,10 @@ final class PeerLink implements FrameListener {
   }
 
   private void resetConnection() {
-    state = State.DISCONNECTED;
+    connection = null;
     channel = null;
-    roundTrip = new RoundTripEstimator();
-    waitingSinceMs = NOT_WAITING;
+    isConnecting = false;
+    handshakeStartMs = NO_HANDSHAKE;
     clearQueue();
   }
 

@@ -33,7 +33,7 @@ final class RoundTripEstimator {
   void recordPingResponse(long nowNanos) {
     isPingInFlight = false;
     samplesUs[nextSampleIndex] =
-        (int) Math.min(NANOSECONDS.toMicros(nowNanos - pingNanos), Batching.MAX_ROUND_TRIP_US);
+        Math.clamp(NANOSECONDS.toMicros(nowNanos - pingNanos), 1, Batching.MAX_ROUND_TRIP_US);
     nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
     roundTripUs = Arrays.stream(samplesUs).min().orElseThrow();
   }
