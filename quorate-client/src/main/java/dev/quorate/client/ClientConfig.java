@@ -1,5 +1,6 @@
 package dev.quorate.client;
 
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,7 +106,7 @@ public record ClientConfig(
     private Duration beginTimeout = Duration.ofMillis(700);
     private Duration requestTimeout = Duration.ofSeconds(5);
     private Duration lockWait = Duration.ofSeconds(2);
-    private Duration maxBatchDelay = Duration.ofMillis(8);
+    private Duration maxBatchDelay = Duration.ofMillis(Batching.MAX_FRAME_DELAY_MS);
     private int maxPendingRequests = 100_000;
 
     private Builder() {}

@@ -6,6 +6,7 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The replies of a mock leader. A null status leaves that kind of request unanswered. */
@@ -19,7 +20,7 @@ public final class ScriptedReplies {
   public volatile Status outcomeStatus = Status.UNDECIDED;
   public volatile Status lockCheckStatus = Status.OK;
 
-  public volatile int roundTripUs;
+  public volatile List<Long> urgentTransactionIds = List.of();
   public volatile int queueDelayMs;
 
   private final AtomicLong lastSequence = new AtomicLong();
@@ -28,7 +29,7 @@ public final class ScriptedReplies {
   public ReplyBatch createReplies(int groupId, long term, RequestBatch requests) {
     ReplyBatch.Builder batch =
         ReplyBatch.newBuilder().setPosition(LogPosition.newBuilder().setTerm(term).setIndex(7));
-    batch.setRoundTripUs(roundTripUs).setQueueDelayMs(queueDelayMs);
+    batch.addAllUrgentTransactionIds(urgentTransactionIds).setQueueDelayMs(queueDelayMs);
     if (beginStatus != null) {
       requests
           .getBeginsList()

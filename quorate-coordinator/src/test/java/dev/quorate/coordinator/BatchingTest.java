@@ -2,9 +2,10 @@ package dev.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,12 +27,12 @@ class BatchingTest {
   }
 
   @Test
-  void replyWaitsSixRoundTripsAtMostForTheRestOfItsBatch() {
+  void replyWaitsUpToMaxFrameDelayForTheRestOfItsBatch() {
     long transactionId = cluster.begin();
     cluster.unreachableGroupIds = Set.of(0);
     TestClient.Call begin = beginWithAcquire(transactionId);
 
-    cluster.runFor(6 * ROUND_TRIP_MS - 1);
+    cluster.runFor(Batching.MAX_FRAME_DELAY_MS - 1);
     assertThat(begin.isAnswered()).isFalse();
     cluster.runFor(1);
     assertThat(begin.getStatus()).isEqualTo(Status.OK);
@@ -73,18 +74,44 @@ class BatchingTest {
   }
 
   @Test
-  void everyLeaderLearnsThatALockIsPassedAlongAQueue() {
-    GroupCoordinator unrelated = cluster.getGroup(2).coordinator;
+  void clientsOfEveryGroupLearnTheHolderAndNextHolderOfAContendedLock() {
+    TestInstance unrelated = cluster.connectInstance(2);
     long holderId = stock.prepare(1);
-    for (int count = 0; count < 3; count++) {
-      stock.lock(cluster.begin(), 1);
-    }
-    assertThat(unrelated.isAnyLockContended()).isFalse();
+    List<Long> waiterIds = List.of(cluster.begin(), cluster.begin(), cluster.begin());
+    waiterIds.forEach(waiterId -> stock.lock(waiterId, 1));
+    assertThat(unrelated.sendPing().getUrgentTransactionIdsList()).isEmpty();
 
     cluster.commit(holderId);
-    assertThat(unrelated.isAnyLockContended()).isTrue();
-    cluster.runFor(100);
-    assertThat(unrelated.isAnyLockContended()).isFalse();
+    assertThat(unrelated.sendPing().getUrgentTransactionIdsList())
+        .isEqualTo(waiterIds.subList(0, 2));
+    assertThat(unrelated.group.coordinator.isAnyLockContended()).isTrue();
+    cluster.runFor(250);
+    assertThat(unrelated.sendPing().getUrgentTransactionIdsList()).isEmpty();
+    assertThat(unrelated.group.coordinator.isAnyLockContended()).isFalse();
+  }
+
+  @Test
+  void commitThatAwaitsAVoteHoldsNoOtherReply() {
+    long transactionId = cluster.begin();
+    stock.lock(transactionId, 1);
+
+    TestClient.Call begin =
+        new TestClient(cluster, 0)
+            .call(
+                (batch, id) -> {
+                  batch.addBeginsBuilder().setRequestId(id).setTimeoutMs(TestCluster.TIMEOUT_MS);
+                  batch.addDecidesBuilder().setRequestId(id + 1).setTransactionId(transactionId);
+                });
+
+    assertThat(begin.getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void replyToAVoteGetsNoFrameOfItsOwn() {
+    cluster.commit(stock.prepare(1));
+    cluster.runFor(50);
+
+    assertThat(stock.sendPing().getSucceededRequestIdsList()).hasSize(1);
   }
 
   /** Sends a begin in one batch with a request for row 1, and returns the begin. */

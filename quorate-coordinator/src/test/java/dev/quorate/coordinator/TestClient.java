@@ -22,17 +22,23 @@ class TestClient implements ClientConnection {
 
   private final Map<Long, Reply> replies = new HashMap<>();
   private long nextRequestId;
+  private ReplyBatch lastFrame;
 
   /** A request that may not have been answered yet. */
   final class Call {
     private final long requestId = ++nextRequestId;
 
+    private boolean isVote;
+
     boolean isAnswered() {
+      if (isVote) {
+        sendPing();
+      }
       return replies.containsKey(requestId);
     }
 
     Reply getReply() {
-      assertThat(replies).containsKey(requestId);
+      assertThat(isAnswered()).as("request %d is answered", requestId).isTrue();
       return replies.get(requestId);
     }
 
@@ -50,9 +56,16 @@ class TestClient implements ClientConnection {
     Call call = new Call();
     RequestBatch.Builder batch = RequestBatch.newBuilder();
     addRequest.accept(batch, call.requestId);
+    call.isVote = batch.getVotesCount() > 0;
     group.coordinator.handleRequests(this, batch.build(), 0);
     cluster.runUntilIdle();
     return call;
+  }
+
+  /** Returns the frame that answers a ping. It has the replies to votes. */
+  ReplyBatch sendPing() {
+    call((_, _) -> {});
+    return lastFrame;
   }
 
   Call begin(int timeoutMs) {
@@ -78,6 +91,7 @@ class TestClient implements ClientConnection {
 
   @Override
   public void send(ReplyBatch batch) {
+    lastFrame = batch;
     batch.getRepliesList().forEach(reply -> recordReply(reply.getRequestId(), reply));
     batch.getSucceededRequestIdsList().forEach(id -> recordReply(id, Reply.getDefaultInstance()));
   }

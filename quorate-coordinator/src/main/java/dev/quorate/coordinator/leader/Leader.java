@@ -37,7 +37,9 @@ public final class Leader {
   public Leader(
       LeaderContext.Environment environment, GroupState state, long term, long appliedIndex) {
     context = new LeaderContext(environment, state, term);
-    sessions = new ClientSessions(context.runtime, () -> context.nowMs, term, appliedIndex);
+    sessions =
+        new ClientSessions(
+            context.contention.getUrgentTransactionIds(), () -> context.nowMs, term, appliedIndex);
     home = new HomeLeader(context);
     resource = new ResourceLeader(context);
     deliveries = new DeliveryReceiver(context);
@@ -102,9 +104,7 @@ public final class Leader {
     for (Acknowledgement acknowledgement : message.getAcknowledgementsList()) {
       channel.handleAcknowledgement(acknowledgement, context.nowMs);
     }
-    if (message.getHasContendedLock()) {
-      context.contention.handleBroadcast();
-    }
+    message.getUrgentTransactionIdsList().forEach(context.contention::addUrgentTransaction);
     if (message.hasScanReport()) {
       home.getScan().handleReport(sourceGroupId, message.getScanReport());
     }
@@ -137,6 +137,7 @@ public final class Leader {
       context.proposals.flush();
     }
     context.channels.flush(context.nowMs, home.getAdmission().computeTargetDelayMs());
+    context.contention.removeExpiredTransactions();
     sessions.flush();
   }
 

@@ -47,6 +47,15 @@ public final class WaitQueues {
     return List.copyOf(waitersByTransaction.getOrDefault(transactionId, List.of()));
   }
 
+  /**
+   * Returns the transaction of the first waiter for {@code key}, or {@link
+   * LockTable#NO_TRANSACTION}.
+   */
+  public long findFirstTransaction(long key) {
+    List<Slot> queue = slotsByKey.get(key);
+    return queue == null ? LockTable.NO_TRANSACTION : queue.getFirst().waiter().getTransactionId();
+  }
+
   long estimateSizeBytes() {
     return HeapSizes.WAITER * getWaiterCount() + HeapSizes.AWAITED_KEY * slotCount;
   }

@@ -67,6 +67,11 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
   }
 
   @Override
+  long getTransactionId() {
+    return branch.getTransactionId();
+  }
+
+  @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     branch.handleAcquireSent();
     request

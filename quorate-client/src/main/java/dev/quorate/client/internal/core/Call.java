@@ -39,6 +39,16 @@ abstract class Call implements Task {
     return null;
   }
 
+  /** Returns the transaction that the call belongs to, or 0. */
+  long getTransactionId() {
+    return 0;
+  }
+
+  /** Returns whether a caller waits for the reply. The other replies share a later frame. */
+  boolean isAwaited() {
+    return false;
+  }
+
   /** Returns whether the leader may leave the call unanswered indefinitely. */
   boolean isLongPoll() {
     return false;

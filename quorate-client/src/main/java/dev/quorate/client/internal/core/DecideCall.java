@@ -86,6 +86,11 @@ final class DecideCall extends FutureCall<Void> {
   }
 
   @Override
+  long getTransactionId() {
+    return transactionId;
+  }
+
+  @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     DecideRequest.Builder request =
         DecideRequest.newBuilder()

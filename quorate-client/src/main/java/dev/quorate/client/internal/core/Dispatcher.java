@@ -244,6 +244,8 @@ final class Dispatcher {
             && sessions.stream().noneMatch(session -> session.hasCall(Call::isAwaitedOnClose));
     if (isDrained || nowNanos >= closeDeadlineNanos) {
       finishClosing();
+    } else {
+      sessions.forEach(GroupSession::requestDeferredReplies);
     }
   }
 

@@ -27,6 +27,11 @@ abstract class FutureCall<T extends @Nullable Object> extends Call {
   }
 
   @Override
+  final boolean isAwaited() {
+    return true;
+  }
+
+  @Override
   void handleReply(Reply reply) {
     T value;
     try {

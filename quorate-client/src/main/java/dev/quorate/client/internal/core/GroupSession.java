@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
-import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -22,11 +21,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * The unanswered calls to one group. It batches them into frames, repeats them after a change of
- * connection and expires them.
- *
- * <p>A quiet connection sends at once. A busy one leaves up to {@link ClientConfig#maxBatchDelay}
- * between frames.
+ * The unanswered calls to one group. It batches them into frames as its {@link FramePacer} allows,
+ * repeats them after a change of connection and expires them.
  */
 final class GroupSession implements LeaderTracker.Listener {
   private static final int TARGET_FRAME_BYTES = 256 << 10;
@@ -61,12 +57,12 @@ final class GroupSession implements LeaderTracker.Listener {
   private final long clientId;
   private long connectionEpoch;
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
-  private long frameIntervalNanos;
-  private long holdUntilNanos;
+  private FramePacer pacer;
+  private List<Long> urgentTransactionIds = List.of();
+  private long holdTimerNanos = Call.NO_TIMEOUT;
   private long lastUseNanos;
   private long leaderQueueDelayMs;
   private boolean isFlushScheduled;
-  private boolean isHoldTimerScheduled;
 
   /** {@code flushScheduler} must call {@link #flush} at the end of the event loop's turn. */
   GroupSession(
@@ -83,6 +79,7 @@ final class GroupSession implements LeaderTracker.Listener {
     this.flushScheduler = flushScheduler;
     maxPendingCount = config.maxPendingRequests();
     maxBatchDelayNanos = config.maxBatchDelay().toNanos();
+    pacer = new FramePacer(maxBatchDelayNanos);
     lastUseNanos = environment.getTimeNanos();
     this.queueDelay = queueDelay;
     branchWindow = new BranchWindow(this, lastUseNanos);
@@ -171,8 +168,9 @@ final class GroupSession implements LeaderTracker.Listener {
     if (frame.getRequestCount() == 0) {
       return;
     }
-    if (nowNanos < holdUntilNanos) {
-      scheduleHoldTimer(holdUntilNanos - nowNanos);
+    long releaseNanos = pacer.computeReleaseNanos(nowNanos);
+    if (nowNanos < releaseNanos) {
+      scheduleHoldTimer(releaseNanos, nowNanos);
     } else {
       sendFrame(nowNanos);
     }
@@ -195,6 +193,13 @@ final class GroupSession implements LeaderTracker.Listener {
     }
   }
 
+  /** Pings the leader, whose replies to votes get no frame of their own. */
+  void requestDeferredReplies() {
+    if (tracker.isAvailable()) {
+      tracker.sendPing();
+    }
+  }
+
   QuorateException createTimeoutFailure(Call call, long nowNanos) {
     long elapsedMs = (nowNanos - call.getStartNanos()) / MILLISECONDS.toNanos(1);
     return new QuorateException(
@@ -208,6 +213,7 @@ final class GroupSession implements LeaderTracker.Listener {
     attachIdsByResourceId.clear();
     attachRefusals.clear();
     frame.clear();
+    pacer = new FramePacer(maxBatchDelayNanos);
     unsentCalls.addAll(removeCalls(call -> true));
     scheduleFlush();
   }
@@ -219,14 +225,14 @@ final class GroupSession implements LeaderTracker.Listener {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
     leaderQueueDelayMs = replies.getQueueDelayMs();
-    frameIntervalNanos =
-        Math.min(maxBatchDelayNanos, Batching.computeFrameIntervalNanos(replies.getRoundTripUs()));
+    urgentTransactionIds = replies.getUrgentTransactionIdsList();
+    long nowNanos = environment.getTimeNanos();
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
-      completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance());
+      completeCall(replies.getSucceededRequestIds(index), Reply.getDefaultInstance(), nowNanos);
     }
     for (int index = 0; index < replies.getRepliesCount(); index++) {
       Reply reply = replies.getReplies(index);
-      completeCall(reply.getRequestId(), reply);
+      completeCall(reply.getRequestId(), reply, nowNanos);
     }
     scheduleFlush();
   }
@@ -234,14 +240,17 @@ final class GroupSession implements LeaderTracker.Listener {
   private void pingIfSilent(long nowNanos) {
     long silenceNanos = tracker.measureSilenceNanos(nowNanos);
     if (silenceNanos >= POLL_PING_INTERVAL_NANOS
-        || (silenceNanos >= PING_INTERVAL_NANOS && hasCall(call -> !call.isLongPoll()))) {
+        || (silenceNanos >= PING_INTERVAL_NANOS && hasCall(Call::isAwaited))) {
       tracker.sendPing();
     }
   }
 
-  private void completeCall(long requestId, Reply reply) {
+  private void completeCall(long requestId, Reply reply, long nowNanos) {
     Call call = sentCalls.removeCall(requestId);
     if (call != null) {
+      if (call.isAwaited()) {
+        pacer.recordReply(requestId, nowNanos);
+      }
       call.handleReply(findCause(call, reply));
     } else if (reply.getStatus() != Status.OK && attachIdsByResourceId.containsValue(requestId)) {
       attachRefusals.put(requestId, reply);
@@ -265,13 +274,19 @@ final class GroupSession implements LeaderTracker.Listener {
           RequestBatch.ATTACHES_FIELD_NUMBER, createAttach(resource, attachId).build());
     }
     call.addTo(frame, sentCalls.addCall(call), nowNanos);
+    if (call.isAwaited()) {
+      pacer.recordAwaitedRequest(call.getRequestId());
+    }
+    if (!urgentTransactionIds.isEmpty() && urgentTransactionIds.contains(call.getTransactionId())) {
+      pacer.markUrgent();
+    }
     if (frame.getSizeBytes() >= TARGET_FRAME_BYTES) {
       sendFrame(nowNanos);
     }
   }
 
   private void sendFrame(long nowNanos) {
-    holdUntilNanos = nowNanos + frameIntervalNanos;
+    pacer.recordSend(nowNanos);
     int queueDelayMs = queueDelay.getDelayMs(nowNanos);
     branchWindow.recordQueueDelay(queueDelayMs + leaderQueueDelayMs, frame.getRequestCount());
     tracker.send(frame.takeContent(queueDelayMs));
@@ -292,22 +307,23 @@ final class GroupSession implements LeaderTracker.Listener {
   }
 
   private void scheduleFlush() {
-    boolean isFlushNeeded =
-        !unsentCalls.isEmpty() || (frame.getRequestCount() > 0 && !isHoldTimerScheduled);
+    boolean isFlushNeeded = !unsentCalls.isEmpty() || frame.getRequestCount() > 0;
     if (isFlushNeeded && !isFlushScheduled) {
       isFlushScheduled = true;
       flushScheduler.accept(this);
     }
   }
 
-  private void scheduleHoldTimer(long delayNanos) {
-    if (!isHoldTimerScheduled) {
-      isHoldTimerScheduled = true;
+  private void scheduleHoldTimer(long dueNanos, long nowNanos) {
+    if (dueNanos < holdTimerNanos) {
+      holdTimerNanos = dueNanos;
       environment.schedule(
-          delayNanos,
+          dueNanos - nowNanos,
           () -> {
-            isHoldTimerScheduled = false;
-            scheduleFlush();
+            if (holdTimerNanos == dueNanos) {
+              holdTimerNanos = Call.NO_TIMEOUT;
+              scheduleFlush();
+            }
           });
     }
   }

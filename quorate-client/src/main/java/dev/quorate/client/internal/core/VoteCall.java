@@ -39,6 +39,11 @@ final class VoteCall extends Call {
   }
 
   @Override
+  long getTransactionId() {
+    return branch.getTransactionId();
+  }
+
+  @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     frame.addRequest(
         RequestBatch.VOTES_FIELD_NUMBER,

@@ -8,15 +8,12 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class RoutingTest extends ClientFixture {
   @Test
@@ -147,36 +144,6 @@ class RoutingTest extends ClientFixture {
     getResult(CompletableFuture.allOf(startBegins(100).toArray(CompletableFuture[]::new)));
 
     assertThat(cluster.leaderFrames).extracting(RequestBatch::getBeginsCount).containsExactly(100);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"250, 10, 1", "2000, 10, 6", "2000, 3, 3", "2000, 0, 1"})
-  void framesAreThreeRoundTripsApartUpToMaxBatchDelay(
-      int roundTripUs, int maxBatchDelayMs, int expectedIntervalMs) {
-    client =
-        cluster.connectClient(
-            MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(maxBatchDelayMs)), 0);
-    cluster.scripts[0].roundTripUs = roundTripUs;
-    beginTransaction();
-    cluster.runFor(10);
-    cluster.leaderFrames.clear();
-
-    beginEveryMs(1, 31);
-
-    assertThat(cluster.leaderFrames.remove(0).getBeginsCount())
-        .as("the frame of a quiet connection")
-        .isOne();
-    assertThat(cluster.leaderFrames.subList(1, cluster.leaderFrames.size()))
-        .extracting(RequestBatch::getBeginsCount)
-        .hasSize(30 / expectedIntervalMs - 1)
-        .containsOnly(expectedIntervalMs);
-  }
-
-  private void beginEveryMs(int beginCount, int durationMs) {
-    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
-      startBegins(beginCount);
-      cluster.runFor(1);
-    }
   }
 
   @Test

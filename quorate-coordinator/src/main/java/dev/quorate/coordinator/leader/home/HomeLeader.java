@@ -211,6 +211,7 @@ public final class HomeLeader implements HomeObserver {
 
   private void finishDecide(Request request, long transactionId, Status outcome) {
     if (outcome == Status.UNDECIDED) {
+      request.session().stopAwaitingReply(request.id());
       commitsAwaitingVotes.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(request);
       deadlines.add(transactionId, requireNonNull(table.find(transactionId)).getDeadlineMs());
     } else {

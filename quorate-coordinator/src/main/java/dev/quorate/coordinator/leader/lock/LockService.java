@@ -180,10 +180,14 @@ public final class LockService {
       pending.refuse(Status.TRANSACTION_CLOSED);
       return;
     }
+    long nextHolderId = LockTable.NO_TRANSACTION;
     if (pending.hotKey != null) {
       pending.hotKey.recordGrant(context.nowMs);
+      nextHolderId =
+          resource.state.getLocks().getQueues().findFirstTransaction(pending.hotKey.hash);
     }
-    context.contention.recordGrant(resource.waiting.size());
+    context.contention.recordGrant(
+        waiter.getTransactionId(), nextHolderId, resource.waiting.size());
     pending.setLockStatus(Status.OK);
   }
 

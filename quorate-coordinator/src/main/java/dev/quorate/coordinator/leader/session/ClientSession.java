@@ -30,7 +30,6 @@ public final class ClientSession {
   private int orderBytes;
   private int queueDelayMs;
   private boolean isSendScheduled;
-  private boolean isDeferralScheduled;
   private boolean isClosed;
 
   ClientSession(ClientConnection connection, ClientSessions sessions) {
@@ -51,14 +50,12 @@ public final class ClientSession {
     stopAwaitingReply(requestId);
   }
 
-  /** Adds a success that no caller waits for, so it need not cost a packet of its own. */
+  /**
+   * Adds a success that no caller waits for, to the next frame. A quiet client's ping causes one.
+   */
   public void addDeferredSuccess(long requestId) {
     replies.addSucceededRequestIds(requestId);
     countReply();
-    if (!isDeferralScheduled) {
-      isDeferralScheduled = true;
-      sessions.scheduleDeferredSend(this);
-    }
   }
 
   /** Sends a frame at the end of this turn, even an empty one. */
@@ -103,11 +100,6 @@ public final class ClientSession {
     }
   }
 
-  void endDeferral() {
-    isDeferralScheduled = false;
-    sendRepliesIfAny();
-  }
-
   void flush(LogPosition position) {
     isSendScheduled = false;
     send(position);
@@ -138,7 +130,7 @@ public final class ClientSession {
         replies
             .setPosition(position)
             .setQueueDelayMs(queueDelayMs)
-            .setRoundTripUs(sessions.getRoundTripUs())
+            .addAllUrgentTransactionIds(sessions.getUrgentTransactionIds())
             .build();
     replies = ReplyBatch.newBuilder();
     replyCount = 0;

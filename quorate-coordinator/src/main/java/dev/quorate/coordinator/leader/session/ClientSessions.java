@@ -1,37 +1,32 @@
 package dev.quorate.coordinator.leader.session;
 
 import dev.quorate.coordinator.ClientConnection;
-import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.protocol.Batching;
 import dev.quorate.protocol.wire.LogPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of one leader, and which of them have replies to send. */
 public final class ClientSessions {
-  /** How long a reply that nobody waits for may wait for a frame to share. */
-  private static final long MAX_DEFERRAL_MS = 25;
 
   private final IdentityHashMap<ClientConnection, ClientSession> sessions = new IdentityHashMap<>();
   private final List<ClientSession> ready = new ArrayList<>();
-  private final ArrayDeque<Deferral> deferrals = new ArrayDeque<>();
   private final ArrayDeque<BatchTimeout> batchTimeouts = new ArrayDeque<>();
-  private final GroupRuntime runtime;
+  private final Iterable<Long> urgentTransactionIds;
   private final LongSupplier clockMs;
   private final long term;
   private long appliedIndex;
 
-  private record Deferral(ClientSession session, long dueMs) {}
-
   private record BatchTimeout(ClientSession session, AwaitedReplies awaited, long dueMs) {}
 
-  public ClientSessions(GroupRuntime runtime, LongSupplier clockMs, long term, long appliedIndex) {
-    this.runtime = runtime;
+  /** {@code urgentTransactionIds} is a live view, which every frame carries. */
+  public ClientSessions(
+      Iterable<Long> urgentTransactionIds, LongSupplier clockMs, long term, long appliedIndex) {
+    this.urgentTransactionIds = urgentTransactionIds;
     this.clockMs = clockMs;
     this.term = term;
     this.appliedIndex = appliedIndex;
@@ -58,33 +53,22 @@ public final class ClientSessions {
     return LogPosition.newBuilder().setTerm(term).setIndex(appliedIndex).build();
   }
 
-  int getRoundTripUs() {
-    return runtime.getRoundTripUs();
+  Iterable<Long> getUrgentTransactionIds() {
+    return urgentTransactionIds;
   }
 
-  /**
-   * A healthy request takes two round trips, so one that is three times as slow does not hold the
-   * others.
-   */
+  /** Bounds how long one slow request holds back the other replies of its batch. */
   void scheduleBatchTimeout(ClientSession session, AwaitedReplies awaited) {
-    long timeoutMs =
-        TimeUnit.NANOSECONDS.toMillis(2 * Batching.computeFrameIntervalNanos(getRoundTripUs()));
-    batchTimeouts.add(new BatchTimeout(session, awaited, clockMs.getAsLong() + timeoutMs));
+    batchTimeouts.add(
+        new BatchTimeout(session, awaited, clockMs.getAsLong() + Batching.MAX_FRAME_DELAY_MS));
   }
 
   void scheduleSend(ClientSession session) {
     ready.add(session);
   }
 
-  void scheduleDeferredSend(ClientSession session) {
-    deferrals.add(new Deferral(session, clockMs.getAsLong() + MAX_DEFERRAL_MS));
-  }
-
   /** Sends one frame to each session that is due. */
   public void flush() {
-    while (!deferrals.isEmpty() && deferrals.element().dueMs() <= clockMs.getAsLong()) {
-      deferrals.remove().session().endDeferral();
-    }
     while (!batchTimeouts.isEmpty() && batchTimeouts.element().dueMs() <= clockMs.getAsLong()) {
       BatchTimeout timeout = batchTimeouts.remove();
       timeout.session().endRequestBatch(timeout.awaited());

@@ -1,0 +1,88 @@
+package dev.quorate.client.internal.core;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Decides when a connection sends its open request frame. Reply frames are the clock: the frame
+ * leaves with the last reply that is due within its <em>hold limit</em>, or at once if none is. So
+ * it also carries the votes of the branches that those replies granted.
+ *
+ * <p>The limit is the queueing delay that the requests of one frame meet together, where that delay
+ * is the part of the response time above the shortest one. So distance alone holds nothing back,
+ * and a busy connection on a congested path has one frame in flight. See journal/frame-pacing.md.
+ */
+final class FramePacer {
+  /** The gain of TCP's smoothed round-trip time. */
+  private static final double SMOOTHING_GAIN = 1.0 / 8;
+
+  private static final long NOT_OPEN = Long.MAX_VALUE;
+
+  /** Only requests whose callers wait count; a frame without any gets no reply frame. */
+  private record SentFrame(long firstRequestId, int requestCount, long sendNanos) {}
+
+  private final double maxHoldNanos;
+  private final Queue<SentFrame> unansweredFrames = new ArrayDeque<>();
+  private double minResponseNanos = Double.POSITIVE_INFINITY;
+  private double queueDelayNanos;
+  private double requestsPerFrame = 1;
+  private long openFirstRequestId;
+  private int openRequestCount;
+  private long openNanos = NOT_OPEN;
+  private boolean isUrgent;
+
+  FramePacer(long maxHoldNanos) {
+    this.maxHoldNanos = (double) maxHoldNanos;
+  }
+
+  /** Returns the time at which to send the open frame. Call it again after each reply. */
+  long computeReleaseNanos(long nowNanos) {
+    openNanos = Math.min(openNanos, nowNanos);
+    SentFrame oldest = unansweredFrames.peek();
+    double limitNanos = requestsPerFrame * queueDelayNanos;
+    if (isUrgent
+        || oldest == null
+        || minResponseNanos + queueDelayNanos - (openNanos - oldest.sendNanos()) > limitNanos) {
+      return nowNanos;
+    }
+    return openNanos + (long) Math.min(maxHoldNanos, limitNanos);
+  }
+
+  /** Lets the open frame be sent at once. */
+  void markUrgent() {
+    isUrgent = true;
+  }
+
+  /** Records that the open frame has a request whose caller waits for the reply. */
+  void recordAwaitedRequest(long requestId) {
+    if (openRequestCount++ == 0) {
+      openFirstRequestId = requestId;
+    }
+  }
+
+  void recordSend(long nowNanos) {
+    if (openRequestCount > 0) {
+      unansweredFrames.add(new SentFrame(openFirstRequestId, openRequestCount, nowNanos));
+    }
+    openRequestCount = 0;
+    openNanos = NOT_OPEN;
+    isUrgent = false;
+  }
+
+  /** Records the reply to an awaited request. Earlier frames wait for locks, and are not timed. */
+  void recordReply(long requestId, long nowNanos) {
+    SentFrame answered = null;
+    while (!unansweredFrames.isEmpty()
+        && unansweredFrames.element().firstRequestId() <= requestId) {
+      answered = unansweredFrames.remove();
+    }
+    if (answered == null) {
+      return;
+    }
+    double responseNanos = (double) (nowNanos - answered.sendNanos());
+    minResponseNanos = Math.min(minResponseNanos, responseNanos);
+    double delayNanos = Math.min(maxHoldNanos, responseNanos - minResponseNanos);
+    queueDelayNanos += SMOOTHING_GAIN * (delayNanos - queueDelayNanos);
+    requestsPerFrame += SMOOTHING_GAIN * (answered.requestCount() - requestsPerFrame);
+  }
+}

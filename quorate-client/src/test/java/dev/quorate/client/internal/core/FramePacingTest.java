@@ -1,0 +1,110 @@
+package dev.quorate.client.internal.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.protocol.wire.RequestBatch;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FramePacingTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final MockCluster cluster = new MockCluster(1);
+  private ClientCore client = cluster.connectClient(MockCluster.createConfig(), 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 500, 1_000, 5_000, 50_000})
+  void distanceAloneHoldsNoRequest(int roundTripUs) {
+    cluster.oneWayDelayNanos = 500L * roundTripUs;
+    beginTransaction();
+
+    assertThat(measureFrameSizes()).hasSizeGreaterThan(90).containsOnly(1);
+  }
+
+  @Test
+  void congestedConnectionHasOneFrameInFlightUntilTheQueueEnds() {
+    addQueueDelay(10);
+    assertThat(measureFrameSizes()).hasSize(10).containsOnly(10);
+
+    cluster.oneWayDelayNanos = 200_000;
+    assertThat(measureFrameSizes()).containsOnly(1);
+  }
+
+  @Test
+  void quietConnectionSendsAtOnceOnACongestedPath() {
+    addQueueDelay(10);
+    measureFrameSizes();
+    cluster.runFor(30);
+
+    assertThat(cluster.measureMs(() -> client.beginAsync(TIMEOUT))).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 20})
+  void unansweredFrameHoldsTheNextForAtMostMaxBatchDelay(int maxBatchDelayMs) {
+    client =
+        cluster.connectClient(
+            MockCluster.createConfig().setMaxBatchDelay(Duration.ofMillis(maxBatchDelayMs)), 0);
+    GlobalTransaction transaction = beginTransaction();
+    addQueueDelay(10);
+    measureFrameSizes();
+    cluster.runFor(30);
+    cluster.scripts[0].commitStatus = null;
+    var unused = transaction.commitAsync();
+    cluster.runFor(10);
+
+    assertThat(cluster.measureMs(() -> client.beginAsync(TIMEOUT))).isEqualTo(10 + maxBatchDelayMs);
+  }
+
+  @Test
+  void onlyAnUrgentTransactionIsSentAheadOfTheReply() {
+    GlobalTransaction ordinary = beginTransaction();
+    GlobalTransaction urgent = beginTransaction();
+    cluster.scripts[0].urgentTransactionIds = List.of(urgent.getId());
+    addQueueDelay(10);
+    measureFrameSizes();
+
+    assertThat(measureCommitBehindAFrameMs(ordinary)).isEqualTo(19);
+    assertThat(measureCommitBehindAFrameMs(urgent)).isEqualTo(10);
+  }
+
+  @Test
+  void pathThatIsSlowerThanMaxBatchDelayStillGetsBatches() {
+    addQueueDelay(80);
+    assertThat(measureFrameSizes()).hasSizeBetween(4, 6);
+  }
+
+  private long measureCommitBehindAFrameMs(GlobalTransaction transaction) {
+    cluster.runFor(30);
+    var unused = client.beginAsync(TIMEOUT);
+    cluster.runFor(1);
+    return cluster.measureMs(transaction::commitAsync);
+  }
+
+  /** Lets the client see the idle path, and then raises the round trip. */
+  private void addQueueDelay(int roundTripMs) {
+    beginTransaction();
+    cluster.oneWayDelayNanos = MILLISECONDS.toNanos(roundTripMs) / 2;
+  }
+
+  private GlobalTransaction beginTransaction() {
+    return cluster.runUntilDone(client.beginAsync(TIMEOUT)).join();
+  }
+
+  /** Begins a transaction every millisecond, and returns the frames of the last 100 ms. */
+  private List<Integer> measureFrameSizes() {
+    for (int elapsedMs = 0; elapsedMs < 500; elapsedMs++) {
+      if (elapsedMs == 400) {
+        cluster.leaderFrames.clear();
+      }
+      var unused = client.beginAsync(TIMEOUT);
+      cluster.runFor(1);
+    }
+    return cluster.leaderFrames.stream().map(RequestBatch::getBeginsCount).toList();
+  }
+}
