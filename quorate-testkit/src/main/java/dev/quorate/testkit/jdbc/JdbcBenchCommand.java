@@ -1,32 +1,33 @@
 package dev.quorate.testkit.jdbc;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import dev.quorate.client.ClientConfig;
-import java.sql.Connection;
-import javax.sql.DataSource;
-import dev.quorate.testdatabases.DatabaseProduct;
-import dev.quorate.testdatabases.DatabaseServer;
-import java.time.Duration;
-import dev.quorate.server.EmbeddedCluster;
-import dev.quorate.client.GlobalTransaction;
+import static java.util.Objects.requireNonNull;
+
 import com.zaxxer.hikari.HikariDataSource;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.QuorateDataSource;
-import java.util.Random;
-import java.sql.SQLException;
-import java.nio.charset.StandardCharsets;
-import java.sql.Statement;
-import static java.util.Objects.requireNonNull;
+import dev.quorate.server.EmbeddedCluster;
+import dev.quorate.testdatabases.DatabaseProduct;
+import dev.quorate.testdatabases.DatabaseServer;
 import dev.quorate.testkit.cluster.Workspace;
 import dev.quorate.testkit.jdbc.JdbcWorkload.Scope;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,7 +37,8 @@ import picocli.CommandLine.Option;
     name = "bench-jdbc",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    description = "Times JDBC workloads on one thread, with the bare driver and through the wrapper.")
+    description =
+        "Times JDBC workloads on one thread, with the bare driver and through the wrapper.")
 public final class JdbcBenchCommand implements Callable<Integer> {
   private static final int WARMUP_RUN_COUNT = 2;
   private static final List<String> AUDIT_QUERIES =
@@ -47,15 +49,20 @@ public final class JdbcBenchCommand implements Callable<Integer> {
           "SELECT * FROM order_line ORDER BY 1, 2, 3, 4");
 
   @Option(names = "--databases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
-  private List<DatabaseProduct> products = List.of(DatabaseProduct.POSTGRESQL, DatabaseProduct.MYSQL);
+  private List<DatabaseProduct> products =
+      List.of(DatabaseProduct.POSTGRESQL, DatabaseProduct.MYSQL);
 
-  @Option(names = "--workloads", description = "A regular expression that selects workloads by name.")
+  @Option(
+      names = "--workloads",
+      description = "A regular expression that selects workloads by name.")
   private Pattern workloadPattern = Pattern.compile(".*");
 
   @Option(names = "--repeats", description = "Timed runs of each workload and driver.")
   private int repeatCount = 5;
 
-  @Option(names = "--rewrite-batches", description = "Lets the drivers combine the inserts of a batch.")
+  @Option(
+      names = "--rewrite-batches",
+      description = "Lets the drivers combine the inserts of a batch.")
   private boolean rewritesBatches;
 
   /** Milliseconds per operation. */
@@ -66,7 +73,10 @@ public final class JdbcBenchCommand implements Callable<Integer> {
   }
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new JdbcBenchCommand()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+    System.exit(
+        new CommandLine(new JdbcBenchCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
@@ -76,8 +86,10 @@ public final class JdbcBenchCommand implements Callable<Integer> {
       return CommandLine.ExitCode.USAGE;
     }
     try (Workspace workspace = Workspace.open(null);
-        EmbeddedCluster cluster = EmbeddedCluster.start(workspace.getDirectory().resolve("cluster"), 3, 3);
-        QuorateClient client = QuorateClient.connect(ClientConfig.builder().setSeeds(cluster.getSeeds()).build())) {
+        EmbeddedCluster cluster =
+            EmbeddedCluster.start(workspace.getDirectory().resolve("cluster"), 3, 3);
+        QuorateClient client =
+            QuorateClient.connect(ClientConfig.builder().setSeeds(cluster.getSeeds()).build())) {
       for (DatabaseProduct product : products) {
         measureProduct(product, client);
       }
@@ -91,7 +103,8 @@ public final class JdbcBenchCommand implements Callable<Integer> {
         HikariDataSource bare = createDatabase(server, "bare");
         HikariDataSource pool = createDatabase(server, "wrapped");
         QuorateDataSource wrapped = QuorateDataSource.wrap(client, name, pool)) {
-      System.out.printf("%n| %s | Bare (ms) | Wrapped (ms) | Ratio (worst) |%n|---|---|---|---|%n", name);
+      System.out.printf(
+          "%n| %s | Bare (ms) | Wrapped (ms) | Ratio (worst) |%n|---|---|---|---|%n", name);
       for (JdbcWorkload workload : JdbcWorkload.listWorkloads()) {
         if (workloadPattern.matcher(workload.name()).find()) {
           printTimings(workload, measureWorkload(workload, bare, wrapped, client));
@@ -101,7 +114,8 @@ public final class JdbcBenchCommand implements Callable<Integer> {
     }
   }
 
-  private List<Timing> measureWorkload(JdbcWorkload workload, DataSource bare, DataSource wrapped, QuorateClient client)
+  private List<Timing> measureWorkload(
+      JdbcWorkload workload, DataSource bare, DataSource wrapped, QuorateClient client)
       throws SQLException {
     List<Timing> timings = new ArrayList<>();
     for (int index = 0; index < WARMUP_RUN_COUNT + repeatCount; index++) {
@@ -109,26 +123,35 @@ public final class JdbcBenchCommand implements Callable<Integer> {
       long startNanos = System.nanoTime();
       long bareHash = runWorkload(workload, seed, bare, null);
       long middleNanos = System.nanoTime();
-      long wrappedHash = runWorkload(workload, seed, wrapped, workload.scope() == Scope.GLOBAL ? client : null);
+      long wrappedHash =
+          runWorkload(workload, seed, wrapped, workload.scope() == Scope.GLOBAL ? client : null);
       double nanosPerMs = 1e6 * workload.operationCount();
-      timings.add(new Timing((middleNanos - startNanos) / nanosPerMs, (System.nanoTime() - middleNanos) / nanosPerMs));
-      checkEqual("the results of '" + workload.name() + "' with seed " + seed, bareHash, wrappedHash);
+      timings.add(
+          new Timing(
+              (middleNanos - startNanos) / nanosPerMs,
+              (System.nanoTime() - middleNanos) / nanosPerMs));
+      checkEqual(
+          "the results of '" + workload.name() + "' with seed " + seed, bareHash, wrappedHash);
     }
     return timings.subList(WARMUP_RUN_COUNT, timings.size());
   }
 
-  /** Returns a hash of all results. With a {@code client}, each operation is a global transaction. */
-  private static long runWorkload(JdbcWorkload workload, long seed, DataSource source, @Nullable QuorateClient client)
+  /**
+   * Returns a hash of all results. With a {@code client}, each operation is a global transaction.
+   */
+  private static long runWorkload(
+      JdbcWorkload workload, long seed, DataSource source, @Nullable QuorateClient client)
       throws SQLException {
     Random random = new Random(seed);
     long hash = 0;
     for (int index = 0; index < workload.operationCount(); index++) {
-      try (GlobalTransaction transaction = client == null ? null : client.begin(Duration.ofMinutes(5))) {
+      try (GlobalTransaction transaction =
+          client == null ? null : client.begin(Duration.ofMinutes(5))) {
         try (Connection connection = source.getConnection()) {
           SqlClient sqlClient = new SqlClient(connection);
           if (workload.scope() != Scope.AUTOCOMMIT) {
-connection.setAutoCommit(false);
-}
+            connection.setAutoCommit(false);
+          }
           workload.operation().runOperation(sqlClient, random);
           if (workload.scope() != Scope.AUTOCOMMIT) {
             connection.commit();
@@ -143,20 +166,25 @@ connection.setAutoCommit(false);
     return hash;
   }
 
-  private HikariDataSource createDatabase(DatabaseServer server, String name) throws IOException, SQLException {
+  private HikariDataSource createDatabase(DatabaseServer server, String name)
+      throws IOException, SQLException {
     String url = server.createDatabase(name);
     HikariDataSource pool = new HikariDataSource();
     pool.setJdbcUrl(
         switch (server.getProduct()) {
           case POSTGRESQL -> url + "&reWriteBatchedInserts=" + rewritesBatches;
           case MARIADB -> url;
-          case MYSQL -> url.replace("jdbc:mariadb:", "jdbc:mysql:") + "&sslMode=DISABLED&rewriteBatchedStatements=" + rewritesBatches;
+          case MYSQL ->
+              url.replace("jdbc:mariadb:", "jdbc:mysql:")
+                  + "&sslMode=DISABLED&rewriteBatchedStatements="
+                  + rewritesBatches;
         });
     pool.setMaximumPoolSize(4);
     try (Connection connection = pool.getConnection();
         Statement statement = connection.createStatement();
         InputStream script = requireNonNull(getClass().getResourceAsStream("schema.sql"))) {
-      for (String sql : new String(script.readAllBytes(), StandardCharsets.UTF_8).strip().split(";\n", -1)) {
+      for (String sql :
+          new String(script.readAllBytes(), StandardCharsets.UTF_8).strip().split(";\n", -1)) {
         statement.execute(sql);
       }
       if (server.getProduct() == DatabaseProduct.POSTGRESQL) {

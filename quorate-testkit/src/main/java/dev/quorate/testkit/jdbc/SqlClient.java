@@ -1,12 +1,13 @@
 package dev.quorate.testkit.jdbc;
 
 import java.sql.Connection;
-import java.util.function.IntFunction;
-import java.util.Objects;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Objects;
+import java.util.function.IntFunction;
+
 /** Runs statements as an application does, and hashes everything that they return. */
 final class SqlClient {
   private final Connection connection;

@@ -98,6 +98,14 @@ final class InsertPlan implements Plan.Write {
     return new WriteResult(result.updateCount(), result.rows(), counterValues);
   }
 
+  @Override
+  public List<WriteResult> executeBatch(
+      Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
+    List<WriteResult> results =
+        new InsertBatch(this, statement, table, dialect).executeBatch(capture, entries, keyRequest);
+    return results != null ? results : Plan.Write.super.executeBatch(capture, entries, keyRequest);
+  }
+
   /** Returns nothing unless the counter has generated a value for each row of VALUES. */
   private List<Long> listCounterValues(List<Tuple> images, Parameters parameters)
       throws SQLException {

@@ -93,6 +93,16 @@ final class ModificationPlan implements Plan.Write {
         : executeUpdate(capture, sql, images, returningList, parameters, keyRequest);
   }
 
+  @Override
+  public List<WriteResult> executeBatch(
+      Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
+    List<WriteResult> results =
+        DriverBatches.savesRoundTrips(capture, entries) && !keyRequest.isRequested()
+            ? new ModificationBatch(this, statement, assignments).executeBatch(capture, entries)
+            : null;
+    return results != null ? results : Plan.Write.super.executeBatch(capture, entries, keyRequest);
+  }
+
   /**
    * On PostgreSQL, a DELETE returns its before images, and the query for those of an UPDATE travels
    * ahead of it. The attempt fails if the UPDATE returns a row that began to match in between.

@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** How to run one statement against one generation of the schema. Immutable. */
@@ -39,6 +40,16 @@ public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Writ
     /** Runs the statement in an open write transaction. */
     WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
         throws SQLException;
+
+    /** Runs the statement once for each of {@code entries}. See journal/batches.md. */
+    default List<WriteResult> executeBatch(
+        Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
+      List<WriteResult> results = new ArrayList<>(entries.size());
+      for (Parameters parameters : entries) {
+        results.add(execute(capture, parameters, keyRequest));
+      }
+      return results;
+    }
 
     /** Returns the plan for a replay of an execution that gave {@code result}. */
     default Write createReplayPlan(WriteResult result) throws SQLException {

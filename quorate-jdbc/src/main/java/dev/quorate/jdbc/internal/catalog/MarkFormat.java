@@ -187,10 +187,13 @@ public final class MarkFormat {
       }
       KeySlot slot = keySlots.get(columnIndex);
       if (slot != null && !Parameters.UNKNOWN_VALUE.equals(value)) {
+        // A value that no parameter converts to comes from the database, and so does its key slot.
+        boolean isRead = columns.getColumn(position).codec().convertParameter(value) == null;
         value = slot.comparison.converter().convertValue(value);
         if (value == null
             && slot.index < image.size()
             && (original == null
+                || isRead
                 || original.hasSameValue(image, columnIndex)
                 || (slot.index < original.size() && !original.hasSameValue(image, slot.index)))) {
           value = image.getValue(slot.index);

@@ -324,11 +324,12 @@ public final class Session implements SqlExecutor, AutoCloseable {
         sql, StatementSender.Kind.UPDATE, (statement, updateCount) -> updateCount);
   }
 
-  /** Runs {@code writes}, which have the same text, and returns their update counts. */
-  public int[] executeBatch(List<SqlBuilder> writes) throws SQLException {
+  /** Runs {@code writes} of one text. Empty {@code keyColumns} request the default keys. */
+  public BatchResult executeBatch(List<SqlBuilder> writes, @Nullable List<String> keyColumns)
+      throws SQLException {
     definitionLocks.runScheduledCheck();
     restoreIdleMode();
-    return sender.executeBatch(writes);
+    return sender.executeBatch(writes, keyColumns);
   }
 
   /**

@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -143,16 +144,32 @@ final class StatementSender {
     }
   }
 
-  int[] executeBatch(List<SqlBuilder> writes) throws SQLException {
+  BatchResult executeBatch(List<SqlBuilder> writes, @Nullable List<String> keyColumns)
+      throws SQLException {
     sendLeadingStatements();
-    try (PreparedStatement statement = connection.prepareStatement(writes.get(0).getText())) {
+    String text = writes.get(0).getText();
+    try (PreparedStatement statement =
+        keyColumns == null
+            ? connection.prepareStatement(text)
+            : keyColumns.isEmpty()
+                ? connection.prepareStatement(text, Statement.RETURN_GENERATED_KEYS)
+                : connection.prepareStatement(text, keyColumns.toArray(String[]::new))) {
       statement.setQueryTimeout(queryTimeoutSeconds);
       for (SqlBuilder write : writes) {
         write.bindAll(statement);
         statement.addBatch();
       }
       activeStatement = statement;
-      return statement.executeBatch();
+      BatchResult result =
+          new BatchResult(
+              Arrays.stream(statement.executeBatch()).boxed().toList(),
+              keyColumns == null
+                  ? BufferedRows.EMPTY
+                  : BufferedRows.readAll(statement.getGeneratedKeys()));
+      if (writes.get(0).hasApplicationWrite()) {
+        diagnostics.recordStatement(statement, text, /* isQuery= */ false);
+      }
+      return result;
     } catch (SQLException failure) {
       idleTimeout.recordPartialRollback();
       // Callers classify a failure by its type, and a batch's message may contain bound values.

@@ -61,6 +61,11 @@ public final class CallCheckingStep implements Step {
   }
 
   @Override
+  public boolean onlyInserts(Capture capture) throws SQLException {
+    return step.onlyInserts(capture);
+  }
+
+  @Override
   public void recordContention(Capture capture, Set<LockKey> lockedKeys) throws SQLException {
     step.recordContention(capture, lockedKeys);
   }

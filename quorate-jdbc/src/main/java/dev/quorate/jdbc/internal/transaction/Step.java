@@ -43,6 +43,11 @@ public interface Step {
     return true;
   }
 
+  /** Returns whether the step changes no existing row. */
+  default boolean onlyInserts(Capture capture) throws SQLException {
+    return false;
+  }
+
   /** Follows a conflict of the step's transaction on {@code lockedKeys}. */
   default void recordContention(Capture capture, Set<LockKey> lockedKeys) throws SQLException {}
 

@@ -128,8 +128,8 @@ final class StepRunner {
     // A request after the write would hold the only write lock of a single-writer database.
     boolean isSingleWriter = dialect.getSingleWriter().isPresent();
     isOptimistic = !isSingleWriter && log.isRecording() && !step.expectsContention(capture);
-    if (isOptimistic) {
-      // A row that the parameters name is never written before its lock is held.
+    if (isOptimistic && (precedesCommit || !step.onlyInserts(capture))) {
+      // An existing row that the parameters name is never written before its lock is held.
       step.predictLocks(capture, false);
       isOptimistic = branchLocks.areHeldByTransaction(capture.getLocks().getWriteKeys());
     } else {

@@ -46,13 +46,16 @@ public final class WriteStep implements Step {
   private record Effect(
       Set<LockKey> writeKeys, Set<LockKey> reservationKeys, List<Change> changes) {}
 
+  /** Consecutive executions of one statement. */
+  private record Group(String sql, List<Parameters> entries) {}
+
   private final Participant participant;
   private final SessionHolder holder;
   private final ReadTracker tracker;
   private final RecordedRead read = new RecordedRead();
   private final ReceivedColumns receivedKeys = new ReceivedColumns();
   private final String namespace;
-  private final List<Command> commands;
+  private final List<Group> groups = new ArrayList<>(1);
   private final KeyRequest keyRequest;
   private final int queryTimeoutSeconds;
   private List<WriteResult> results = List.of();
@@ -72,14 +75,20 @@ public final class WriteStep implements Step {
     this.holder = holder;
     this.tracker = tracker;
     this.namespace = holder.getNamespace();
-    this.commands = commands;
+    for (Command command : commands) {
+      if (groups.isEmpty() || !groups.get(groups.size() - 1).sql.equals(command.sql)) {
+        groups.add(new Group(command.sql, new ArrayList<>(1)));
+      }
+      groups.get(groups.size() - 1).entries.add(command.parameters);
+    }
     this.keyRequest = keyRequest;
     this.queryTimeoutSeconds = queryTimeoutSeconds;
   }
 
   /** Notes that the step is its whole transaction, whose results are read after the commit. */
   public void markAutoCommit() {
-    mayDeferWrite = commands.size() == 1 && queryTimeoutSeconds == 0;
+    mayDeferWrite =
+        groups.size() == 1 && groups.get(0).entries.size() == 1 && queryTimeoutSeconds == 0;
   }
 
   public ReceivedColumns getReceivedKeys() {
@@ -110,21 +119,41 @@ public final class WriteStep implements Step {
   @Override
   public boolean expectsContention(Capture capture) throws SQLException {
     ContendedRows contended = participant.contendedRows();
-    for (Command command : commands) {
-      Plan.Write plan = getPlan(capture, planCommand(capture, command));
-      if (!plan.getTable().getPolicy().lowerBounds().isEmpty()
-          || (!contended.isEmpty() && contended.containsRows(computeReadKeys(capture, command)))) {
+    for (Group group : groups) {
+      if (!getPlan(capture, planGroup(capture, group))
+          .getTable()
+          .getPolicy()
+          .lowerBounds()
+          .isEmpty()) {
         return true;
+      }
+      for (Parameters parameters : contended.isEmpty() ? List.<Parameters>of() : group.entries) {
+        if (contended.containsRows(computeReadKeys(capture, group, parameters))) {
+          return true;
+        }
       }
     }
     return false;
   }
 
   @Override
+  public boolean onlyInserts(Capture capture) throws SQLException {
+    for (Group group : groups) {
+      if (!(planGroup(capture, group).statement() instanceof Insert insert
+          && insert.conflictAction() == ConflictAction.FAIL)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   public void recordContention(Capture capture, Set<LockKey> lockedKeys) throws SQLException {
     if (effect != null && !Collections.disjoint(effect.writeKeys, lockedKeys)) {
-      for (Command command : commands) {
-        participant.contendedRows().addRows(computeReadKeys(capture, command));
+      for (Group group : groups) {
+        for (Parameters parameters : group.entries) {
+          participant.contendedRows().addRows(computeReadKeys(capture, group, parameters));
+        }
       }
     }
   }
@@ -137,10 +166,12 @@ public final class WriteStep implements Step {
   @Override
   public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
     boolean isOverwrite = false;
-    for (Command command : commands) {
-      PlannedStatement planned = planCommand(capture, command);
-      getPlan(capture, planned).predictLocks(capture, command.parameters, mayRead);
-      tracker.recordCounterAssignment(planReads(capture, command).getAssignedCounterTables());
+    for (Group group : groups) {
+      PlannedStatement planned = planGroup(capture, group);
+      for (Parameters parameters : group.entries) {
+        getPlan(capture, planned).predictLocks(capture, parameters, mayRead);
+      }
+      tracker.recordCounterAssignment(planReads(capture, group).getAssignedCounterTables());
       isOverwrite |= isOverwrite(planned);
     }
     tracker.recordWrittenRows(capture.getLocks().getWriteKeys(), isOverwrite);
@@ -153,7 +184,7 @@ public final class WriteStep implements Step {
       return;
     }
     TableMetadata table =
-        getPlan(capture, planCommand(capture, commands.get(0))).getTable().getMetadata();
+        getPlan(capture, planGroup(capture, groups.get(0))).getTable().getMetadata();
     session.getWrittenTables().ensureProbe(table);
     if (capture.getBranch() != null) {
       session.setQueryTimeout(queryTimeoutSeconds);
@@ -207,14 +238,15 @@ public final class WriteStep implements Step {
     boolean isCaptured = true;
     hasRepeatableResult = true;
     Session session = capture.getSession();
-    List<WriteResult> newResults = new ArrayList<>(commands.size());
+    List<WriteResult> newResults = new ArrayList<>(1);
     session.setQueryTimeout(queryTimeoutSeconds);
     try {
-      for (Command command : commands) {
-        PlannedStatement planned = planCommand(capture, command);
+      for (Group group : groups) {
+        PlannedStatement planned = planGroup(capture, group);
         Plan.Write plan = getPlan(capture, planned);
-        ReadPlan readPlan = planReads(capture, command);
-        StatementRead statementRead = read.addStatement(readPlan, command.parameters);
+        ReadPlan readPlan = planReads(capture, group);
+        List<StatementRead> statementReads = new ArrayList<>(group.entries.size());
+        group.entries.forEach(entry -> statementReads.add(read.addStatement(readPlan, entry)));
         tracker.recordCounterAssignment(readPlan.getAssignedCounterTables());
         isOverwrite |= isOverwrite(planned);
         readsOtherRows |= !readPlan.readsOnlyLockedRows();
@@ -227,19 +259,23 @@ public final class WriteStep implements Step {
             session.getWriteCounter().recordUpsert();
           }
         }
-        if (isReplay) {
-          plan = plan.createReplayPlan(results.get(newResults.size()));
-        }
+
         TableMetadata table = plan.getTable().getMetadata();
         RelationName name = table.validityCondition() == null ? null : planned.findWrittenTable();
         if (name != null) {
           session.getDefinitionLocks().setTarget(table, new Spelling(namespace, name));
         }
         capture.prepareWrite(plan.getTable());
-        WriteResult result = executePlan(capture, planned, plan, command);
-        statementRead.recordUpdateCount(result.updateCount());
-        hasRepeatableResult &= isRepeatable(planned, result);
-        newResults.add(result);
+        int startIndex = newResults.size();
+        List<WriteResult> previous =
+            isReplay ? results.subList(startIndex, startIndex + group.entries.size()) : List.of();
+        for (WriteResult result : executePlan(capture, planned, group, previous)) {
+          statementReads
+              .get(newResults.size() - startIndex)
+              .recordUpdateCount(result.updateCount());
+          hasRepeatableResult &= isRepeatable(planned, result);
+          newResults.add(result);
+        }
       }
     } finally {
       session.getDefinitionLocks().endStatement();
@@ -258,15 +294,27 @@ public final class WriteStep implements Step {
     return newResults;
   }
 
-  private WriteResult executePlan(
-      Capture capture, PlannedStatement planned, Plan.Write plan, Command command)
+  /** {@code previous} has the results that a replay must repeat, and is otherwise empty. */
+  private List<WriteResult> executePlan(
+      Capture capture, PlannedStatement planned, Group group, List<WriteResult> previous)
       throws SQLException {
-    WriteResult result = null;
+    Plan.Write plan = getPlan(capture, planned);
+    List<WriteResult> current = new ArrayList<>(group.entries.size());
     try {
-      result = plan.execute(capture, command.parameters, keyRequest);
-      return result;
+      if (previous.isEmpty()
+          || previous.stream().allMatch(result -> result.counterValues().isEmpty())) {
+        current.addAll(plan.executeBatch(capture, group.entries, keyRequest));
+      }
+      for (int index = current.size(); index < previous.size(); index++) {
+        current.add(
+            plan.createReplayPlan(previous.get(index))
+                .execute(capture, group.entries.get(index), keyRequest));
+      }
+      return current;
     } finally {
-      if ((result == null || result.updateCount() == 0) && addsToColumn(planned)) {
+      if ((current.size() < group.entries.size()
+              || current.stream().anyMatch(result -> result.updateCount() <= 0))
+          && addsToColumn(planned)) {
         read.recordFailedDebit();
       }
     }
@@ -283,8 +331,9 @@ public final class WriteStep implements Step {
                 && (keyRequest.isRequested() || rows.columns().size() == 1)));
   }
 
-  private Set<ReadKey> computeReadKeys(Capture capture, Command command) throws SQLException {
-    return planReads(capture, command).beginRead(command.parameters).computeKeys(capture).getKeys();
+  private Set<ReadKey> computeReadKeys(Capture capture, Group group, Parameters parameters)
+      throws SQLException {
+    return planReads(capture, group).beginRead(parameters).computeKeys(capture).getKeys();
   }
 
   private static boolean addsToColumn(PlannedStatement planned) {
@@ -299,14 +348,12 @@ public final class WriteStep implements Step {
         && !addsToColumn(planned);
   }
 
-  private ReadPlan planReads(Capture capture, Command command) throws SQLException {
-    return participant.readAnalyzer().planReads(capture, namespace, command.sql);
+  private ReadPlan planReads(Capture capture, Group group) throws SQLException {
+    return participant.readAnalyzer().planReads(capture, namespace, group.sql);
   }
 
-  private PlannedStatement planCommand(Capture capture, Command command) throws SQLException {
-    return participant
-        .planner()
-        .planStatement(capture, capture.getSchema(), namespace, command.sql);
+  private PlannedStatement planGroup(Capture capture, Group group) throws SQLException {
+    return participant.planner().planStatement(capture, capture.getSchema(), namespace, group.sql);
   }
 
   private static Plan.Write getPlan(Capture capture, PlannedStatement planned) throws SQLException {

@@ -4,11 +4,11 @@ import dev.quorate.protocol.LockKey;
 import java.math.BigDecimal;
 
 /** Equality across numeric types, which a foreign key may mix. */
-final class Numbers {
+public final class Numbers {
   private Numbers() {}
 
   /** Returns a {@link Long} if {@code value} has no fraction digits and fits, or else itself. */
-  static Object narrowToLong(BigDecimal value) {
+  public static Object narrowToLong(BigDecimal value) {
     if (value.scale() <= 0 && value.toBigInteger().bitLength() < Long.SIZE) {
       return value.longValue();
     }

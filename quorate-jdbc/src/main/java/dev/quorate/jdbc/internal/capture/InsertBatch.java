@@ -1,0 +1,186 @@
+package dev.quorate.jdbc.internal.capture;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.ValidityCondition;
+import dev.quorate.jdbc.internal.dialect.ValueCodec;
+import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
+import dev.quorate.jdbc.internal.dialect.support.Numbers;
+import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs single-row inserts as the driver's own batch, and then reads all their rows by key. */
+record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect dialect) {
+  private static final UUID ANY_UUID = new UUID(0, 0);
+
+  /** Returns null, without any effect, unless the keys of all rows will be known. */
+  @Nullable List<WriteResult> executeBatch(
+      Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
+    if (!DriverBatches.savesRoundTrips(capture, entries)
+        || statement.rows().size() != 1
+        || statement.conflictAction() != ConflictAction.FAIL
+        || !statement.returningList().isEmpty()
+        || !DriverBatches.keepsKey(table, table.getKey())) {
+      return null;
+    }
+    int generatedIndex = findGeneratedColumn(entries.get(0));
+    List<Tuple> images = new ArrayList<>(entries.size());
+    List<SqlBuilder> writes = new ArrayList<>(entries.size());
+    boolean areImagesKnown = !table.hasTriggers() && !mayGainPartition();
+    for (Parameters parameters : entries) {
+      if (findGeneratedColumn(parameters) != generatedIndex) {
+        return null;
+      }
+      if (areImagesKnown) {
+        Tuple image = plan.getRows().computeImage(statement.rows().get(0), parameters);
+        areImagesKnown = !Arrays.asList(image.copyValues()).contains(Parameters.UNKNOWN_VALUE);
+        images.add(image);
+      }
+      writes.add(plan.getRows().composeHead(parameters));
+    }
+    if (!(areImagesKnown || table.hasKey()) || !canReturnKeys(generatedIndex, keyRequest)) {
+      return null;
+    }
+    List<String> keyColumns =
+        keyRequest.isRequested()
+            ? keyRequest.columnNames()
+            : generatedIndex < 0 ? null : List.of(table.getColumn(generatedIndex).name());
+    BufferedRows keys = DriverBatches.sendBatch(capture, writes, keyColumns).generatedKeys();
+    capture.countWrittenRows(entries.size());
+    plan.checkRowCount(keys.rows().size(), keyColumns == null ? 0 : entries.size());
+    List<Object> generatedValues = readGeneratedValues(keys, generatedIndex);
+    capture.beginStatement();
+    plan.recordInserts(
+        capture,
+        areImagesKnown ? images : readImages(capture, entries, generatedIndex, generatedValues));
+    boolean hasCounter = generatedIndex >= 0 && isCounterValue(generatedIndex, entries.get(0));
+    if (hasCounter) {
+      capture.getSession().getDiagnostics().recordGeneratedKey();
+    }
+    return IntStream.range(0, entries.size())
+        .mapToObj(
+            index ->
+                new WriteResult(
+                    1,
+                    keyRequest.isRequested()
+                        ? new BufferedRows(keys.columns(), List.of(keys.rows().get(index)))
+                        : null,
+                    hasCounter && generatedValues.get(index) instanceof Long value
+                        ? List.of(value)
+                        : List.of()))
+        .toList();
+  }
+
+  private boolean mayGainPartition() {
+    ValidityCondition condition = table.getMetadata().validityCondition();
+    return condition != null && !condition.isProtectedByLock();
+  }
+
+  /**
+   * Returns the index of the counter or key column whose value only the database knows; -1 if there
+   * is none, and the column count if the driver cannot report them.
+   */
+  private int findGeneratedColumn(Parameters parameters) throws SQLException {
+    int generatedIndex = -1;
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      boolean isCounter = isCounterValue(index, parameters);
+      if (isCounter
+          || (table.getKey().contains(index)
+              && Parameters.UNKNOWN_VALUE.equals(computeValue(index, parameters)))) {
+        if (generatedIndex >= 0 || !(isCounter || isReportable(index))) {
+          return table.getColumnCount();
+        }
+        generatedIndex = index;
+      }
+    }
+    return generatedIndex;
+  }
+
+  private boolean isCounterValue(int columnIndex, Parameters parameters) throws SQLException {
+    return table.getColumn(columnIndex).hasTrait(Column.Trait.AUTO_INCREMENT)
+        && plan.getRows().findSource(getOperand(columnIndex), columnIndex, parameters)
+            == ProposedRow.Source.AUTO_INCREMENT;
+  }
+
+  private boolean isReportable(int columnIndex) {
+    ValueCodec codec = table.getColumn(columnIndex).codec();
+    return dialect.returnsAllColumnsAsGeneratedKeys()
+        && (codec instanceof IntegerCodec || codec.convertParameter(ANY_UUID) != null);
+  }
+
+  /**
+   * Returns whether one request gives a key for each row, to the application and to the capture.
+   */
+  private boolean canReturnKeys(int generatedIndex, KeyRequest request) {
+    if (generatedIndex < 0) {
+      return !request.isRequested() || dialect.returnsAllColumnsAsGeneratedKeys();
+    }
+    return generatedIndex < table.getColumnCount()
+        && (request.columnNames().isEmpty()
+            || request.columnNames().contains(table.getColumn(generatedIndex).name()));
+  }
+
+  private List<Object> readGeneratedValues(BufferedRows keys, int generatedIndex) {
+    if (generatedIndex < 0) {
+      return List.of();
+    }
+    int position =
+        dialect.returnsAllColumnsAsGeneratedKeys()
+            ? keys.columns().stream()
+                .map(BufferedRows.ColumnDescription::label)
+                .toList()
+                .indexOf(table.getColumn(generatedIndex).name())
+            : 0;
+    boolean isNumber = table.getColumn(generatedIndex).hasTrait(Column.Trait.EXACT_NUMERIC);
+    return keys.rows().stream()
+        .map(row -> requireNonNull(row.get(position).text()))
+        .<Object>map(text -> isNumber ? Numbers.narrowToLong(new BigDecimal(text)) : text)
+        .toList();
+  }
+
+  private List<Tuple> readImages(
+      Capture capture, List<Parameters> entries, int generatedIndex, List<Object> generatedValues)
+      throws SQLException {
+    List<Tuple> keys = new ArrayList<>(entries.size());
+    for (Parameters parameters : entries) {
+      @Nullable Object[] values = new Object[table.getKey().size()];
+      for (int position = 0; position < values.length; position++) {
+        int columnIndex = table.getKey().getIndex(position);
+        values[position] =
+            columnIndex == generatedIndex
+                ? generatedValues.get(keys.size())
+                : computeValue(columnIndex, parameters);
+      }
+      keys.add(new Tuple(values));
+    }
+    List<Tuple> images = table.lockRows(capture.getSession(), keys);
+    plan.checkRowCount(images.size(), entries.size());
+    return images;
+  }
+
+  private @Nullable Object computeValue(int columnIndex, Parameters parameters)
+      throws SQLException {
+    return DriverBatches.convertForLookup(
+        table, columnIndex, parameters.evaluateOperand(getOperand(columnIndex)));
+  }
+
+  private Operand getOperand(int columnIndex) {
+    return plan.getRows().getOperand(statement.rows().get(0), columnIndex);
+  }
+}
