@@ -175,6 +175,17 @@ class LockWaitTest {
   }
 
   @Test
+  void standingQueueIsShortEvenForALongLockWait() {
+    stock.prepare(1);
+    IntStream.range(0, 20).forEach(_ -> stock.lock(cluster.begin(), 1));
+    cluster.runFor(1_100);
+
+    var acquire = stock.createAcquire(cluster.begin()).addAllWriteKeys(TestInstance.createKeys(1));
+    assertThat(stock.acquire(acquire.setWaitMs(10_000)).getStatus())
+        .isEqualTo(Status.LOCK_QUEUE_FULL);
+  }
+
+  @Test
   void hotRowShowsItsHolderAndHoldTime() {
     long holder = stock.prepare(1);
     cluster.runFor(3_000);

@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
+import dev.quorate.protocol.AdmissionWindow;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
@@ -13,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * long is refused before it costs a log entry. All state belongs to one key and ends with its
  * queue.
  *
- * <p>A burst may queue for half of the caller's lock wait. A queue that has outlasted that serves
+ * <p>A burst may queue for half of the caller's lock wait. A queue that has lasted a second serves
  * no more requests by being long, so it is kept short. See journal/hot-row-admission.md.
  */
 public final class QueueAdmission {
   private static final double BURST_WAIT_SHARE = 0.5;
-  private static final double STANDING_WAIT_SHARE = 0.05;
+  private static final double STANDING_WAIT_MS = 100;
   private static final int ALWAYS_ADMITTED_COUNT = 3;
   private static final double INITIAL_HOLD_MS = 8;
 
@@ -49,8 +50,9 @@ public final class QueueAdmission {
     boolean tryAdmit(int priority, long waitMs, long nowMs) {
       // The prediction omits the later requests that will pass one of a lower priority.
       boolean mayBurst =
-          nowMs - queuedSinceMs <= BURST_WAIT_SHARE * waitMs && priority >= maxPriority;
-      double limitMs = (mayBurst ? BURST_WAIT_SHARE : STANDING_WAIT_SHARE) * waitMs;
+          nowMs - queuedSinceMs <= AdmissionWindow.HISTORY_MS && priority >= maxPriority;
+      double limitMs =
+          Math.min(BURST_WAIT_SHARE * waitMs, mayBurst ? Double.MAX_VALUE : STANDING_WAIT_MS);
       int aheadCount =
           Arrays.stream(waiterCountsByPriority, priority, waiterCountsByPriority.length).sum();
       if (aheadCount < ALWAYS_ADMITTED_COUNT || aheadCount * meanHoldMs <= limitMs) {
