@@ -17,19 +17,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class ClusterCommandsTest extends EndToEndFixture {
 
   @Test
   void initializedClusterServesOverTlsAndSurvivesTermination() throws IOException {
-    launcher.runCommand(0, "init", "--nodes", allocateAddresses(3), "--groups", "3");
-    launcher.runCommand(
-        0, "init", "cluster/node-1.toml", "cluster/node-2.toml", "cluster/node-3.toml");
-    List<RunningCommand> servers = new ArrayList<>();
-    for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      servers.add(launcher.startCommand("server", "cluster/node-" + nodeId + ".toml"));
-    }
-    servers.forEach(server -> server.awaitOutput("listens on"));
+    initializeCluster(allocateAddresses(3));
+    List<RunningCommand> servers = startNodes(1, 2, 3);
     long transactionId = commitTransaction(directory.resolve("cluster/client.toml"));
 
     servers.getFirst().terminateProcess();
@@ -52,6 +48,40 @@ class ClusterCommandsTest extends EndToEndFixture {
                   .hasSize(3)
                   .allMatch(group -> group.get("leader_node_id").asInt() > 1);
             });
+  }
+
+  @Test
+  void clusterRestartsAfterItsFilesChangedTheirPermissions() throws Exception {
+    initializeCluster(allocateAddresses(3));
+    List<RunningCommand> servers = startNodes(1, 2, 3);
+    long transactionId = commitTransaction(directory.resolve("cluster/client.toml"));
+    servers.forEach(RunningCommand::killProcess);
+
+    ProcessBuilder chmod = new ProcessBuilder("chmod", "-R", "g+rwX", "node-1", "node-2", "node-3");
+    assertThat(chmod.directory(directory.resolve("cluster").toFile()).start().waitFor()).isZero();
+    startNodes(1, 2, 3);
+
+    assertCommitted(directory.resolve("cluster/client.toml"), transactionId);
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "It needs several loopback addresses")
+  void nodesAreFoundUnderNewAddressesBeforeTheDefaultDnsCacheExpires() throws IOException {
+    Path hostsFile = directory.resolve("hosts");
+    launcher.addJvmOption("-Djdk.net.hosts.file=" + hostsFile);
+    Files.writeString(hostsFile, "127.0.0.1 first\n127.0.0.1 second\n127.0.0.1 third\n");
+    initializeCluster(
+        Stream.of("first", "second", "third")
+            .map(host -> host + ":" + Ports.allocateAddress(Ports.LOOPBACK_HOST).port())
+            .collect(joining(",")));
+    List<RunningCommand> servers = startNodes(1, 2, 3);
+    awaitStatus("is healthy", RunningCommand.TIMEOUT);
+    servers.subList(1, 3).forEach(RunningCommand::killProcess);
+
+    Files.writeString(hostsFile, "127.0.0.1 first\n127.0.0.2 second\n127.0.0.3 third\n");
+    startNodes(2, 3);
+
+    awaitStatus("is healthy", Duration.ofSeconds(15));
   }
 
   @Test
@@ -109,6 +139,33 @@ class ClusterCommandsTest extends EndToEndFixture {
     dev.killProcess();
 
     RunningCommand.awaitExits(nodes);
+  }
+
+  private void initializeCluster(String addresses) throws IOException {
+    launcher.runCommand(0, "init", "--nodes", addresses, "--groups", "3");
+    launcher.runCommand(
+        0, "init", "cluster/node-1.toml", "cluster/node-2.toml", "cluster/node-3.toml");
+  }
+
+  private List<RunningCommand> startNodes(int... nodeIds) throws IOException {
+    List<RunningCommand> servers = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      servers.add(launcher.startCommand("server", "cluster/node-" + nodeId + ".toml"));
+    }
+    servers.forEach(server -> server.awaitOutput("listens on"));
+    return servers;
+  }
+
+  private void awaitStatus(String expectedText, Duration timeout) {
+    await()
+        .atMost(timeout)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        launcher
+                            .runCommand(0, "status", "-c", "cluster/operator.toml")
+                            .readOutput())
+                    .contains(expectedText));
   }
 
   private static String allocateAddresses(int count) {

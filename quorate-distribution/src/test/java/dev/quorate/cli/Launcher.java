@@ -26,6 +26,7 @@ final class Launcher implements AutoCloseable {
   private final Path directory;
   private final Path link;
   private final List<RunningCommand> commands = new ArrayList<>();
+  private final List<String> jvmOptions = new ArrayList<>();
 
   Launcher(Path directory) throws IOException {
     this.directory = directory;
@@ -42,7 +43,7 @@ final class Launcher implements AutoCloseable {
         Files.createSymbolicLink(
             directory.resolve("quorate"),
             directory.relativize(installation.resolve("bin/quorate")));
-    Files.createDirectory(getTemporaryDirectory());
+    addJvmOption("-Djava.io.tmpdir=" + Files.createDirectory(getTemporaryDirectory()));
     // Under root, database servers run as another user, who must reach their directories.
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
   }
@@ -52,6 +53,10 @@ final class Launcher implements AutoCloseable {
     return directory.resolve("tmp");
   }
 
+  void addJvmOption(String option) {
+    jvmOptions.add(option);
+  }
+
   /** Starts a command in the test's directory. */
   RunningCommand startCommand(String... arguments) throws IOException {
     ProcessBuilder builder =
@@ -59,9 +64,7 @@ final class Launcher implements AutoCloseable {
                 Stream.concat(Stream.of(link.toString()), Arrays.stream(arguments)).toList())
             .directory(directory.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder
-        .environment()
-        .put("QUORATE_JAVA_OPTIONS", "-Djava.io.tmpdir=" + getTemporaryDirectory());
+    builder.environment().put("QUORATE_JAVA_OPTIONS", String.join(" ", jvmOptions));
     builder.environment().remove("QUORATE_CONFIG");
     commands.add(new RunningCommand(builder, directory.resolve("command-" + commands.size())));
     return commands.getLast();
