@@ -17,19 +17,18 @@ import java.util.List;
 public final class AdmissionWindow<T> {
   public static final long INTERVAL_MS = 100;
 
-  /** Older work leaves the window, or a few slow transactions would keep out all the fast ones. */
-  private static final int TRACKED_INTERVAL_COUNT = 10;
+  /**
+   * Older work leaves the window, or a few slow transactions would keep out all the fast ones. An
+   * overload has ended once nothing was refused for as long.
+   */
+  public static final long HISTORY_MS = 1_000;
 
-  /** An overload has ended once nothing was refused for this long. */
-  public static final long HISTORY_MS = TRACKED_INTERVAL_COUNT * INTERVAL_MS;
+  private static final int TRACKED_INTERVAL_COUNT = (int) (HISTORY_MS / INTERVAL_MS);
 
   public static final int MIN_LIMIT = 64;
 
   /** Without congestion, a burst of this size never waits. */
-  private static final int IDLE_LIMIT = 8 * MIN_LIMIT;
-
-  /** A pause, a failover or a burst that is shorter than this refuses nothing. */
-  private static final long BURST_TOLERANCE_MS = 500;
+  public static final int IDLE_LIMIT = 512;
 
   /** The longest wait once the overload has lasted, when a queue only adds latency. */
   private static final long OVERLOAD_WAIT_MS = 20;
@@ -63,13 +62,17 @@ public final class AdmissionWindow<T> {
   private int peakInFlightCount;
   private int limit = IDLE_LIMIT;
   private long backlogCount;
-  private boolean isGrowingQuickly = true;
   private long congestedMs;
   private long overloadEndMs = Long.MIN_VALUE;
 
   public AdmissionWindow(Listener<T> listener, long nowMs) {
     this.listener = listener;
     intervalIndex = nowMs / INTERVAL_MS;
+  }
+
+  /** Returns a factor from 2 without congestion, through 1 at the target, to 0.5. */
+  public static double computeGrowthFactor(double congestionLevel) {
+    return Math.pow(2, 1 - congestionLevel / CongestionMeter.TARGET_LEVEL);
   }
 
   /** Queues {@code request} for the next {@link #serveRequests}. */
@@ -128,27 +131,26 @@ public final class AdmissionWindow<T> {
   }
 
   private long getMaxWaitMs(long nowMs) {
-    if (backlogCount > limit) {
+    if (backlogCount >= limit) {
       return HISTORY_MS; // By then the backlog has left the window.
     }
     if (nowMs < overloadEndMs) {
       return OVERLOAD_WAIT_MS;
     }
-    return isGrowingQuickly ? HISTORY_MS : BURST_TOLERANCE_MS;
+    return congestedMs == 0 ? HISTORY_MS : Timeouts.FAILOVER_MS;
   }
 
   /** Scales what is in flight and not the limit, which therefore never runs far ahead of it. */
   private void adjustLimit(boolean isOverloaded) {
     double gain = isOverloaded ? OVERLOAD_GAIN : 1;
     double level = listener.takeCongestionLevel();
-    isGrowingQuickly = level < CongestionMeter.TARGET_LEVEL / 2;
-    double factor = Math.pow(2, gain * (1 - level / CongestionMeter.TARGET_LEVEL));
+    double factor = Math.pow(computeGrowthFactor(level), gain);
     congestedMs = factor < 1 ? congestedMs + INTERVAL_MS : 0;
     long usedCount = peakInFlightCount - backlogCount;
     if (factor >= 1) {
       limit = Math.max(limit, Math.min(IDLE_LIMIT, (int) (factor * limit)));
       limit = Math.max(limit, (int) (factor * usedCount));
-    } else if (isOverloaded || congestedMs >= BURST_TOLERANCE_MS / 2) {
+    } else if (isOverloaded || congestedMs >= Timeouts.SILENCE_MS) {
       // Shrinking for a mere pause would block new work until enough slow work has left the window.
       limit = Math.max(MIN_LIMIT, (int) (factor * Math.min(limit, usedCount)));
     }

@@ -52,7 +52,7 @@ class ClusterTest {
   }
 
   @Test
-  void restartedClusterDoesNotMoveLeadersWhileClientsReconnect() throws Exception {
+  void restartedClusterBalancesItsLeadersWithoutTheUsualDelay() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 6)) {
       for (int nodeId = 1; nodeId <= 3; nodeId++) {
         cluster.killNode(nodeId);
@@ -65,7 +65,7 @@ class ClusterTest {
       cluster.waitUntil(ClusterTest::hasBalancedLeaders);
 
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .isGreaterThan(Duration.ofSeconds(5));
+          .isLessThan(Duration.ofSeconds(5));
     }
   }
 

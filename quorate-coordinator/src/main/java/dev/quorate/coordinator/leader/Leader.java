@@ -67,7 +67,7 @@ public final class Leader {
     context.updateTime();
     ClientSession session = sessions.getOrCreate(connection);
     session.startRequestBatch(batch, queueDelayMs);
-    recordQueueDelay(batch, queueDelayMs + Integer.toUnsignedLong(batch.getQueueDelayMs()));
+    recordQueueDelay(batch, queueDelayMs);
     int requestCount =
         handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
             + handleEach(session, batch.getBeginsList(), home::handleBegin)
@@ -163,11 +163,11 @@ public final class Leader {
 
   /** Reports the wait of each begin and lock request to the home group of its transaction. */
   private void recordQueueDelay(RequestBatch batch, long queueDelayMs) {
-    home.getAdmission().recordRequests(batch, queueDelayMs);
+    long delayMs = home.getAdmission().recordRequests(batch, queueDelayMs);
     for (int index = 0; index < batch.getAcquiresCount(); index++) {
       long transactionId = batch.getAcquires(index).getTransactionId();
       if (context.isWellFormed(transactionId)) {
-        context.getHomeChannel(transactionId).recordQueueDelay(queueDelayMs);
+        context.getHomeChannel(transactionId).recordQueueDelay(delayMs);
       }
     }
   }

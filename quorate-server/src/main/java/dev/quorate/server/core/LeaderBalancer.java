@@ -17,23 +17,15 @@ final class LeaderBalancer {
   /** A node that has just restarted runs cold code, and one that keeps failing must not lead. */
   private static final long REQUIRED_HEALTH_MS = 10_000;
 
-  /**
-   * A new cluster should be balanced before load arrives. A restarted one has clients waiting, for
-   * which an early transfer would be a second outage.
-   */
-  private static final long STARTUP_REQUIRED_HEALTH_MS = 500;
-
-  private static final long STARTUP_PERIOD_MS = 10_000;
-
   private final int nodeId;
   private final long startupEndMs;
 
   /** By group id, for the groups that this node leads in place of a healthy preferred node. */
   private Map<Integer, Observation> observations = Map.of();
 
-  LeaderBalancer(int nodeId, long startTimeMs, boolean isFirstStart) {
+  LeaderBalancer(int nodeId, long startTimeMs) {
     this.nodeId = nodeId;
-    startupEndMs = isFirstStart ? startTimeMs + STARTUP_PERIOD_MS : startTimeMs;
+    startupEndMs = startTimeMs + REQUIRED_HEALTH_MS;
   }
 
   /**
@@ -88,8 +80,16 @@ final class LeaderBalancer {
     }
   }
 
+  /**
+   * Returns whether this node runs cold code itself. It then cannot carry more than its share, and
+   * transfers a group at once, before clients have connected. See journal/restart-time.md.
+   */
+  boolean isStarting(long nowMs) {
+    return nowMs < startupEndMs;
+  }
+
   private long getRequiredHealthMs(long nowMs) {
-    return nowMs < startupEndMs ? STARTUP_REQUIRED_HEALTH_MS : REQUIRED_HEALTH_MS;
+    return isStarting(nowMs) ? 1 : REQUIRED_HEALTH_MS;
   }
 
   private static boolean hasReplicated(ReplicaStatus status, Observation last) {

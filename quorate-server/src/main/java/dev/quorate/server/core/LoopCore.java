@@ -1,6 +1,7 @@
 package dev.quorate.server.core;
 
 import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.raft.Membership;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoopCore {
   public static final int TICK_INTERVAL_MS = 10;
-  private static final int MAINTENANCE_INTERVAL_MS = 250;
+  private static final int MAINTENANCE_INTERVAL_MS = Timeouts.SILENCE_MS;
 
   /** The time that a turn spends on applying entries, and again on serving requests. */
   private static final int STEP_BUDGET_MS = 4;
@@ -88,10 +89,7 @@ public final class LoopCore {
         openGroup(options);
       }
     }
-    // A new group has only its founding entry.
-    boolean isFirstStart =
-        groups.stream().allMatch(group -> group.getReplica().getStatus().lastIndex() <= 1);
-    balancer = new LeaderBalancer(config.nodeId(), nextMaintenanceMs, isFirstStart);
+    balancer = new LeaderBalancer(config.nodeId(), nextMaintenanceMs);
   }
 
   /** Creates the answer to a Hello that {@link HelloValidator} accepts. */
@@ -154,6 +152,8 @@ public final class LoopCore {
     if (nowMs >= nextMaintenanceMs) {
       nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
       runMaintenance(nowMs);
+    } else if (balancer.isStarting(nowMs)) {
+      balanceLeaders(nowMs);
     }
   }
 
@@ -327,14 +327,18 @@ public final class LoopCore {
     }
   }
 
+  private void balanceLeaders(long nowMs) {
+    if (config.runtime().balanceLeaders() && !isHandingOver && !groups.isEmpty()) {
+      balancer.balanceLeaders(groups, directory.listRoutes(), nowMs);
+    }
+  }
+
   private void runMaintenance(long nowMs) {
     if (loopIndex == 0) {
       router.runGossipRound();
       dataDirectory.saveRecords(directory.listAllRecords());
     }
-    if (config.runtime().balanceLeaders() && !isHandingOver && !groups.isEmpty()) {
-      balancer.balanceLeaders(groups, directory.listRoutes(), nowMs);
-    }
+    balanceLeaders(nowMs);
     listGroups().stream().filter(this::isAbandoned).forEach(this::deleteGroup);
   }
 

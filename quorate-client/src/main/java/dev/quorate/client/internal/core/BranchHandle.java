@@ -14,6 +14,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** The implementation of {@link Branch}. Its caller and the event loop share the flags. */
 final class BranchHandle implements Branch {
   /** How long a failed acquire waits for the home group to log the rollback. */
-  private static final long ROLLBACK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long ROLLBACK_WAIT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Timeouts.SILENCE_MS);
 
   private final Dispatcher dispatcher;
   private final ResourceHandle resource;
@@ -206,6 +208,13 @@ final class BranchHandle implements Branch {
   void handleAcquireFailed(ErrorCode code, Runnable reportFailure) {
     isAcquireOutstanding = false;
     context.markRollbackOnly(code.name());
+    if (code == ErrorCode.TRANSACTION_CLOSED) {
+      // No later commit request counts. After an outage, these rollbacks would connect every client
+      // to every group.
+      isRollbackRequested = true;
+      reportFailure.run();
+      return;
+    }
     CompletableFuture<Void> rollback = requestRollback();
     var unused = rollback.whenComplete((ignored, failure) -> reportFailure.run());
     if (!rollback.isDone()) {
@@ -288,7 +297,10 @@ final class BranchHandle implements Branch {
     isRollbackRequested = true;
     context.markRollbackOnly();
     return DecideCall.createBackgroundRollback(
-            dispatcher, getTransactionId(), RollbackCause.BRANCH_FAILED)
+            dispatcher,
+            getTransactionId(),
+            RollbackCause.BRANCH_FAILED,
+            context.getRemainingTime().toMillis())
         .setFailure(getResource().id(), context.getRollbackReason())
         .submitTo(dispatcher);
   }

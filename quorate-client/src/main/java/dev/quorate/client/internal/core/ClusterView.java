@@ -1,9 +1,10 @@
 package dev.quorate.client.internal.core;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
 import dev.quorate.protocol.wire.Topology;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterView {
   static final int NO_NODE = 0;
 
-  private static final long SUSPICION_NANOS = SECONDS.toNanos(1);
+  private static final long SUSPICION_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
   private final String clusterId;
   private final String headerKey;

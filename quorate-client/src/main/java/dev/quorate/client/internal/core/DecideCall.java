@@ -4,6 +4,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.DecideRequest;
 import dev.quorate.protocol.wire.Reply;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * anything else is an {@link OutcomeUnknownException} (R9).
  */
 final class DecideCall extends FutureCall<Void> {
-  /** Outlasts any failover, because nobody is there to repeat a background rollback. */
-  private static final long BACKGROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final long transactionId;
   private final long initiatorToken;
@@ -45,10 +44,19 @@ final class DecideCall extends FutureCall<Void> {
     this.expectedOutcome = expectedOutcome;
   }
 
+  /**
+   * Nobody repeats it, so it outlasts any failover, unless the transaction expires within {@code
+   * remainingMs} anyway.
+   */
   static DecideCall createBackgroundRollback(
-      Dispatcher dispatcher, long transactionId, RollbackCause cause) {
+      Dispatcher dispatcher, long transactionId, RollbackCause cause, long remainingMs) {
     return new DecideCall(
-        dispatcher, transactionId, cause, Status.ROLLED_BACK, BACKGROUND_TIMEOUT_NANOS);
+        dispatcher,
+        transactionId,
+        cause,
+        Status.ROLLED_BACK,
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.min(remainingMs + Timeouts.SILENCE_MS, Timeouts.IDLE_MS)));
   }
 
   /** Tells the home group that the transaction expired before its initiator had finished. */

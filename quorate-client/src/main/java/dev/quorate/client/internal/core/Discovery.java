@@ -7,6 +7,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.protocol.Framing;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.Welcome;
@@ -16,10 +17,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks all seeds in parallel for the cluster's id and topology until one answers. */
 final class Discovery {
-  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.PROBE_MS);
 
   /** A seed that loses power after it accepts a connection never closes it. */
-  private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(3_000);
+  private static final long ATTEMPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(Timeouts.HANDSHAKE_MS);
 
   private final ClientConfig config;
   private final ClientEnvironment environment;

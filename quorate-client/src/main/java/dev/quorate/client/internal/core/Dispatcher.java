@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * re-enters a session. One periodic tick serves all timeouts.
  */
 final class Dispatcher {
-  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  static final int TICK_INTERVAL_MS = 20;
+  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(TICK_INTERVAL_MS);
   private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** Keeps a producer that outruns the loop from starving its sockets. */

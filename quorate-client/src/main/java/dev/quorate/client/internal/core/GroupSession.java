@@ -1,11 +1,11 @@
 package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -26,9 +26,9 @@ import java.util.function.Predicate;
  */
 final class GroupSession implements LeaderTracker.Listener {
   private static final int TARGET_FRAME_BYTES = 256 << 10;
-  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-  private static final long POLL_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
-  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.PROBE_MS);
+  private static final long POLL_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.FAILOVER_MS);
+  private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(Timeouts.IDLE_MS);
 
   private final int groupId;
   private final ClientEnvironment environment;

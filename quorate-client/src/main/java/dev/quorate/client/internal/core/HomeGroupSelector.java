@@ -1,8 +1,8 @@
 package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.quorate.protocol.Timeouts;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -15,12 +15,12 @@ import java.util.function.IntFunction;
  * in its preferred group. See journal/reconnection.md.
  */
 final class HomeGroupSelector {
-  private static final long MIN_MOVE_INTERVAL_NANOS = MILLISECONDS.toNanos(60);
+  private static final long MIN_MOVE_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.RETRY_MS);
 
   /** How long the current group gets to elect a leader while no other group is more promising. */
-  private static final long ELECTION_WAIT_NANOS = MILLISECONDS.toNanos(600);
+  private static final long ELECTION_WAIT_NANOS = MILLISECONDS.toNanos(Timeouts.FAILOVER_MS);
 
-  private static final long RETURN_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long RETURN_DELAY_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
   /** How likely a group is to accept a begin, most likely first. */
   private enum Rank {

@@ -1,10 +1,10 @@
 package dev.quorate.client.internal.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.Redirect;
@@ -34,28 +34,15 @@ final class LeaderTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
 
   /** Counted in ticks and not in time, so that a stall of the client itself suspects nobody. */
-  private static final int PING_TIMEOUT_TICKS = 8;
+  private static final int PING_TIMEOUT_TICKS =
+      (Timeouts.SILENCE_MS - Timeouts.PROBE_MS) / Dispatcher.TICK_INTERVAL_MS + 1;
 
-  /** Covers a TLS handshake on a busy machine, so that a correct hint costs one connection. */
-  private static final long PRESUMED_LEADER_WAIT_NANOS = MILLISECONDS.toNanos(200);
-
-  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
-  private static final long ELECTION_BACKOFF_NANOS = MILLISECONDS.toNanos(160);
-  private static final long OUTAGE_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
-  private static final int ELECTION_ROUND_COUNT = 20;
-  private static final int REDISCOVERY_ROUND = 3;
-  private static final long SLOW_SEARCH_NANOS = MILLISECONDS.toNanos(250);
-
-  /** A connection can be half-open while its node is healthy, so a second one is tried. */
-  private static final long PARALLEL_CONNECTION_DELAY_NANOS = SECONDS.toNanos(1);
-
-  private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(Timeouts.SILENCE_MS);
+  private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
+  private static final long PROBE_TIMEOUT_NANOS = MILLISECONDS.toNanos(Timeouts.HANDSHAKE_MS);
 
   /** The longest time between pings of the standbys. It also spreads their handshakes. */
-  private static final long STANDBY_INTERVAL_NANOS = SECONDS.toNanos(16);
-
-  /** A search whose next round is overdue by this much has no caller, and its results are stale. */
-  private static final long ABANDONED_SEARCH_NANOS = SECONDS.toNanos(5);
+  private static final long STANDBY_INTERVAL_NANOS = MILLISECONDS.toNanos(Timeouts.IDLE_MS / 2);
 
   /** Receives the events of the leader connection. */
   interface Listener {
@@ -111,7 +98,7 @@ final class LeaderTracker {
   boolean isFailing(long nowNanos) {
     return leader != null
         ? !isAvailable()
-        : hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SLOW_SEARCH_NANOS);
+        : hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SILENCE_NANOS);
   }
 
   /** Returns the last node that led or was named as leader, or {@link ClusterView#NO_NODE}. */
@@ -163,7 +150,8 @@ final class LeaderTracker {
     for (int index = probes.size() - 1; index >= 0; index--) {
       probes.get(index).checkTimeouts(nowNanos);
     }
-    if (roundCount > 0 && nowNanos - nextRoundNanos >= ABANDONED_SEARCH_NANOS) {
+    // A search whose next round is this overdue has no caller, and its results are stale.
+    if (roundCount > 0 && nowNanos - nextRoundNanos >= PROBE_TIMEOUT_NANOS) {
       disconnect();
       presumedLeaderNodeId = ClusterView.NO_NODE;
     }
@@ -180,7 +168,7 @@ final class LeaderTracker {
     if (++roundCount == 1) {
       searchStartNanos = nowNanos;
     }
-    nextRoundNanos = nowNanos + computeBackoffNanos();
+    nextRoundNanos = nowNanos + computeBackoffNanos(nowNanos);
     addressesOfRound.clear();
     ServerAddress presumedLeader = view.findAddress(getPresumedLeaderNodeId());
     if (roundCount == 1 && leader == null && presumedLeader != null) {
@@ -188,7 +176,7 @@ final class LeaderTracker {
       return;
     }
     view.listReplicaAddresses(groupId).forEach(address -> startProbe(address, nowNanos));
-    if (roundCount >= REDISCOVERY_ROUND) {
+    if (nowNanos - searchStartNanos >= SILENCE_NANOS) {
       startProbe(view.getAnyAddress(environment.nextRandomLong()), nowNanos);
     }
   }
@@ -222,7 +210,7 @@ final class LeaderTracker {
   private boolean isAwaitingPresumedLeader(long nowNanos) {
     return roundCount == 1
         && leader == null
-        && nowNanos - searchStartNanos < PRESUMED_LEADER_WAIT_NANOS
+        && nowNanos - searchStartNanos < SILENCE_NANOS
         && view.isReachable(getPresumedLeaderNodeId(), nowNanos)
         && probes.stream().anyMatch(probe -> !probe.isRedirected);
   }
@@ -239,12 +227,13 @@ final class LeaderTracker {
     return isHighest;
   }
 
-  private long computeBackoffNanos() {
-    long limitNanos =
-        roundCount > ELECTION_ROUND_COUNT && probes.stream().noneMatch(probe -> probe.isRedirected)
-            ? OUTAGE_BACKOFF_NANOS
-            : Math.min(FIRST_BACKOFF_NANOS * roundCount, ELECTION_BACKOFF_NANOS);
-    return addJitter(limitNanos);
+  private long computeBackoffNanos(long nowNanos) {
+    boolean areAllDown =
+        nowNanos - searchStartNanos >= OUTAGE_NANOS
+            && probes.stream().noneMatch(probe -> probe.isRedirected);
+    int limitMs =
+        areAllDown ? Timeouts.SILENCE_MS : roundCount == 1 ? Timeouts.RETRY_MS : Timeouts.PROBE_MS;
+    return addJitter(MILLISECONDS.toNanos(limitMs));
   }
 
   private long addJitter(long limitNanos) {
@@ -317,8 +306,9 @@ final class LeaderTracker {
       connection = environment.connect(address, hello, this);
     }
 
+    /** A connection can be half-open while its node is healthy, so an old one gets a second. */
     boolean isRecentLinkTo(ServerAddress target, long nowNanos) {
-      return address.equals(target) && nowNanos - activeNanos < PARALLEL_CONNECTION_DELAY_NANOS;
+      return address.equals(target) && nowNanos - activeNanos < OUTAGE_NANOS;
     }
 
     void repeatPing(long nowNanos) {
@@ -328,7 +318,7 @@ final class LeaderTracker {
     }
 
     void checkTimeouts(long nowNanos) {
-      if (!isRedirected && nowNanos - activeNanos >= SLOW_SEARCH_NANOS) {
+      if (!isRedirected && nowNanos - activeNanos >= SILENCE_NANOS) {
         view.suspectAddress(address, nowNanos);
         if (nowNanos - activeNanos >= PROBE_TIMEOUT_NANOS) {
           handleClosed("no reply");

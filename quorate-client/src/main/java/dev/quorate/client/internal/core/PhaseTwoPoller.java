@@ -2,6 +2,7 @@ package dev.quorate.client.internal.core;
 
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PollRequest;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /** Alternates between one long poll and one batch in a handler, for one resource. */
 final class PhaseTwoPoller {
   private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTwoPoller.class);
-  private static final long REFUSAL_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REFUSAL_BACKOFF_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
   private final Dispatcher dispatcher;
   private final ResourceRoute resource;

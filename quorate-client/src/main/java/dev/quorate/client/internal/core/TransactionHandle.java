@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.core;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -85,7 +87,14 @@ final class TransactionHandle implements GlobalTransaction {
       endPhaseOne();
       var unused =
           submitCall(
-              DecideCall.createBackgroundRollback(dispatcher, getId(), RollbackCause.REQUESTED));
+              DecideCall.createBackgroundRollback(
+                  dispatcher,
+                  getId(),
+                  RollbackCause.REQUESTED,
+                  Math.max(
+                      0,
+                      NANOSECONDS.toMillis(
+                          deadlineNanos - dispatcher.getEnvironment().getTimeNanos()))));
     }
   }
 

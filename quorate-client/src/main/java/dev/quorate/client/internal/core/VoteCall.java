@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
@@ -9,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /** A branch's last message. It has no deadline, because a barrier is deleted only after it (R3). */
 final class VoteCall extends Call {
-  private static final long OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long OVERLOAD_BACKOFF_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Timeouts.RETRY_MS);
 
   private final Dispatcher dispatcher;
   private final BranchHandle branch;

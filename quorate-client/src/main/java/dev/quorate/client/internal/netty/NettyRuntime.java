@@ -6,6 +6,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.core.ClientCore;
+import dev.quorate.protocol.Timeouts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -37,7 +38,7 @@ public final class NettyRuntime implements ClientRuntime {
    * Shorter than TCP's first retransmission. The core repeats the attempts that it still needs, and
    * the others would all start a TLS handshake when a partition heals.
    */
-  private static final int CONNECT_TIMEOUT_MS = 600;
+  private static final int CONNECT_TIMEOUT_MS = Timeouts.FAILOVER_MS;
 
   private static final int HANDSHAKE_THREAD_KEEP_ALIVE_S = 10;
 

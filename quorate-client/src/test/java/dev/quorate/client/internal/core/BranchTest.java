@@ -32,6 +32,21 @@ class BranchTest extends ClientFixture {
   }
 
   @Test
+  void acquireOfAClosedTransactionOpensNoConnectionToItsHomeGroup() {
+    cluster.scripts[0].acquireStatus = Status.TRANSACTION_CLOSED;
+    Branch branch = openResource().openBranch(context);
+
+    assertThat(getFailure(branch.acquireAsync(KEYS, List.of())).getCode())
+        .isEqualTo(ErrorCode.TRANSACTION_CLOSED);
+    branch.vote(BranchVote.FAILED);
+    cluster.runFor(100);
+
+    assertThat(context.isRollbackOnly()).isTrue();
+    assertThat(cluster.listRequests(RequestBatch::getVotesList)).hasSize(1);
+    assertThat(cluster.listOpenConnections()).hasSize(1);
+  }
+
+  @Test
   void acquireReportsWhyItsResourceWasNotAttached() {
     cluster.scripts[0].attachStatus = Status.LIMIT_EXCEEDED;
     cluster.scripts[0].acquireStatus = Status.PERMISSION_DENIED;

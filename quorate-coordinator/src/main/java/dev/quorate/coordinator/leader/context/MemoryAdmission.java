@@ -5,6 +5,7 @@ import dev.quorate.coordinator.MemoryBudget;
 import dev.quorate.coordinator.format.MemoryReport;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Status;
 
 /**
@@ -23,7 +24,6 @@ public final class MemoryAdmission {
   private static final int HEAP_BYTES_PER_LOG_BYTE = 24;
 
   private static final int BEGIN_LOG_BYTES = Integer.BYTES + Long.BYTES;
-  private static final long REPORT_LIFETIME_MS = 1_000;
 
   private final LeaderContext context;
   private final MemoryBudget budget;
@@ -41,7 +41,7 @@ public final class MemoryAdmission {
         || report.getNodeId() == followerReport.getNodeId()
         || computeFreeBytes(report, 1) < computeFreeBytes(followerReport, 1)) {
       followerReport = report;
-      reportExpiryMs = context.nowMs + REPORT_LIFETIME_MS;
+      reportExpiryMs = context.nowMs + Timeouts.OUTAGE_MS;
     }
   }
 

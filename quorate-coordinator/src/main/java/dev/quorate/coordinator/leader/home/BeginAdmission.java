@@ -12,6 +12,7 @@ import dev.quorate.protocol.CongestionMeter;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import java.util.LongSummaryStatistics;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -33,6 +34,10 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
   private final CongestionMeter branchMeter = new CongestionMeter(MAX_TARGET_DELAY_MS);
   private final CompletionMeter completionMeter = new CompletionMeter();
   private final ClientBacklogs backlogs = new ClientBacklogs();
+  private LongSummaryStatistics logLatencies = new LongSummaryStatistics();
+
+  /** The mean of the latest interval in which a begin was logged. */
+  private long logLatencyMs;
 
   /** {@code beginHandler} receives each admitted begin, and the milliseconds that it has waited. */
   BeginAdmission(LeaderContext context, ObjLongConsumer<PendingBegin> beginHandler) {
@@ -43,7 +48,7 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
 
   void addBegin(Request request, BeginRequest message) {
     if (message.getBacklogCount() > 0) {
-      backlogs.recordReport(request.session(), message.getBacklogCount(), context.nowMs);
+      backlogs.recordReport(message.getInitiatorToken(), message.getBacklogCount(), context.nowMs);
     }
     window.addRequest(new PendingBegin(request, message), context.nowMs);
   }
@@ -54,7 +59,7 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
 
   /** Serves the waiting begins. It follows all other requests of a turn. */
   void flush() {
-    window.setBacklogCount(backlogs.sumCounts(context.nowMs));
+    window.setBacklogCount(backlogs.countAdmissibleBegins(context.nowMs));
     window.serveRequests(context.nowMs);
   }
 
@@ -69,8 +74,16 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
         Math.round(scale * MAX_TARGET_DELAY_MS), MIN_TARGET_DELAY_MS, MAX_TARGET_DELAY_MS);
   }
 
-  public void recordRequests(RequestBatch batch, long queueDelayMs) {
-    beginMeter.recordDelay(queueDelayMs, batch.getBeginsCount());
+  /**
+   * Returns the congestion that {@code batch} has met, in milliseconds. A client may be late by the
+   * latency of the log, because the replies of one write reach it together.
+   */
+  public long recordRequests(RequestBatch batch, long leaderDelayMs) {
+    long clientDelayMs = Integer.toUnsignedLong(batch.getQueueDelayMs());
+    long delayMs = leaderDelayMs + Math.max(0, clientDelayMs - logLatencyMs);
+    beginMeter.recordDelay(delayMs, batch.getBeginsCount());
+    backlogs.recordLeaderDelay(leaderDelayMs);
+    return delayMs;
   }
 
   void recordLateDecision() {
@@ -85,11 +98,18 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
     window.recordStart(transaction.getBeginMs());
   }
 
+  void recordLoggedBegin(Transaction transaction) {
+    logLatencies.accept(context.nowMs - transaction.getBeginMs());
+    logLatencyMs = (long) logLatencies.getAverage();
+  }
+
   void recordDecision(Transaction transaction) {
     window.recordEnd(transaction.getBeginMs());
     if (transaction.getPhase() == Transaction.Phase.COMMITTED) {
       completionMeter.recordCommit(
-          context.nowMs - transaction.getBeginMs(), transaction.getDeadlineMs() - context.nowMs);
+          context.nowMs - transaction.getBeginMs(),
+          transaction.getDeadlineMs() - context.nowMs,
+          transaction.getMemberCount());
     }
   }
 
@@ -98,9 +118,11 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
     if (window.getLimit() == AdmissionWindow.MIN_LIMIT) {
       completionMeter.raiseBase();
     }
+    backlogs.adjustLimit();
+    logLatencies = new LongSummaryStatistics();
     double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
     beginMeter.setTargetDelayMs(computeTargetDelayMs());
-    return Math.max(queueLevel, completionMeter.takeLevel());
+    return Math.max(queueLevel, completionMeter.takeLevel(logLatencyMs));
   }
 
   @Override

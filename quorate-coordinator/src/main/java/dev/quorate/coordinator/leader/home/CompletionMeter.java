@@ -4,11 +4,12 @@ import dev.quorate.protocol.CongestionMeter;
 
 /**
  * Derives a congestion level from how transactions finish. That reveals the queues that no event
- * loop measures, such as those of a web server, a network or a disk.
+ * loop measures, such as a web server's.
  *
  * <p>It watches the fastest commit of each interval, which slow transactions and one slow database
  * do not affect. A queue lengthens that gradually. A jump means that the work itself has changed,
- * and becomes part of the base. See journal/overload.md.
+ * and becomes part of the base. The time that a slow log adds is no queue either. See
+ * journal/overload.md.
  */
 final class CompletionMeter {
   private static final int TARGET_EXCESS_MS = 500;
@@ -16,14 +17,18 @@ final class CompletionMeter {
 
   private final CongestionMeter meter = new CongestionMeter(TARGET_EXCESS_MS);
   private long minDurationMs = NO_COMMIT;
+  private int logWriteCount;
   private long previousMinDurationMs;
   private long baseDurationMs = NO_COMMIT;
   private long lateDecisionCount;
   private long commitCount;
   private boolean hasTimelyCommit;
 
-  void recordCommit(long durationMs, long remainingMs) {
-    minDurationMs = Math.min(minDurationMs, durationMs);
+  void recordCommit(long durationMs, long remainingMs, int branchCount) {
+    if (durationMs < minDurationMs) {
+      minDurationMs = durationMs;
+      logWriteCount = branchCount + 2; // The begin and the decision.
+    }
     commitCount++;
     hasTimelyCommit |= durationMs < remainingMs;
   }
@@ -41,12 +46,15 @@ final class CompletionMeter {
   }
 
   /** Returns the level since the previous call. */
-  double takeLevel() {
+  double takeLevel(long logLatencyMs) {
     if (minDurationMs != NO_COMMIT) {
       long increaseMs = minDurationMs - previousMinDurationMs;
       baseDurationMs =
           increaseMs > TARGET_EXCESS_MS ? minDurationMs : Math.min(baseDurationMs, minDurationMs);
-      meter.recordDelay(minDurationMs - baseDurationMs, 1);
+      // A write may wait for the previous one. The excuse is bounded, as a saturated log is a
+      // queue.
+      long logMs = logWriteCount * Math.min(2 * logLatencyMs, TARGET_EXCESS_MS);
+      meter.recordDelay(Math.max(0, minDurationMs - baseDurationMs - logMs), 1);
       previousMinDurationMs = minDurationMs;
     }
     boolean areMostLate = lateDecisionCount > commitCount && !hasTimelyCommit;

@@ -193,6 +193,7 @@ public final class HomeLeader implements HomeObserver {
 
   private void finishBegin(Request request, Transaction transaction) {
     unappliedBeginCount--;
+    admission.recordLoggedBegin(transaction);
     context.counters.increment(Counter.TRANSACTIONS_BEGUN);
     request.reply(Reply.newBuilder().setTransactionId(transaction.getId()));
     context.members.addTransaction(transaction);

@@ -5,6 +5,7 @@ import dev.quorate.coordinator.command.WordReader;
 import dev.quorate.coordinator.format.ScanReport;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.protocol.Timeouts;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
@@ -16,7 +17,6 @@ import java.util.List;
  * no locks in the others.
  */
 public final class MemberScan {
-  private static final long RETRANSMIT_TIMEOUT_MS = 100;
 
   private final LeaderContext context;
   private final OutcomeSender outcomeSender;
@@ -81,7 +81,7 @@ public final class MemberScan {
 
   void flush() {
     if (!unreportedGroupIds.isEmpty() && context.nowMs >= retransmitMs) {
-      retransmitMs = context.nowMs + RETRANSMIT_TIMEOUT_MS;
+      retransmitMs = context.nowMs + Timeouts.PROBE_MS;
       unreportedGroupIds.stream().forEach(this::requestReport);
     }
   }

@@ -10,6 +10,7 @@ import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -227,6 +228,15 @@ public final class PendingAcquire {
     if (blocker != null) {
       context.diagnostics.recordLockWait(
           message.getTransactionId(), resource.id, blocker, context.nowMs - arrivalMs, waitResult);
+    }
+    if (waitResult == Status.TRANSACTION_CLOSED) {
+      // A client reports every other failure itself, with its rollback request.
+      context.diagnostics.recordFailure(
+          message.getTransactionId(),
+          request.session().connection.getName(),
+          RollbackCause.BRANCH_FAILED,
+          resource.id,
+          waitResult.name());
     }
     leaveQueue();
     if (validation != null) {

@@ -6,6 +6,7 @@ import dev.quorate.coordinator.format.ProgressQuery;
 import dev.quorate.coordinator.format.ProgressReport;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.protocol.Timeouts;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.IntConsumer;
 
@@ -19,7 +20,7 @@ public final class PriorityQueries {
   /**
    * Only a lost message makes this a delay: the enlistment would wait for a slow home group too.
    */
-  private static final long TIMEOUT_MS = 250;
+  private static final long TIMEOUT_MS = Timeouts.SILENCE_MS;
 
   private final LeaderContext context;
 

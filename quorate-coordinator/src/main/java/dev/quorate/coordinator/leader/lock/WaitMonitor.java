@@ -5,6 +5,7 @@ import dev.quorate.coordinator.format.CancelWait;
 import dev.quorate.coordinator.format.WaitStep;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Status;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -13,8 +14,6 @@ import java.util.PriorityQueue;
 public final class WaitMonitor {
   /** Probes can be lost, and a lock can change holder, so they are repeated with backoff. */
   private static final long FIRST_PROBE_INTERVAL_MS = 20;
-
-  private static final long MAX_PROBE_INTERVAL_MS = 500;
 
   private final LeaderContext context;
   private final AttachedResources resources;
@@ -76,7 +75,7 @@ public final class WaitMonitor {
         cancel(pending, Status.LOCK_WAIT_TIMEOUT);
       } else {
         startProbe(pending);
-        scheduleCheck(pending, Math.min(2 * check.intervalMs(), MAX_PROBE_INTERVAL_MS));
+        scheduleCheck(pending, Math.min(2 * check.intervalMs(), Timeouts.FAILOVER_MS));
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.context.SliceBudget;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.Timeouts;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -17,7 +18,6 @@ import java.util.List;
  * long.
  */
 public final class OrphanSweep {
-  private static final long OVERDUE_MS = 30_000;
 
   private final LeaderContext context;
   private final ArrayDeque<Candidates> due = new ArrayDeque<>();
@@ -36,7 +36,7 @@ public final class OrphanSweep {
     if (due.isEmpty() && context.nowMs >= nextSweepMs) {
       due.addAll(next);
       next = collectCandidates(context);
-      nextSweepMs = context.nowMs + OVERDUE_MS;
+      nextSweepMs = context.nowMs + Timeouts.IDLE_MS;
     }
     while (!due.isEmpty() && budget.tryConsume(context.nowMs)) {
       Candidates candidates = due.element();

@@ -8,6 +8,7 @@ import dev.quorate.coordinator.leader.context.UnloggedMembers;
 import dev.quorate.coordinator.leader.lock.AttachedResources;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -24,7 +25,7 @@ import java.util.List;
  */
 public final class VoteRelay {
   /** By then the home leader has appended the vote, so a repetition is answered from its log. */
-  private static final long REPEAT_DELAY_MS = UnloggedMembers.MAX_AGE_MS + 100;
+  private static final long REPEAT_DELAY_MS = UnloggedMembers.MAX_AGE_MS + Timeouts.PROBE_MS;
 
   private final LeaderContext context;
   private final AttachedResources resources;

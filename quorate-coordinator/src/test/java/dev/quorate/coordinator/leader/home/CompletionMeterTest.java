@@ -9,6 +9,7 @@ class CompletionMeterTest {
   private static final long TIMEOUT_MS = 65_000;
 
   private final CompletionMeter meter = new CompletionMeter();
+  private long logLatencyMs;
 
   @Test
   void growingDurationOfAllCommitsIsCongestionUntilTheBaseHasFollowed() {
@@ -27,6 +28,13 @@ class CompletionMeterTest {
   void growingDurationOfSomeCommitsIsNoCongestion() {
     for (int durationMs = 10; durationMs < 5_000; durationMs += 60) {
       assertThat(measureLevel(durationMs, durationMs, 10)).isZero();
+    }
+  }
+
+  @Test
+  void slowLogIsNoCongestionUpToABound() {
+    for (logLatencyMs = 5; logLatencyMs <= 350; logLatencyMs += 5) {
+      assertThat(measureLevel(10 * logLatencyMs) > TARGET_LEVEL).isEqualTo(logLatencyMs > 305);
     }
   }
 
@@ -50,8 +58,8 @@ class CompletionMeterTest {
 
   private double measureLevel(long... commitDurationsMs) {
     for (long durationMs : commitDurationsMs) {
-      meter.recordCommit(durationMs, TIMEOUT_MS - durationMs);
+      meter.recordCommit(durationMs, TIMEOUT_MS - durationMs, /* branchCount= */ 3);
     }
-    return meter.takeLevel();
+    return meter.takeLevel(logLatencyMs);
   }
 }

@@ -14,6 +14,7 @@ public final class NodeDisk {
   private final SimulatedDisk disk;
   private boolean isFailureExpected;
   private int slowdownCount;
+  private long addedLatencyNanos;
   private int batchCountSinceFlip = NO_FLIP;
 
   NodeDisk(Scheduler scheduler) {
@@ -46,6 +47,11 @@ public final class NodeDisk {
   public Runnable slowDown() {
     slowdownCount++;
     return () -> slowdownCount--;
+  }
+
+  /** Makes every later operation take {@code latencyNanos} longer. */
+  public void addLatency(long latencyNanos) {
+    addedLatencyNanos += latencyNanos;
   }
 
   /** Deletes all files. The node must be stopped. */
@@ -84,9 +90,10 @@ public final class NodeDisk {
   }
 
   long drawLatencyNanos() {
-    return slowdownCount > 0
-        ? scheduler.drawDelayNanos(5, 1_500)
-        : scheduler.drawDelayNanos(0.1, 3);
+    return addedLatencyNanos
+        + (slowdownCount > 0
+            ? scheduler.drawDelayNanos(5, 1_500)
+            : scheduler.drawDelayNanos(0.1, 3));
   }
 
   void countWrittenBatch() {

@@ -3,6 +3,7 @@ package dev.quorate.testkit.simulation.service;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
@@ -123,7 +124,9 @@ public final class OverloadTrial {
 
     private void callBranch(GlobalTransaction transaction, int branchIndex) {
       ServiceInstance.Session callee = callees.get(branchIndex);
-      Branch branch = callee.resource().openBranch(transaction.getContext());
+      // The context of the transaction expires by the real clock.
+      Branch branch =
+          callee.resource().openBranch(TransactionContext.forTransaction(transaction.getId()));
       LockKey key = LockKey.inNamespace("overload").addInteger(transaction.getId()).build();
       callee
           .process()
@@ -132,6 +135,9 @@ public final class OverloadTrial {
               (_, failure) -> {
                 callee.process().consumeCpu(failure == null ? getBranchCostNanos(callee) : 0);
                 branch.vote(failure == null ? BranchVote.READ_ONLY : BranchVote.FAILED);
+                if (failure != null) {
+                  transaction.getContext().markRollbackOnly();
+                }
                 if (failure == null && branchIndex + 1 < BRANCH_COUNT) {
                   callBranch(transaction, branchIndex + 1);
                 } else {

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One service at 75% of its capacity, whose callers retry their begins. Nothing is overloaded. */
 @ParameterizedClass
-@ValueSource(longs = {1, 2, 3})
+@ValueSource(longs = {1, 2, 3, 4, 5})
 class AdmissionTest {
   private static final int HOST_ID = 10;
   private static final int RATE_PER_MS = 2;
@@ -80,6 +80,16 @@ class AdmissionTest {
     assertThat(lateCallers.stream().filter(caller -> !caller.isCommitted).count()).isZero();
   }
 
+  @Test
+  void slowDisksCauseNoRefusal() {
+    nodes.forEach(node -> node.getDisk().addLatency(MILLISECONDS.toNanos(200)));
+    List<Caller> callers = offerLoad(6_000);
+    scheduler.runFor(5_000);
+
+    assertThat(callers.stream().filter(caller -> caller.isRefused).count()).isZero();
+    assertThat(callers.stream().filter(caller -> !caller.isCommitted).count()).isZero();
+  }
+
   private List<Caller> offerLoad(int durationMs) {
     List<Caller> callers = new ArrayList<>();
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
@@ -96,6 +106,7 @@ class AdmissionTest {
     private final SimulatedProcess process = session.process();
     private final long arrivalNanos = scheduler.getTimeNanos();
     private long beginMs = Long.MAX_VALUE;
+    private boolean isRefused;
     private boolean isCommitted;
 
     void beginTransaction() {
@@ -108,6 +119,7 @@ class AdmissionTest {
               runBranches(transaction, BRANCH_COUNT);
               return;
             }
+            isRefused = true;
             process.consumeCpu(RETRY_COST_NANOS);
             if (elapsedMs < RETRY_TIMEOUT_MS) {
               process.schedule(RETRY_DELAY_NANOS, this::beginTransaction);
