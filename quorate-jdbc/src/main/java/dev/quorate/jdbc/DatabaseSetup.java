@@ -86,13 +86,15 @@ record DatabaseSetup(
   private static void ensureTables(
       Connection connection, DialectProvider provider, Dialect dialect, boolean createsTables)
       throws SQLException {
-    for (int attemptCount = 1; !listMissingTables(connection, dialect).isEmpty(); attemptCount++) {
+    for (int attemptCount = 1;
+        !listMissingObjects(connection, provider, dialect).isEmpty();
+        attemptCount++) {
       if (!createsTables || attemptCount > MAX_CREATE_ATTEMPT_COUNT) {
         throw new SQLNonTransientException(
             String.format(
                 "Schema %s lacks %s; `quorate schema %s` prints the definitions. After an upgrade, see the steps in CHANGELOG.md",
                 dialect.getHomeSchema(),
-                listMissingTables(connection, dialect),
+                listMissingObjects(connection, provider, dialect),
                 provider.getNames().get(0)),
             "42S02");
       }
@@ -108,10 +110,10 @@ record DatabaseSetup(
     }
   }
 
-  private static List<String> listMissingTables(Connection connection, Dialect dialect)
-      throws SQLException {
+  private static List<String> listMissingObjects(
+      Connection connection, DialectProvider provider, Dialect dialect) throws SQLException {
     String schema = dialect.getHomeSchema();
-    List<String> missingNames = new ArrayList<>();
+    List<String> missingNames = new ArrayList<>(provider.listMissingFunctions(connection, schema));
     for (String tableName : TABLE_NAMES) {
       if (dialect.loadTable(connection, new TableName(schema, tableName)).isEmpty()) {
         missingNames.add(tableName);

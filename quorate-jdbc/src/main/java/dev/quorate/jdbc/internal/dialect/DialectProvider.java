@@ -25,6 +25,12 @@ public interface DialectProvider {
    */
   List<String> getSchemaStatements();
 
+  /** Returns the functions of that DDL that every branch needs and {@code schema} lacks. */
+  default List<String> listMissingFunctions(Connection connection, String schema)
+      throws SQLException {
+    return List.of();
+  }
+
   /**
    * Creates the dialect of one data source. It may read versions, settings and the default schema
    * from {@code connection}, but must not retain it. The wrapper's tables may not exist yet.
