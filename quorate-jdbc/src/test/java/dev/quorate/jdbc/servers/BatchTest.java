@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -138,6 +139,42 @@ final class BatchTest extends UndecidedWriteTest {
       assertThat(catchSqlFailure(startReader(scope, inTransaction(action))::join).getSQLState())
           .isEqualTo("40000");
       assertThat(database.queryRows("SELECT id FROM item WHERE id > 90")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&reWriteBatchedInserts=true&rewriteBatchedStatements=true"})
+  void failedLocalBatchInAutocommitModeKeepsWhatDriverKeeps(String urlOptions) throws Exception {
+    try (WrappedDatabase subject = WrappedDatabase.createWithUrlOptions(engine, urlOptions);
+        Connection local = subject.getInstance().getDataSource().getConnection();
+        Connection bare = database.createDataSource(urlOptions).getConnection()) {
+      for (ScratchDatabase target : List.of(database, subject.getDatabase())) {
+        createTables(target);
+        target.execute("CREATE VIEW article AS SELECT id FROM item");
+      }
+      for (Batch batch :
+          List.of(
+              new Batch(
+                  "INSERT INTO item (id) VALUES (?)",
+                  List.of(List.of(96), List.of(1), List.of(97)),
+                  false),
+              new Batch(
+                  "INSERT INTO article VALUES (?)",
+                  List.of(List.of(98), List.of(1), List.of(99)),
+                  false),
+              new Batch(
+                  "UPDATE item SET sku = 'taken' WHERE id = ?",
+                  List.of(List.of(1), List.of(2)),
+                  false))) {
+        BatchUpdateException expected =
+            (BatchUpdateException) catchSqlFailure(() -> batch.execute(bare));
+        BatchUpdateException actual =
+            (BatchUpdateException) catchSqlFailure(() -> batch.execute(local));
+        assertThat(actual.getSQLState()).isEqualTo(expected.getSQLState());
+        assertThat(subject.getDatabase().dumpTable("item"))
+            .as("%s", batch)
+            .isEqualTo(database.dumpTable("item"));
+      }
     }
   }
 

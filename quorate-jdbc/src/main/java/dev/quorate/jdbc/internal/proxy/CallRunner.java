@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -44,7 +45,13 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
       readsRowCount |= isWriteOfRowCount(command);
     }
     if (!readsRowCount) {
-      return runCommands(commands, true);
+      try {
+        return runCommands(commands, true);
+      } catch (BatchUpdateException failure) {
+        throw failure; // Its counts are those of the entries that stay applied.
+      } catch (SQLException failure) {
+        throw new FailedBatch(router, commands).applyKeptEntries(failure);
+      }
     }
     recordReadOnlyCheck(commands.get(0));
     List<Long> updateCounts = new ArrayList<>();

@@ -203,8 +203,12 @@ record DirectRunner(
     boolean needsTransaction = isInTransaction() || plan.hasUncapturedWrites() || !plan.isEmpty();
     DirectStep step = createStep(Access.WRITE, needsTransaction);
     if (needsTransaction) {
-      router.runStep(
-          new ValidatedStep(getConnection(), step, plan, Comparison.INCONCLUSIVE), usedNames);
+      try {
+        router.runStep(
+            new ValidatedStep(getConnection(), step, plan, Comparison.INCONCLUSIVE), usedNames);
+      } catch (SQLException failure) {
+        throw new FailedBatch(router, commands).applyKeptEntries(failure);
+      }
     } else {
       step.runStatement();
     }
