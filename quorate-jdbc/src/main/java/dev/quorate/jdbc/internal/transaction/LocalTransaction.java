@@ -146,6 +146,7 @@ public final class LocalTransaction {
     if (session != null && !(failure instanceof SQLFeatureNotSupportedException)) {
       session.getWriteCounter().stopCounting();
     }
+    reads.recordFailure();
     abortAfterUncapturedWrite(failure);
     FailureKind kind = participant.sessions().recordFailure(failure);
     if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
@@ -208,7 +209,7 @@ public final class LocalTransaction {
       try {
         try {
           if (!hasAttemptedWrite) {
-            reads.verifyTableNamesAtOnce();
+            reads.verifyTableNames(/* precedesCommit= */ false);
           }
         } finally {
           holder.rollBackSession();
@@ -248,7 +249,7 @@ public final class LocalTransaction {
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
     }
-    reads.verifyTableNames();
+    reads.verifyTableNames(/* precedesCommit= */ true);
     for (int attemptCount = 1; locks != null; attemptCount++) {
       WrittenTables tables = holder.getSession().getWrittenTables();
       try {
@@ -272,7 +273,7 @@ public final class LocalTransaction {
           throw stale;
         }
         replayTransaction(stale);
-        reads.verifyTableNames();
+        reads.verifyTableNames(/* precedesCommit= */ true);
         holder.getSession().getWriteCounter().scheduleVerification();
       }
     }

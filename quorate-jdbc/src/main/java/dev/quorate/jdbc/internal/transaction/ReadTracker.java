@@ -36,6 +36,7 @@ public final class ReadTracker {
   private @Nullable ContextReads contextReads;
   private boolean hasAdvisoryLock;
   private boolean hasWrite;
+  private boolean hasFailure;
   private boolean hasUncommittedRead;
   private boolean isEnded;
 
@@ -144,29 +145,30 @@ public final class ReadTracker {
     }
   }
 
+  /** Notes an error that may have aborted the database transaction. */
+  void recordFailure() {
+    hasFailure = true;
+  }
+
   /** Precedes the end of the database transaction; see {@link TableNameCheck}. */
-  void verifyTableNames() throws SQLException {
-    if ((contextReads == null && !hasWrite) || !holder.isInTransaction()) {
+  void verifyTableNames(boolean precedesCommit) throws SQLException {
+    if ((contextReads == null && !(hasWrite && precedesCommit)) || !holder.isInTransaction()) {
       return;
     }
     Set<TableName> names = new HashSet<>();
     plans.forEach(plan -> names.addAll(plan.getReadTables()));
     plans.forEach(plan -> names.removeAll(plan.getCapturedTables()));
-    if (!names.isEmpty()) {
+    if (names.isEmpty()) {
+      return;
+    }
+    try {
       new TableNameCheck(holder.getSession(), holder, this::failForReplacedTable)
           .verifyNames(names);
-    }
-  }
-
-  /** Precedes a rollback, which the reads of a global transaction outlive. */
-  void verifyTableNamesAtOnce() throws SQLException {
-    try {
-      if (contextReads != null && holder.isInTransaction()) {
-        verifyTableNames();
+      if (hasFailure || !precedesCommit) {
         holder.getSession().getConnection(); // Sends a scheduled check.
       }
     } catch (SQLException failure) {
-      if (!"25P02".equals(failure.getSQLState())) { // An earlier error has aborted it.
+      if (!"25P02".equals(failure.getSQLState())) { // An earlier error has aborted the transaction.
         throw failure;
       }
     }
