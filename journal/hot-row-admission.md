@@ -44,6 +44,20 @@ keeps a few threads that share a slow row from refusing each other.
 One coupling between rows is left: a resource queues 50,000 requests at most. At the default lock wait a row needs a hold time
 under 0.02 ms to fill that with writers. Reservations behind a writer are not predicted, and need 25,000 arrivals per second.
 
+## A twentieth was wrong
+
+The shares equal the former limits only at the client's default lock wait of 2 s. The JDBC wrapper's default is 10 s, and every run above used `memory` participants.
+With SQLite, standing queues therefore held 14 waiters. The limits of a standing queue are 100 ms and 1 s again.
+
+| Deadlock storm with SQLite, `--scale 0.03` on 8 cores, 1,000 contended transactions/s | Commit share | p50, p99 (ms) |
+|---|---|---|
+| 0.1 | 0.58 | 192, 534 |
+| Shares of the lock wait | 0.58 | 837, 1,817 |
+| 100 ms | 0.58 | 194, 583 |
+
+The commit share of about 0.5, which had looked like a regression, is the capacity of 32 rows on that machine. At `--scale 0.1` the release had 0.46 and 0.71, and the new code 0.42 and 0.57, each
+on another machine. No begin took over 84 ms, and all unrelated checkouts committed. With `memory` the share is 0.99 in both.
+
 ## Real runs
 
 Memory participants, `--scale 0.05`, phases of 8 to 20 s, fsync, loopback, 10 cores of a shared machine. The deadlock storm exited with 0 in

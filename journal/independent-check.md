@@ -404,7 +404,7 @@ the batched undo of 9a7df2d.
 
 ### Findings
 
-**14. After an outage, a client whose callers retry is refused with `OVERLOADED` for seconds.** This is open. A recorder offers 1,500 transactions/s through one client, with a thread per
+**14. After an outage, a client whose callers retry is refused with `OVERLOADED` for seconds.** [overload.md](overload.md#the-backlog-of-an-outage) has the later fix of this and of finding 18. A recorder offers 1,500 transactions/s through one client, with a thread per
 caller, and each caller retries every 50 ms for 2.5 s. So about 3,750 callers are waiting when an outage ends.
 
 | Run | Event | Late begins |
@@ -431,4 +431,4 @@ fixed it, and run 17 had none.
 reached the leader first. No data was wrong. 5b1b307 fixed it.
 
 **18. Fourteen begins were refused after up to 1.21 s.** They started in the last 0.1 s of a minority, and got `OVERLOADED` 1.1 s after it had healed. So the refusal came from admission
-control and not from the minority, but `check_minority` counts it, and is unchanged. This is open.
+control and not from the minority, but `check_minority` counts it, and is unchanged.

@@ -84,6 +84,44 @@ It got only 100 to 250 begins/s for the next 65 s, to the end of the run, while 
 (up to half of that machine's time was in the kernel), its delay keeps the window minimal, and so the refusals continue. For 1 s after a refusal a client now allows 64 unanswered begins,
 plus twice its recent successes. Unlike the first attempt, that limit does not fall with each refusal, so it cannot starve the window. The measurements above predate it.
 
+## The backlog of an outage
+
+That throttle did not suffice. After a restart of all nodes, such a service was refused for over 10 s, and thousands of callers gave up. It reproduced at once on six
+8-core machines: two recorders at 1,500/s and 400 other clients. A trace of the windows showed the sequence. About 4,500 begins arrive in the first frames. After 500 ms the window refuses
+the 4,000 that still wait, all at once. Their 35,000 retries per second then take the client's processors, half of them in the kernel, and it starts 500 to 1,300 transactions per second.
+The inferred loop was thus right in outline, but nothing was wrong with the signal: the machine is 80% busy at 1,500/s, so after an outage it really is overloaded for some seconds.
+A begin within 2 s then needs admission beyond the capacity, with the service refusing its own excess branches.
+
+| Option | Retrying service | `overload.toml` at 2,400/s with SQLite on 8 cores, shorter phases |
+|---|---|---|
+| Before | Callers give up for 8 s to over 10 s | 6,650 and 6,340 commits/s in the step |
+| Begins yield only to the leaders' congestion; branch windows serve the earliest deadline first | Worst begin 2.5 s | **620**; with a branch target of 25 ms, **1,230** |
+| Ignore the services' congestion for 10 s after an outage, as 0.1 did | Not built: it is the previous row for 10 s after every failover | |
+| **The client reports the begins that waited for a leader, and the window makes room for as many** | Worst begin 0.97 s, no refusal | Unchanged |
+
+The second row would have deleted half of the design, and I hoped that the order by deadline would confine the waste to first branches. It did not; I did not trace why.
+
+No signal at the leader tells a backlog from a step: both are thousands of waiting begins and rising delays. Only the client knows that it had no leader, and that its rate was accepted before. A client that was
+being refused reports nothing, so a failover during a flash sale opens no window. The count lives in the client and not in the leader, because a client often changes its home group a second after an outage.
+It decays with a time constant of 10 s, so there is no moment at which the protection returns all at once.
+
+**The first version made a restart at 40,000/s worse**: under 2,000 commits/s for 8 s after the nodes listened, against full recovery in 5 s without it. The runs also differed in their leaders (11 and 7 groups on one node).
+Work leaves the window after 1 s, so extra room is a minimum rate, and cold leaders cannot refuse branches as services do. The room now starts at 512 and follows the leader's own delay by the window's rule.
+With that, a run with two minorities, five moving splits and two restarts of all nodes had no violation: begins within 1.29 s for the recorders and 1.56 s for the 400 clients, and refusals within 0.87 s.
+
+## A slow disk
+
+The design claimed that its signal has no disk in it. A simulated service at 75% of its capacity, with 200 ms added to every node's disk, had three quarters of its callers refused in two seeds of three.
+
+| Step | Seeds with refusals |
+|---|---|
+| None. Commits become a second slower over several intervals, which the completion meter takes for a queue | 2 of 3 |
+| It subtracts the log's latency, once or twice for each write of the transaction | 1 of 3 either way |
+| A client may also be late by that latency, because the replies of one write reach it together. Latency of the latest entry | 4 of 12 |
+| The same with the mean latency of the interval's begins | 0 of 12 |
+
+The cost is a longer queue in a real overload. With the third row, on four 8-core machines, the step's p50 rose by 13 to 24%, and its goodput changed by -12 to +8%.
+
 ## Known limits
 
 - A queue outside Quorate is detected only if all transactions of a home group meet it. A few fast ones that avoid it keep the window open, because refusing
@@ -91,12 +129,4 @@ plus twice its recent successes. Unlike the first attempt, that limit does not f
 - The step's goodput with SQLite fell from 31,600/s in the first design to 21,900 to 25,600/s. The JDBC wrapper, the batching and the target all changed in between; I did not separate them.
 - A service with over half of all branches counts as everybody's bottleneck if its client's event loop is overloaded.
 
-## Constants
-
-| | 0.1.0 | Now |
-|---|---|---|
-| Shedding or admission, and the length of a turn | 26 | 18 |
-| Batching waits | 22 | 10 |
-| Sum | 48 | 28 |
-
-The [memory budget](memory-budget.md) adds 11 shares and 13 object sizes. The constants of locks, phase two and failover are not in this table.
+[constants.md](constants.md) counts the constants.
