@@ -1,8 +1,11 @@
 package dev.quorate.cli;
 
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
 import java.io.PrintWriter;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -26,7 +29,9 @@ final class SchemaCommand implements Runnable {
   @Override
   public void run() {
     PrintWriter output = spec.commandLine().getOut();
-    for (String statement : QuorateSchema.getStatements(dialectName)) {
+    Set<String> statements = new LinkedHashSet<>(QuorateSchema.getStatements(dialectName));
+    statements.addAll(JdbcTccStore.getSchemaStatements(dialectName));
+    for (String statement : statements) {
       // The mysql client splits its input at every semicolon, also inside a procedure.
       boolean needsDelimiter = dialectName.equals("mysql") && statement.contains(";");
       output.printf(needsDelimiter ? "DELIMITER //%n%s//%nDELIMITER ;%n%n" : "%s;%n%n", statement);

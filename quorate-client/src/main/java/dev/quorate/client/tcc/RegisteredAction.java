@@ -92,7 +92,12 @@ final class RegisteredAction {
                 + " JSON characters; the limit is "
                 + MAX_JSON_LENGTH);
       }
-      MAPPER.readValue(json, type);
+      String difference =
+          new DecodedValues(MAPPER).findDifference(value, MAPPER.readValue(json, type));
+      if (difference != null) {
+        throw new IllegalArgumentException(
+            subject + " cannot be read back from JSON: " + difference + "; declare its exact type");
+      }
       return json;
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(

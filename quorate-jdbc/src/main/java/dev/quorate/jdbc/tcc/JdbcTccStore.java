@@ -14,11 +14,9 @@ import dev.quorate.jdbc.internal.dialect.DialectProvider;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.ServerInspector;
-import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.support.Queries.RowMapper;
 import dev.quorate.jdbc.internal.session.BranchPredicate;
-import dev.quorate.jdbc.internal.session.CheckpointTable;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.DurabilityCheck;
 import dev.quorate.protocol.ResourceName;
@@ -26,7 +24,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
@@ -243,24 +240,8 @@ public final class JdbcTccStore implements TccStore {
     if (options.checksDurability()) {
       DurabilityCheck.checkDatabase(connection, dialect, name);
     }
-    if (options.createsTables()) {
-      for (String sql : getSchemaStatements(provider.getNames().get(0))) {
-        try {
-          Queries.executeSql(connection, sql);
-        } catch (SQLException concurrentCreation) {
-          // On PostgreSQL, IF NOT EXISTS fails if another instance creates the table at once.
-          Queries.executeSql(connection, sql);
-        }
-      }
-    }
-    if (dialect
-        .loadTable(connection, new TableName(dialect.getHomeSchema(), CheckpointTable.NAME))
-        .isEmpty()) {
-      throw new SQLNonTransientException(
-          "Schema %s lacks %s; JdbcTccStore.getSchemaStatements returns its definition"
-              .formatted(dialect.getHomeSchema(), CheckpointTable.NAME),
-          "42S02");
-    }
+    TccTables.ensureTables(
+        connection, dialect, provider.getNames().get(0), options.createsTables());
     return dialect;
   }
 

@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CheckpointTable;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +31,37 @@ final class TccTables {
           "cancel_count",
           "repeat_time_ms");
 
+  private static final List<String> NAMES =
+      List.of("quorate_tcc_resource", "quorate_tcc_branch", CheckpointTable.NAME);
+
   private TccTables() {}
+
+  /** Runs DDL only for a missing table, so the account needs no DDL right otherwise. */
+  static void ensureTables(
+      Connection connection, Dialect dialect, String dialectName, boolean createsTables)
+      throws SQLException {
+    for (int index = 0; index < NAMES.size(); index++) {
+      Identifier name = new Identifier(NAMES.get(index), true);
+      SQLException creationFailure = null;
+      try {
+        if (createsTables && dialect.resolveTable(connection, null, name).isEmpty()) {
+          Queries.executeSql(connection, getSchemaStatements(dialectName).get(index));
+        }
+      } catch (SQLException failure) {
+        // On PostgreSQL, IF NOT EXISTS fails if another instance creates the table at once.
+        creationFailure = failure;
+      }
+      if (dialect.resolveTable(connection, null, name).isEmpty()) {
+        throw new SQLNonTransientException(
+            "Schema %s lacks %s; `quorate schema %s` prints its definition"
+                    .formatted(dialect.getHomeSchema(), name.text(), dialectName)
+                + (creationFailure == null
+                    ? ""
+                    : ". Creating it failed: " + creationFailure.getMessage()),
+            "42S02");
+      }
+    }
+  }
 
   static List<String> getSchemaStatements(String dialectName) {
     boolean isMysql = dialectName.equals("mysql") || dialectName.equals("mariadb");

@@ -2,12 +2,14 @@ package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -223,6 +226,20 @@ final class LeastPrivilegeTest {
     grantPrivileges("REFERENCES", "line");
 
     wrapped.assertUndone("stock", INSERT, "DELETE FROM stock WHERE id = 1");
+  }
+
+  @Test
+  void tccStoreNeedsNoDdlRightOnceItsTablesExist() throws Exception {
+    DataSource pool = wrapped.getInstance().getPool();
+    assertThatThrownBy(() -> JdbcTccStore.open("payment", pool))
+        .hasMessageContainingAll("quorate_tcc_resource", "quorate schema");
+
+    database.execute(
+        JdbcTccStore.getSchemaStatements(engine.getDialectName()).toArray(String[]::new));
+    grantPrivileges(ALL_PRIVILEGES, "quorate_tcc_resource");
+    grantPrivileges(ALL_PRIVILEGES, "quorate_tcc_branch");
+
+    assertThat(JdbcTccStore.open("payment", pool).readRecords(1)).isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
@@ -68,6 +69,24 @@ final class MysqlReplicationTest {
         assertThat(readBalance(servers.standbyUrl)).isEqualTo(100);
         assertThat(shipment.parcel).succeedsWithin(Duration.ofSeconds(10)).isEqualTo("parcel");
       }
+    }
+  }
+
+  @Test
+  void accountThatCannotSeeReplicasFailsTheDurabilityCheck() throws Exception {
+    assumeTrue(Engine.listAll().anyMatch(Engine::isMysql), "needs MySQL");
+    try (DatabaseServer server =
+        DatabaseServer.start(
+            DatabaseProduct.MYSQL, List.of("--log-bin=binlog", "--sync-binlog=1"))) {
+      String administratorUrl = server.createDatabase("shop");
+      executeSql(administratorUrl, "CREATE USER shop", "GRANT ALL ON shop.* TO shop");
+      String url = administratorUrl.replaceFirst("\\?.*", "?user=shop");
+
+      assertThatThrownBy(() -> new AccountService("hidden-replica", url))
+          .hasMessageContaining("GRANT PROCESS");
+
+      executeSql(administratorUrl, "GRANT PROCESS ON *.* TO shop");
+      new AccountService("hidden-replica", url).close();
     }
   }
 

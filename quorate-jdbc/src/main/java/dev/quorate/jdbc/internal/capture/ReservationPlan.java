@@ -238,6 +238,10 @@ final class ReservationPlan implements Plan.Write {
         return executeExclusively(capture, parameters, keyRequest);
       } else if (debitedIndex >= 0
           && !selector.lockRows(capture.getSession(), parameters).isEmpty()) {
+        if (namesKey) {
+          // An undo or a credit may have replenished the row before it was locked.
+          return applyDebit(capture, reservation, false, parameters, keyRequest);
+        }
         throw Capture.createBoundViolation(table, debitedIndex);
       }
       return result;

@@ -48,6 +48,17 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
 
   @Override
   public Optional<String> findFailoverRisk(Connection connection) throws SQLException {
+    if (hasStatus(
+        connection,
+        "IN ('Rpl_semi_sync_master_status', 'Rpl_semi_sync_source_status') AND variable_value = 'ON'")) {
+      return Optional.empty();
+    }
+    if (product == ServerProduct.MYSQL
+        && hasRow(connection, "SELECT 1 FROM DUAL WHERE @@log_bin")
+        && !hasProcessPrivilege(connection)) {
+      return Optional.of(
+          "log_bin is on, semi-synchronous replication is off, and the account cannot see whether there is a replica without GRANT PROCESS ON *.*");
+    }
     boolean hasReplica =
         product == ServerProduct.MARIADB
             ? hasStatus(connection, "= 'Slaves_connected' AND variable_value <> '0'")
@@ -55,9 +66,6 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
                 connection,
                 "SELECT 1 FROM information_schema.processlist WHERE command LIKE 'Binlog Dump%'");
     return hasReplica
-            && !hasStatus(
-                connection,
-                "IN ('Rpl_semi_sync_master_status', 'Rpl_semi_sync_source_status') AND variable_value = 'ON'")
         ? Optional.of("it has a replica, and semi-synchronous replication is off")
         : Optional.empty();
   }
@@ -77,6 +85,19 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
     return failure.getErrorCode() == OPTION_PREVENTS_STATEMENT
         || failure.getErrorCode() == READ_ONLY_MODE
         || ServerInspector.super.isReadOnlyFailure(failure);
+  }
+
+  /** Without it, this table fails, whereas the process list silently omits other accounts. */
+  private static boolean hasProcessPrivilege(Connection connection) throws SQLException {
+    try {
+      hasRow(connection, "SELECT 1 FROM information_schema.innodb_buffer_pool_stats");
+      return true;
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() == SPECIFIC_ACCESS_DENIED) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   private boolean isReplica(Connection connection) throws SQLException {
