@@ -41,3 +41,9 @@ released programs at run time. An undeclared version under another name, or on a
 compared. I meant to scan MyBatis's statements at startup, or to share inferences through the database. Neither is needed: a program with a write that does not advance the
 version loses updates without any coordinator. So the increment alone now declares a column with a version's name. `revision` needs the comparison too,
 because a document's revision counter must be restored exactly.
+
+**Inference is gone: the service must say.** That argument lasted half an hour. A third trial rolled back `SET title = ?, version = version + 1` on a document whose
+version points to a body row, and got a version without a body. It also found the opposite miss, an aggregate root whose only assignment is its version. The same
+SQL text is optimistic locking in one program and business data in another, so every rule by shape and name gives a wrong result on one side. The name now only
+decides that a statement is needed. The starter lists such columns at startup, which also turns a released program's change into a startup failure. The cost is one
+property for a MyBatis service. A table that appears later has its updates of that column refused. A version under an unconventional name still gets only a warning.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record DataSourceOptions(
     List<ReservableColumn> reservableColumns,
     List<VersionColumn> versionColumns,
-    boolean infersVersionColumns,
+    @Nullable List<String> unversionedTables,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
@@ -41,6 +41,7 @@ public record DataSourceOptions(
 
   public DataSourceOptions {
     versionColumns = List.copyOf(versionColumns);
+    unversionedTables = unversionedTables == null ? null : List.copyOf(unversionedTables);
     reservableColumns = List.copyOf(reservableColumns);
     excludedTables = List.copyOf(excludedTables);
     tablesWithSafeTriggers = List.copyOf(tablesWithSafeTriggers);
@@ -63,7 +64,7 @@ public record DataSourceOptions(
   public static final class Builder {
     private final List<ReservableColumn> reservableColumns = new ArrayList<>();
     private final List<VersionColumn> versionColumns = new ArrayList<>();
-    private boolean infersVersionColumns;
+    private @Nullable List<String> unversionedTables;
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
@@ -106,13 +107,14 @@ public record DataSourceOptions(
     }
 
     /**
-     * Treats a column with a name such as {@code version} as declared, once an UPDATE has used it
-     * for optimistic locking. It is off because the undo then no longer restores that column, on
-     * the evidence of a name. Turn it on if such names always mean optimistic locking, as the
-     * Spring starter does. See journal/version-columns.md.
+     * Refuses a global transaction's update of an undeclared numeric column with a name such as
+     * {@code version}, unless its table is one of {@code unversionedTables}. That exposes a missing
+     * {@link #addVersionColumn}, which can lose an update. It is off because an undo that restores
+     * every column is what a caller who declares nothing expects. Turn it on with any framework
+     * that has optimistic locking, as the Spring starter does. See journal/version-columns.md.
      */
-    public Builder inferVersionColumns() {
-      infersVersionColumns = true;
+    public Builder requireVersionDeclarations(List<String> unversionedTables) {
+      this.unversionedTables = unversionedTables;
       return this;
     }
 
@@ -214,7 +216,7 @@ public record DataSourceOptions(
       return new DataSourceOptions(
           reservableColumns,
           versionColumns,
-          infersVersionColumns,
+          unversionedTables,
           excludedTables,
           tablesWithSafeTriggers,
           safeFunctions,

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc;
 
+import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateSchema.Problem;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Schema;
@@ -37,6 +38,7 @@ final class DatabaseCheck implements CatalogReader {
   private final Dialect dialect;
   private final DataSourceOptions options;
   private final Schema schema;
+  private final String schemaPattern;
   private final Set<Problem> problems = new LinkedHashSet<>();
 
   DatabaseCheck(Connection connection, DataSourceOptions options) throws SQLException {
@@ -44,6 +46,7 @@ final class DatabaseCheck implements CatalogReader {
     this.options = options;
     dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
     schema = new Catalog(dialect, DatabaseSetup.createDeclarations(options)).getSchema();
+    schemaPattern = dialect.getHomeSchema().replaceAll("[\\\\_%]", "\\\\$0");
   }
 
   List<Problem> findProblems() throws SQLException {
@@ -53,7 +56,6 @@ final class DatabaseCheck implements CatalogReader {
     }
     DatabaseMetaData metadata = connection.getMetaData();
     String catalog = connection.getCatalog();
-    String schemaPattern = dialect.getHomeSchema().replaceAll("[\\\\_%]", "\\\\$0");
     Set<String> views =
         readNames(metadata.getTables(catalog, schemaPattern, "%", new String[] {"VIEW"}));
     for (String name : readNames(metadata.getTables(catalog, schemaPattern, "%", RELATION_TYPES))) {
@@ -81,6 +83,25 @@ final class DatabaseCheck implements CatalogReader {
     }
     checkOwnObjects(routines);
     return List.copyOf(problems);
+  }
+
+  List<VersionColumn> listUndeclaredVersions() throws SQLException {
+    Set<String> tableNames = new TreeSet<>();
+    try (ResultSet columns =
+        connection.getMetaData().getColumns(connection.getCatalog(), schemaPattern, "%", "%")) {
+      while (columns.next()) {
+        if (TablePolicy.isVersionName(columns.getString("COLUMN_NAME"))) {
+          tableNames.add(columns.getString("TABLE_NAME"));
+        }
+      }
+    }
+    List<VersionColumn> versions = new ArrayList<>();
+    for (String name : tableNames) {
+      schema.loadTable(connection, new TableName(dialect.getHomeSchema(), name)).stream()
+          .flatMap(table -> table.getPolicy().undeclaredVersions().stream())
+          .forEach(column -> versions.add(new VersionColumn(name, column, List.of())));
+    }
+    return versions;
   }
 
   @Override

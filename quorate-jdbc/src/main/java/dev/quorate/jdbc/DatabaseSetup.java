@@ -137,7 +137,7 @@ record DatabaseSetup(
                     new Declarations.Version(
                         column.table(), column.column(), column.secondaryTables()))
             .toList(),
-        options.infersVersionColumns(),
+        options.unversionedTables(),
         excludedTables,
         options.tablesWithSafeTriggers(),
         options.safeFunctions(),

@@ -84,4 +84,13 @@ public final class QuorateSchema {
     }
     return entries;
   }
+
+  /**
+   * Returns the columns of the default schema whose updates {@link
+   * DataSourceOptions.Builder#requireVersionDeclarations} refuses.
+   */
+  public static List<DataSourceOptions.VersionColumn> listUndeclaredVersions(
+      Connection connection, DataSourceOptions options) throws SQLException {
+    return new DatabaseCheck(connection, options).listUndeclaredVersions();
+  }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,7 +29,7 @@ final class VersionColumnTest extends EngineTest {
   @Override
   DataSourceOptions.Builder createOptions() {
     return super.createOptions()
-        .inferVersionColumns()
+        .requireVersionDeclarations(List.of("document"))
         .addReservableColumn("item", "quantity", 0)
         .addReservableColumn("book", "copies", 0);
   }
@@ -133,49 +134,37 @@ final class VersionColumnTest extends EngineTest {
   }
 
   @Test
-  void undeclaredVersionIsInferredByNameAndUse() throws Exception {
-    String update = "UPDATE %1$s SET title = 2, %2$s = %2$s + 1 WHERE id = 1 AND %2$s = 0";
-    GlobalTransaction transaction = wrapped.beginTransaction();
-    for (String table : List.of("note", "edition")) {
+  void updateOfUndeclaredVersionIsRefusedUnlessTableIsUnversioned() throws Exception {
+    for (String table : List.of("note", "document")) {
       database.execute(
-          "CREATE TABLE " + table + " (id INT PRIMARY KEY, title INT, version INT, stamp INT)",
-          "INSERT INTO " + table + " VALUES (1, 1, 0, 0)");
+          "CREATE TABLE "
+              + table
+              + " (id INT PRIMARY KEY, version INT, lock_no INT, conversion INT, api_version VARCHAR(9))",
+          "INSERT INTO " + table + " VALUES (1, 0, 0, 0, 'a')");
     }
-    wrapped.execute(
-        transaction,
-        update.formatted("note", "version"),
-        "UPDATE edition SET version = version + 1 WHERE version = 0",
-        update.formatted("edition", "stamp"));
-    wrapped.rollBack(transaction);
-
-    assertThat(database.queryRows("SELECT * FROM note")).containsExactly("1,1,2,0");
-    assertThat(database.queryRows("SELECT * FROM edition")).containsExactly("1,1,0,0");
-  }
-
-  @Test
-  void versionIsInferredFromFirstWriteThatAdvancesIt() throws Exception {
-    List<String> tables = List.of("incremented", "upserted", "compared", "counted");
-    for (String table : tables) {
-      database.execute(
-          "CREATE TABLE " + table + " (id INT PRIMARY KEY, title INT, version INT, revision INT)",
-          "INSERT INTO " + table + " VALUES (1, 1, 0, 0)");
+    try (Connection connection = wrapped.getInstance().getPool().getConnection()) {
+      assertThat(QuorateSchema.listUndeclaredVersions(connection, createOptions().build()))
+          .map(version -> version.table() + "." + version.column())
+          .containsExactly("item.version", "note.version", "note.lock_no");
     }
     String onConflict = "ON CONFLICT (id) DO UPDATE SET";
+    for (String sql :
+        List.of(
+            "UPDATE note SET version = 1 WHERE id = 1 AND version = 0",
+            "INSERT INTO note VALUES (1, 0, 0, 0, 'b') %s lock_no = note.lock_no + 1"
+                .formatted(chooseSql(onConflict, onConflict, "ON DUPLICATE KEY UPDATE")))) {
+      wrapped.assertRefused("note", sql, "is named like a version");
+    }
+
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(
         transaction,
-        "UPDATE incremented SET title = 2, version = version + 1 WHERE id = 1",
-        "INSERT INTO upserted VALUES (1, 2, 0, 0) %s title = 2, version = upserted.version + 1"
-            .formatted(chooseSql(onConflict, onConflict, "ON DUPLICATE KEY UPDATE")),
-        "UPDATE compared SET title = 2, revision = revision + 1 WHERE id = 1 AND revision = 0",
-        "UPDATE counted SET title = 2, revision = revision + 1 WHERE id = 1");
+        "UPDATE note SET conversion = 1, api_version = 'b' WHERE id = 1",
+        "UPDATE document SET conversion = 1, version = version + 1 WHERE id = 1 AND version = 0");
     wrapped.rollBack(transaction);
 
-    List<String> rows = new ArrayList<>();
-    for (String table : tables) {
-      rows.addAll(database.queryRows("SELECT * FROM " + table));
-    }
-    assertThat(rows).containsExactly("1,1,2,0", "1,1,2,0", "1,1,0,2", "1,1,0,0");
+    assertThat(database.queryRows("SELECT * FROM note UNION ALL SELECT * FROM document"))
+        .containsExactly("1,0,0,0,a", "1,0,0,0,a");
   }
 
   @Test

@@ -80,6 +80,7 @@ public final class Planner {
 
   private final Dialect dialect;
   private final Catalog catalog;
+  private final UndeclaredVersions undeclaredVersions = new UndeclaredVersions();
   private final Cache<String, PlannedStatement> entries = StatementCaches.createCache();
 
   public Planner(Dialect dialect, Catalog catalog) {
@@ -120,8 +121,10 @@ public final class Planner {
                 .findFirst()
                 .orElse(null)
             : null;
-    if (writeRefusal == null && plan instanceof Plan.Write write) {
-      VersionInference.declareVersion(catalog, write.getTable(), statement);
+    if (writeRefusal == null
+        && plan instanceof Plan.Write write
+        && statement instanceof Modification update) {
+      undeclaredVersions.logComparedColumns(write.getTable(), update);
     }
     PlannedStatement planned =
         new PlannedStatement(statement, calls, namespace, schema, plan, writeRefusal);
@@ -150,6 +153,9 @@ public final class Planner {
     }
     if (reason == null && statement instanceof Merge merge && merge.mayDelete()) {
       reason = table.findMissingUndoPrivilege(WriteKind.DELETE);
+    }
+    if (reason == null) {
+      reason = UndeclaredVersions.findRefusalReason(table, statement);
     }
     return reason == null
         ? schema.getCallInspector().findImplicitCallRefusal(table, sql)

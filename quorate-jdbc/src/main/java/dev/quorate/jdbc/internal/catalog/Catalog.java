@@ -99,10 +99,6 @@ public final class Catalog {
     }
   }
 
-  public boolean infersVersions() {
-    return declarations.infersVersions();
-  }
-
   /** Discards all definitions and returns the new, empty generation. */
   public Schema invalidateSchema() {
     // What is loaded from now on is of the last known version, unless the version has changed.

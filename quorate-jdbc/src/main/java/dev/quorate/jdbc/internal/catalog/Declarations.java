@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a database's owner has declared about its tables, by optionally qualified name.
  *
+ * @param unversionedTables null unless a column that is named like a version needs a declaration
  * @param phaseTwoDataSource null if the application's account applies the undos
  */
 public record Declarations(
     List<Counter> counters,
     List<Version> versions,
-    boolean infersVersions,
+    @Nullable List<String> unversionedTables,
     List<String> excludedTables,
     List<String> tablesWithSafeTriggers,
     List<String> safeFunctions,
@@ -32,7 +33,7 @@ public record Declarations(
     versions = new CopyOnWriteArrayList<>(versions);
   }
 
-  /** Infers no versions. */
+  /** Requires no declaration of versions. */
   public Declarations(
       List<Counter> counters,
       List<Version> versions,
@@ -43,7 +44,7 @@ public record Declarations(
     this(
         counters,
         versions,
-        /* infersVersions= */ false,
+        /* unversionedTables= */ null,
         excludedTables,
         tablesWithSafeTriggers,
         safeFunctions,

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param immutableColumns the key, and the columns whose change would cascade to child rows
  * @param lowerBounds the bound of each reservable column, by column index
  * @param version null unless one is declared
+ * @param undeclaredVersions the columns that may be versions, and need a declaration either way
  * @param belongsToOtherResource whether its writers take the locks of another resource
  */
 public record TablePolicy(
@@ -37,8 +38,12 @@ public record TablePolicy(
     Set<String> immutableColumns,
     Map<Integer, BigDecimal> lowerBounds,
     @Nullable VersionColumn version,
+    List<String> undeclaredVersions,
     TriggerEffects triggers,
     boolean belongsToOtherResource) {
+  private static final Pattern VERSION_NAME =
+      Pattern.compile(
+          "(?i)(\\w*((?<!con)version|revision)|(\\w+_)?(ver|rev|etag)|opt(imistic)?_?lock|lock(?=_?n))(_?(no|num|number))?");
 
   static TablePolicy create(
       TableMetadata table,
@@ -108,6 +113,9 @@ public record TablePolicy(
         immutableColumns,
         findBounds(table, declarations),
         version,
+        declared == null && refusalReason == null
+            ? listUndeclaredVersions(table, declarations)
+            : List.of(),
         triggers,
         belongsToOtherResource && !isExcluded);
   }
@@ -115,6 +123,23 @@ public record TablePolicy(
   /** Returns the indexes of the columns that a trigger may assign, also during an undo. */
   public Set<Integer> triggerColumns() {
     return triggers.assignedColumns();
+  }
+
+  private static List<String> listUndeclaredVersions(
+      TableMetadata table, Declarations declarations) {
+    List<String> unversionedTables = declarations.unversionedTables();
+    if (unversionedTables == null || Declarations.containsTable(unversionedTables, table.name())) {
+      return List.of();
+    }
+    return table.columns().stream()
+        .filter(
+            column -> isVersionName(column.name()) && findAdditionProblem(table, column) == null)
+        .map(Column::name)
+        .toList();
+  }
+
+  public static boolean isVersionName(String columnName) {
+    return VERSION_NAME.matcher(columnName).matches();
   }
 
   /** An undo must restore the values that identify and link rows, and those that it adds to. */

@@ -2,12 +2,15 @@ package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.QuorateProperties;
 import dev.quorate.spring.internal.observation.ObservedClient;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +24,7 @@ import org.springframework.beans.factory.config.DestructionAwareBeanPostProcesso
 import org.springframework.boot.sql.init.dependency.DatabaseInitializerDetector;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+import org.springframework.util.StringUtils;
 
 /**
  * Replaces every data source bean with a {@link ManagedDataSource}. A bean without a resource name
@@ -54,9 +58,12 @@ public final class DataSourcePostProcessor
     pendingInitializerNames.forEach(beanFactory::getBean);
     pendingInitializerNames.clear();
     checkSettingsApply(beanFactory.getBeansOfType(DataSource.class).keySet());
-    for (ManagedDataSource source : sourcesByBeanName.values()) {
+    MappedVersions.declareVersions(beanFactory, sourcesByBeanName.values());
+    for (Map.Entry<String, ManagedDataSource> entry : sourcesByBeanName.entrySet()) {
+      ManagedDataSource source = entry.getValue();
       try {
         source.obtainWrapper();
+        declareRemainingVersions(entry.getKey(), source);
       } catch (SQLException failure) {
         throw new BeanInitializationException(
             "Could not open resource " + source.getResourceName(), failure);
@@ -96,16 +103,52 @@ public final class DataSourcePostProcessor
     }
   }
 
+  /** An undo must advance a version and restore any other column, and a name cannot decide that. */
+  private void declareRemainingVersions(String beanName, ManagedDataSource source)
+      throws SQLException {
+    DataSourceProperties settings = Objects.requireNonNull(findSettings(beanName));
+    List<String> undeclaredNames = new ArrayList<>();
+    for (VersionColumn version : source.listUndeclaredVersions()) {
+      if (settings.isVersionInEveryTable(version.column())) {
+        source.addVersionColumn(version);
+      } else {
+        undeclaredNames.add(version.table() + "." + version.column());
+      }
+    }
+    if (!undeclaredNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("State whether the columns %1$s of resource %2$s are used for optimistic locking. If so, set"
+                  + " %3$s.version-columns[0].column=%4$s, which applies to every table unless you also set"
+                  + " its .table. List the other tables in %3$s.unversioned-tables. See the upgrade steps in CHANGELOG.md")
+              .formatted(
+                  undeclaredNames,
+                  source.getResourceName(),
+                  getSettingsPrefix(beanName),
+                  StringUtils.unqualify(undeclaredNames.get(0))));
+    }
+  }
+
+  private @Nullable DataSourceProperties findSettings(String beanName) {
+    QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
+    DataSourceProperties settings = properties.dataSources().get(beanName);
+    return settings == null && isDefaultBean(beanName)
+        ? Objects.requireNonNullElse(properties.dataSource(), DataSourceProperties.DEFAULTS)
+        : settings;
+  }
+
+  private String getSettingsPrefix(String beanName) {
+    return beanFactory.getBean(QuorateProperties.class).dataSources().containsKey(beanName)
+        ? "quorate.data-sources." + beanName
+        : "quorate.data-source";
+  }
+
   private static boolean isDisabled(@Nullable DataSourceProperties settings) {
     return settings != null && !settings.enabled();
   }
 
   private DataSource wrapPool(DataSource pool, String beanName) {
     QuorateProperties properties = beanFactory.getBean(QuorateProperties.class);
-    DataSourceProperties settings = properties.dataSources().get(beanName);
-    if (settings == null && isDefaultBean(beanName)) {
-      settings = Objects.requireNonNullElse(properties.dataSource(), DataSourceProperties.DEFAULTS);
-    }
+    DataSourceProperties settings = findSettings(beanName);
     if (isDisabled(settings)) {
       return pool;
     }
@@ -124,11 +167,7 @@ public final class DataSourcePostProcessor
     if (settings.strict() == null) {
       throw new IllegalArgumentException(
           "Set %s.strict to true if this service writes resource %s only in global transactions, or to false if it also makes local writes. See the upgrade steps in CHANGELOG.md"
-              .formatted(
-                  properties.dataSources().containsKey(beanName)
-                      ? "quorate.data-sources." + beanName
-                      : "quorate.data-source",
-                  resourceName));
+              .formatted(getSettingsPrefix(beanName), resourceName));
     }
     DataSourceOptions.Builder options = settings.createOptionsBuilder();
     if (settings.phaseTwo() != null) {

@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ public record DataSourceProperties(
     @DefaultValue List<String> excludedTables,
     @DefaultValue List<String> tablesWithSafeTriggers,
     @DefaultValue List<String> safeFunctions,
-    @DefaultValue("true") boolean inferVersionColumns,
+    @DefaultValue List<String> unversionedTables,
     @Nullable Boolean strict,
     @DefaultValue("true") boolean checkDurability,
     @DefaultValue("true") boolean createTables,
@@ -42,11 +43,21 @@ public record DataSourceProperties(
     }
   }
 
-  /** A column for optimistic locking that Hibernate does not map. */
-  public record VersionColumn(String table, String column) {
+  /**
+   * A column for optimistic locking that Hibernate does not map.
+   *
+   * @param table null for every table that has the column at startup
+   */
+  public record VersionColumn(@Nullable String table, String column) {
     public VersionColumn {
-      if (table == null || column == null) {
-        throw new IllegalArgumentException("A version column needs both table and column");
+      if (column == null) {
+        throw new IllegalArgumentException("A version column needs column");
+      }
+      if (table == null && !TablePolicy.isVersionName(column)) {
+        throw new IllegalArgumentException(
+            "The version column "
+                + column
+                + " needs table, because it is not named like a version");
       }
     }
   }
@@ -65,16 +76,23 @@ public record DataSourceProperties(
     }
   }
 
+  boolean isVersionInEveryTable(String column) {
+    return versionColumns.stream()
+        .anyMatch(version -> version.table == null && version.column.equalsIgnoreCase(column));
+  }
+
   DataSourceOptions.Builder createOptionsBuilder() {
     DataSourceOptions.Builder builder = DataSourceOptions.builder();
     reservableColumns.forEach(
         column -> builder.addReservableColumn(column.table, column.column, column.lowerBound));
-    versionColumns.forEach(version -> builder.addVersionColumn(version.table, version.column));
+    for (VersionColumn version : versionColumns) {
+      if (version.table != null) {
+        builder.addVersionColumn(version.table, version.column);
+      }
+    }
     excludedTables.forEach(builder::excludeTable);
     tablesWithSafeTriggers.forEach(builder::declareTriggersSafe);
-    if (inferVersionColumns) {
-      builder.inferVersionColumns();
-    }
+    builder.requireVersionDeclarations(unversionedTables);
     safeFunctions.forEach(builder::declareFunctionSafe);
     if (Boolean.TRUE.equals(strict)) {
       builder.enableStrictMode();

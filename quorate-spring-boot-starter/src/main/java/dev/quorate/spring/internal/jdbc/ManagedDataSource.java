@@ -8,6 +8,7 @@ import dev.quorate.client.tcc.TccStore;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.Invocation;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -100,14 +102,34 @@ public final class ManagedDataSource extends DelegatingDataSource {
   void addVersionColumn(VersionColumn version) {
     creationLock.lock();
     try {
-      if (wrapper == null) {
-        mappedVersions.add(version);
-      } else {
+      mappedVersions.add(version);
+      if (wrapper != null) {
         declareVersion(wrapper, version);
       }
     } finally {
       creationLock.unlock();
     }
+  }
+
+  /** Returns the columns that are named like versions, and are neither configured nor mapped. */
+  List<VersionColumn> listUndeclaredVersions() throws SQLException {
+    creationLock.lock();
+    try (Connection connection = getPool().getConnection()) {
+      return QuorateSchema.listUndeclaredVersions(connection, options).stream()
+          .filter(column -> !hasMappedVersion(column.table()))
+          .toList();
+    } finally {
+      creationLock.unlock();
+    }
+  }
+
+  private boolean hasMappedVersion(String table) {
+    return mappedVersions.stream()
+        .flatMap(
+            version ->
+                Stream.concat(Stream.of(version.table()), version.secondaryTables().stream()))
+        .map(StringUtils::unqualify)
+        .anyMatch(table::equalsIgnoreCase);
   }
 
   static void declareVersion(QuorateDataSource target, VersionColumn version) {
