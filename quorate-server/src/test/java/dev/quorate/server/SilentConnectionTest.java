@@ -57,6 +57,20 @@ class SilentConnectionTest {
   }
 
   @Test
+  void eachPairOfNodesSharesOneConnection() throws IOException {
+    List<Address> addresses = startNodes();
+
+    AdminClient.create(addresses, null, CheckoutDriver.TIMEOUT)
+        .waitUntil(
+            status ->
+                status.isFullyReplicated()
+                    && status.groups().stream().map(GroupStatus::leaderNodeId).distinct().count()
+                        == 3
+                    && countOpenPeerChannels() == 2 * 3,
+            CheckoutDriver.TIMEOUT);
+  }
+
+  @Test
   void transactionsCommitWhileTwoLeadersCannotReachEachOther() throws IOException {
     List<Address> addresses = startNodes();
     AdminClient.create(addresses, null, CheckoutDriver.TIMEOUT)
@@ -75,6 +89,14 @@ class SilentConnectionTest {
       driver.commitTransactions(10);
       driver.assertAllSettledAsCommitted();
     }
+  }
+
+  /** Counts both ends of each connection. */
+  private long countOpenPeerChannels() {
+    return channels.stream()
+        .filter(channel -> channel.attr(ChannelCustomizer.PURPOSE).get() == Hello.Purpose.PEER)
+        .filter(Channel::isActive)
+        .count();
   }
 
   private List<Address> startNodes() throws IOException {
