@@ -50,11 +50,15 @@ import org.springframework.grpc.server.lifecycle.GrpcServerLifecycle;
 class GrpcPropagationTest {
   private static final MethodDescriptor.Marshaller<StringValue> MARSHALLER =
       ProtoUtils.marshaller(StringValue.getDefaultInstance());
-  private static final MethodDescriptor<StringValue, StringValue> METHOD =
+  static final MethodDescriptor<StringValue, StringValue> METHOD =
       MethodDescriptor.newBuilder(MARSHALLER, MARSHALLER)
           .setType(MethodDescriptor.MethodType.UNARY)
           .setFullMethodName("Entries/RunCommand")
           .build();
+  static final String LOOPBACK_PROPERTY =
+      "spring.grpc.server."
+          + (SpringBootVersion.getVersion().startsWith("3.") ? "host" : "address")
+          + "=127.0.0.1";
 
   private static ConfigurableApplicationContext participant;
   private static ConfigurableApplicationContext caller;
@@ -140,9 +144,7 @@ class GrpcPropagationTest {
             "grpc-participant",
             "spring.grpc.server.enabled=true",
             "spring.grpc.server.port=0",
-            "spring.grpc.server."
-                + (SpringBootVersion.getVersion().startsWith("3.") ? "host" : "address")
-                + "=127.0.0.1");
+            LOOPBACK_PROPERTY);
     address = "127.0.0.1:" + participant.getBean(GrpcServerLifecycle.class).getPort();
     plainChannel = createChannel();
     caller =

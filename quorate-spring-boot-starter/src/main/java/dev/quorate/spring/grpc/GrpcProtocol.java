@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.net.HttpURLConnection;
+import java.util.Optional;
 
 /** Maps gRPC to the headers and statuses in which the failure rules are defined. */
 final class GrpcProtocol {
@@ -13,6 +14,18 @@ final class GrpcProtocol {
       Metadata.Key.of(TransactionContext.ROLLBACK_ONLY_HEADER, Metadata.ASCII_STRING_MARSHALLER);
 
   private GrpcProtocol() {}
+
+  /** Returns the rollback reason for {@code status}, or nothing if it permits the commit. */
+  static Optional<String> describeFailure(Status status) {
+    if (convertToHttpStatus(status) != HttpURLConnection.HTTP_INTERNAL_ERROR) {
+      return Optional.empty();
+    }
+    Throwable cause = status.getCause();
+    return Optional.of(
+        "gRPC status "
+            + status.getCode()
+            + (cause == null ? "" : ", " + cause.getClass().getName()));
+  }
 
   /** A code that the gRPC library can generate by itself may mean that there was no response. */
   static int convertToHttpStatus(Status status) {

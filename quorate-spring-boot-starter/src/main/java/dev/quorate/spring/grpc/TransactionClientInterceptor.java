@@ -1,6 +1,7 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
@@ -90,11 +91,20 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      GrpcProtocol.describeFailure(status)
+          .ifPresent(
+              reason -> context.markRollbackOnly("a call to a participant failed with " + reason));
+      PendingWork callbacks = PendingWork.beginWork(context);
       call.recordResponse(
           GrpcProtocol.convertToHttpStatus(status),
           trailers.containsKey(GrpcProtocol.ROLLBACK_ONLY_KEY));
       try (TransactionScope ignored = TransactionScope.bindContext(context)) {
         super.onClose(deliverMessages(status), trailers);
+      } catch (RuntimeException | Error failure) {
+        context.markRollbackOnly(failure.getClass().getName());
+        throw failure;
+      } finally {
+        callbacks.endWork();
       }
     }
 

@@ -2,15 +2,12 @@ package dev.quorate.spring.grpc;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
-import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.IncomingCall;
-import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import java.net.HttpURLConnection;
 
 /**
  * Runs a gRPC handler in its caller's global transaction. It must be the innermost interceptor, so
@@ -30,7 +27,7 @@ public final class TransactionServerInterceptor implements ServerInterceptor {
       ServerCallHandler<RequestT, ResponseT> next) {
     String header = headers.get(GrpcProtocol.TRANSACTION_KEY);
     if (header == null) {
-      return next.startCall(call, headers);
+      return startCall(new DeferredStatusCall<>(call), headers, next);
     }
     IncomingCall incoming;
     try {
@@ -42,70 +39,40 @@ public final class TransactionServerInterceptor implements ServerInterceptor {
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    ParticipantListener<RequestT> listener = new ParticipantListener<>(call, incoming);
-    listener.runCallback(
-        () -> listener.delegate = next.startCall(new ParticipantCall<>(call, incoming), headers));
+    return startCall(new ParticipantCall<>(call, incoming), headers, next);
+  }
+
+  private static <RequestT, ResponseT> ServerCall.Listener<RequestT> startCall(
+      DeferredStatusCall<RequestT, ResponseT> call,
+      Metadata headers,
+      ServerCallHandler<RequestT, ResponseT> next) {
+    HandlerListener<RequestT> listener = new HandlerListener<>(call);
+    call.runCallback(() -> listener.delegate = next.startCall(call, headers));
     return listener;
   }
 
-  /** Completes a participant's work before the caller gets the status. */
-  private static final class ParticipantCall<RequestT, ResponseT>
-      extends SimpleForwardingServerCall<RequestT, ResponseT> {
-    private final IncomingCall incoming;
-
-    ParticipantCall(ServerCall<RequestT, ResponseT> delegate, IncomingCall incoming) {
-      super(delegate);
-      this.incoming = incoming;
-    }
-
-    @Override
-    public void sendMessage(ResponseT message) {
-      incoming.prepareResponse(HttpURLConnection.HTTP_OK);
-      super.sendMessage(message);
-    }
-
-    @Override
-    public void close(Status status, Metadata trailers) {
-      incoming.waitForPendingWork();
-      if (incoming.prepareResponse(
-          convertHandlerStatus(status, GrpcProtocol.convertToHttpStatus(status)))) {
-        trailers.put(GrpcProtocol.ROLLBACK_ONLY_KEY, "true");
-      }
-      super.close(status, trailers);
-    }
-  }
-
-  /** A handler may authenticate its caller by itself. */
-  private static int convertHandlerStatus(Status status, int defaultHttpStatus) {
-    return status.getCode() == Status.Code.UNAUTHENTICATED
-        ? HttpURLConnection.HTTP_UNAUTHORIZED
-        : defaultHttpStatus;
-  }
-
-  /** Binds the transaction for each callback, because they may run on different threads. */
-  private static final class ParticipantListener<T> extends ServerCall.Listener<T> {
-    private final ServerCall<T, ?> call;
-    private final IncomingCall incoming;
+  /** Runs each callback through the call, because they may run on different threads. */
+  private static final class HandlerListener<T> extends ServerCall.Listener<T> {
+    private final DeferredStatusCall<T, ?> call;
     private ServerCall.Listener<T> delegate = new ServerCall.Listener<>() {};
 
-    ParticipantListener(ServerCall<T, ?> call, IncomingCall incoming) {
+    HandlerListener(DeferredStatusCall<T, ?> call) {
       this.call = call;
-      this.incoming = incoming;
     }
 
     @Override
     public void onMessage(T message) {
-      runCallback(() -> delegate.onMessage(message));
+      call.runCallback(() -> delegate.onMessage(message));
     }
 
     @Override
     public void onHalfClose() {
-      runCallback(delegate::onHalfClose);
+      call.runCallback(delegate::onHalfClose);
     }
 
     @Override
     public void onReady() {
-      runCallback(delegate::onReady);
+      call.runCallback(delegate::onReady);
     }
 
     @Override
@@ -116,23 +83,6 @@ public final class TransactionServerInterceptor implements ServerInterceptor {
     @Override
     public void onComplete() {
       delegate.onComplete();
-    }
-
-    private void runCallback(Runnable callback) {
-      try (TransactionScope ignored = incoming.joinTransaction(false)) {
-        callback.run();
-      } catch (RuntimeException | Error failure) {
-        incoming.markRollbackOnly();
-        int httpStatus =
-            convertHandlerStatus(
-                Status.fromThrowable(failure), HttpURLConnection.HTTP_INTERNAL_ERROR);
-        incoming.prepareResponse(httpStatus);
-        if (incoming.hasAbortFailed()) {
-          // An exception handler would choose the status, and omit the rollback-only trailer.
-          call.close(Status.UNAVAILABLE.withCause(failure), new Metadata());
-        }
-        throw failure;
-      }
     }
   }
 }

@@ -1,74 +1,247 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import jakarta.servlet.ServletOutputStream;
-import jakarta.servlet.ServletRequest;
+import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import org.jspecify.annotations.Nullable;
+import org.springframework.util.ClassUtils;
 
-/** Completes a participant's work before anything can send the response to the caller. */
+/**
+ * Keeps a participant's whole response from the container until {@link #sendResponse}. Its first
+ * byte permits the caller to commit, and a handler can still write or fail after it has flushed or
+ * closed the response.
+ */
+@SuppressWarnings("MissingOverride") // Servlet 6.1 added overloads of sendRedirect.
 final class ParticipantResponse extends HttpServletResponseWrapper {
-  private final ServletRequest request;
-  private final IncomingCall call;
+  private static final boolean IS_TOMCAT_PRESENT =
+      ClassUtils.isPresent(
+          "org.apache.catalina.Context", ParticipantResponse.class.getClassLoader());
 
-  ParticipantResponse(ServletRequest request, HttpServletResponse response, IncomingCall call) {
-    super(response);
-    this.request = request;
+  private final IncomingCall call;
+  private final DeferredBody body = new DeferredBody();
+  private final BodyStream stream = new BodyStream();
+  private @Nullable PrintWriter writer;
+  private @Nullable String redirectLocation;
+  private boolean isClosed;
+  private boolean isAsynchronous;
+  private volatile boolean isDeferring = true;
+
+  ParticipantResponse(HttpServletResponse response, IncomingCall call) {
+    super(hideFromTomcat(response));
     this.call = call;
   }
 
-  void prepareResponse(int status) {
-    // The tasks of an asynchronous request produce its response.
-    if (!request.isAsyncStarted()) {
-      call.waitForPendingWork();
-    }
-    if (call.prepareResponse(status)) {
-      setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
+  IncomingCall getCall() {
+    return call;
+  }
+
+  /** Unlike {@code isAsyncStarted}, it stays true if a task has already requested a dispatch. */
+  boolean isAsynchronous() {
+    return isAsynchronous;
+  }
+
+  void setAsynchronous(boolean isAsynchronous) {
+    this.isAsynchronous = isAsynchronous;
+  }
+
+  /** Waits for the request's work, and passes the response to the container. */
+  void sendResponse() throws IOException {
+    try {
+      flushWriter();
+      prepareHeaders(getStatus());
+      if (redirectLocation != null) {
+        super.sendRedirect(redirectLocation);
+      } else if (!body.isEmpty()) {
+        body.writeTo(super.getOutputStream());
+      }
+    } finally {
+      redirectLocation = null;
+      body.discardBytes();
     }
   }
 
+  /** Rolls the transaction back and discards the body. Later output goes to the container. */
+  void failResponse(int status, String reason) {
+    call.markRollbackOnly(reason);
+    discardBody();
+    prepareHeaders(status);
+  }
+
   @Override
-  public ServletOutputStream getOutputStream() throws IOException {
-    prepareResponse(getStatus());
-    return super.getOutputStream();
+  public ServletOutputStream getOutputStream() {
+    return stream;
   }
 
   @Override
   public PrintWriter getWriter() throws IOException {
-    prepareResponse(getStatus());
-    return super.getWriter();
+    if (writer == null) {
+      // As the container would, this adds the default charset to the content type.
+      setCharacterEncoding(getCharacterEncoding());
+      writer =
+          new PrintWriter(new OutputStreamWriter(stream, Charset.forName(getCharacterEncoding())));
+    }
+    return writer;
   }
 
   @Override
   public void flushBuffer() throws IOException {
-    prepareResponse(getStatus());
-    super.flushBuffer();
+    flushWriter();
+    stream.flush();
   }
 
   @Override
+  public void resetBuffer() {
+    discardBody();
+    super.resetBuffer();
+  }
+
+  @Override
+  public void reset() {
+    discardBody();
+    writer = null;
+    super.reset();
+  }
+
+  /** Filters, such as Spring Security's, turn their exceptions into sendError. */
+  @Override
   public void sendError(int status) throws IOException {
-    prepareError(status);
+    failResponse(status, "HTTP status " + status);
     super.sendError(status);
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
-    prepareError(status);
+    failResponse(status, "HTTP status " + status);
     super.sendError(status, message);
   }
 
   @Override
-  public void sendRedirect(String location) throws IOException {
-    prepareResponse(SC_FOUND);
-    super.sendRedirect(location);
+  public void sendRedirect(String location) {
+    sendRedirect(location, SC_FOUND, true);
+    redirectLocation = location;
   }
 
-  /** Filters, such as Spring Security's, turn their exceptions into sendError. */
-  private void prepareError(int status) {
-    call.markRollbackOnly();
-    prepareResponse(status);
+  public void sendRedirect(String location, int status) {
+    sendRedirect(location, status, true);
+  }
+
+  public void sendRedirect(String location, boolean clearsBuffer) {
+    sendRedirect(location, SC_FOUND, clearsBuffer);
+  }
+
+  public void sendRedirect(String location, int status, boolean clearsBuffer) {
+    if (clearsBuffer) {
+      resetBuffer();
+    }
+    flushWriter();
+    setStatus(status);
+    setHeader("Location", location);
+    isClosed = true;
+  }
+
+  /** After a forward, Tomcat 11 unwraps the response and makes it ignore all later output. */
+  private static HttpServletResponse hideFromTomcat(HttpServletResponse response) {
+    return IS_TOMCAT_PRESENT
+        ? InterfaceProxies.createProxy(
+            HttpServletResponse.class, response, (method, target) -> target.proceed())
+        : response;
+  }
+
+  private void prepareHeaders(int status) {
+    call.waitForPendingWork();
+    if (call.prepareResponse(status)) {
+      setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
+    }
+    isDeferring = false;
+  }
+
+  private void flushWriter() {
+    if (writer != null) {
+      writer.flush();
+    }
+  }
+
+  /** It reopens a closed response, so that an exception handler can replace it. */
+  private void discardBody() {
+    boolean wasClosed = isClosed;
+    isClosed = true;
+    flushWriter();
+    isClosed = false;
+    writer = wasClosed ? null : writer;
+    redirectLocation = null;
+    try {
+      body.discardBytes();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private ServletOutputStream getContainerStream() {
+    try {
+      return super.getOutputStream();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private final class BodyStream extends ServletOutputStream {
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (isClosed) {
+        return;
+      }
+      if (!isDeferring) {
+        getContainerStream().write(bytes, offset, length);
+        return;
+      }
+      try {
+        if (body.hasOverflowed() && call.isExpired()) {
+          throw new IOException(
+              "The global transaction timed out before this response was complete. Request an unbounded stream from a NOT_SUPPORTED method");
+        }
+        body.appendBytes(bytes, offset, length);
+      } catch (IOException failure) {
+        // A PrintWriter swallows the exception, and the body would be truncated.
+        call.recordException(failure);
+        setStatus(SC_INTERNAL_SERVER_ERROR);
+        throw failure;
+      }
+    }
+
+    @Override
+    public void flush() throws IOException {
+      if (!isDeferring && !isClosed) {
+        getResponse().flushBuffer();
+      }
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+
+    @Override
+    public boolean isReady() {
+      return getContainerStream().isReady();
+    }
+
+    @Override
+    public void setWriteListener(WriteListener listener) {
+      getContainerStream().setWriteListener(listener);
+    }
   }
 }

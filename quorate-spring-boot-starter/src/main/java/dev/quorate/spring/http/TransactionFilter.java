@@ -21,7 +21,7 @@ import java.io.IOException;
  */
 final class TransactionFilter extends HttpFilter {
   private static final long serialVersionUID = 1;
-  private static final String CALL_ATTRIBUTE = IncomingCall.class.getName();
+  private static final String RESPONSE_ATTRIBUTE = ParticipantResponse.class.getName();
 
   private final transient QuorateClient client;
   private final boolean joinsRequests;
@@ -33,17 +33,17 @@ final class TransactionFilter extends HttpFilter {
 
   /** Marks the transaction of {@code request}, if it has one, before the response is written. */
   static void recordException(ServletRequest request, Exception exception) {
-    if (request.getAttribute(CALL_ATTRIBUTE) instanceof IncomingCall call) {
-      call.recordException(exception);
+    if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
+      deferred.getCall().recordException(exception);
     }
   }
 
   /** Runs the rest of {@code chain} in the transaction of {@code request}, if it has one. */
   static void joinTransaction(ServletRequest request, ServletResponse response, FilterChain chain)
       throws IOException, ServletException {
-    if (request.getAttribute(CALL_ATTRIBUTE) instanceof IncomingCall call) {
+    if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
       boolean hasPrincipal = ((HttpServletRequest) request).getUserPrincipal() != null;
-      try (TransactionScope ignored = call.joinTransaction(hasPrincipal)) {
+      try (TransactionScope ignored = deferred.getCall().joinTransaction(hasPrincipal)) {
         chain.doFilter(request, response);
       }
     } else {
@@ -58,7 +58,9 @@ final class TransactionFilter extends HttpFilter {
     String header = request.getHeader(TransactionContext.TRANSACTION_ID_HEADER);
     if (joinsRequests && header != null && request.getDispatcherType() == DispatcherType.REQUEST) {
       try {
-        request.setAttribute(CALL_ATTRIBUTE, new IncomingCall(client, header));
+        request.setAttribute(
+            RESPONSE_ATTRIBUTE,
+            new ParticipantResponse(response, new IncomingCall(client, header)));
       } catch (IllegalArgumentException malformedHeader) {
         refuseHeader(response, HttpServletResponse.SC_BAD_REQUEST, malformedHeader);
         return;
@@ -68,8 +70,8 @@ final class TransactionFilter extends HttpFilter {
       }
     }
     try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
-      if (request.getAttribute(CALL_ATTRIBUTE) instanceof IncomingCall call) {
-        dispatchCall(request, new ParticipantResponse(request, response, call), chain);
+      if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
+        dispatchCall(request, response, deferred, chain);
       } else {
         chain.doFilter(request, response);
       }
@@ -84,14 +86,26 @@ final class TransactionFilter extends HttpFilter {
   }
 
   private static void dispatchCall(
-      HttpServletRequest request, ParticipantResponse response, FilterChain chain)
+      HttpServletRequest request,
+      HttpServletResponse response,
+      ParticipantResponse deferred,
+      FilterChain chain)
       throws IOException, ServletException {
-    int status = HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
+    deferred.setAsynchronous(false);
     try {
-      chain.doFilter(request, response);
-      status = response.getStatus();
-    } finally {
-      response.prepareResponse(status);
+      if (request.getDispatcherType() == DispatcherType.REQUEST) {
+        chain.doFilter(new ParticipantRequest(request, deferred), deferred);
+      } else {
+        // An asynchronous dispatch has the wrappers of the first one.
+        chain.doFilter(request, response);
+      }
+    } catch (Throwable failure) {
+      deferred.failResponse(
+          HttpServletResponse.SC_INTERNAL_SERVER_ERROR, failure.getClass().getName());
+      throw failure;
+    }
+    if (!deferred.isAsynchronous()) {
+      deferred.sendResponse();
     }
   }
 }

@@ -4,16 +4,20 @@ import dev.quorate.client.TransactionContext;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
 
 /**
- * A task or a remote call that a transaction has started. The service's response or commit request
- * waits for it, because a write that follows the decision is refused.
+ * A task, handler callback, local transaction or remote call of a global transaction. The service's
+ * response or commit request waits for it, because a write that follows the decision is refused.
  */
 public final class PendingWork {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingWork.class);
+  private static final Executor WAIT_EXECUTOR = createWaitExecutor();
 
   private final CountDownLatch completion = new CountDownLatch(1);
   private volatile @Nullable Thread taskThread;
@@ -30,12 +34,11 @@ public final class PendingWork {
   }
 
   /**
-   * Waits for all work of {@code context}, including the work that it starts meanwhile, but not for
-   * the calling task. Marks the context rollback-only if the transaction's timeout comes first.
+   * Waits for all work of {@code context}, including the work that it starts meanwhile. Marks the
+   * context rollback-only if the transaction's timeout comes first.
    */
   public static void waitUntilFinished(TransactionContext context) {
     Queue<PendingWork> queue = getQueue(context);
-    endCallingTask(context);
     for (PendingWork work = queue.peek();
         work != null && !context.isRollbackOnly();
         work = queue.peek()) {
@@ -47,6 +50,22 @@ public final class PendingWork {
             context);
       }
     }
+  }
+
+  /**
+   * Runs {@code action} after {@link #waitUntilFinished}. If there is work, another thread waits
+   * for it, because the calling thread may be the one that performs it.
+   */
+  public static void runWhenFinished(TransactionContext context, Runnable action) {
+    if (getQueue(context).isEmpty()) {
+      action.run();
+      return;
+    }
+    WAIT_EXECUTOR.execute(
+        () -> {
+          waitUntilFinished(context);
+          action.run();
+        });
   }
 
   /** Stops {@code context} from waiting for the calling thread's task, if it is running one. */
@@ -75,6 +94,12 @@ public final class PendingWork {
 
   public boolean isEnded() {
     return completion.getCount() == 0;
+  }
+
+  private static Executor createWaitExecutor() {
+    CustomizableThreadFactory threads = new CustomizableThreadFactory("quorate-response-");
+    threads.setDaemon(true);
+    return Executors.newCachedThreadPool(threads);
   }
 
   private static Queue<PendingWork> getQueue(TransactionContext context) {

@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
+import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ final class EnclosedTransaction {
   private final Set<Object> outerResourceKeys =
       Set.copyOf(TransactionSynchronizationManager.getResourceMap().keySet());
   private @Nullable TransactionScope suspension;
+  private @Nullable LocalSuspension outerResources;
+  private @Nullable PendingWork work;
   private @Nullable DeferredSynchronizations deferred;
 
   EnclosedTransaction(TransactionContext context, boolean isReadOnly) {
@@ -22,9 +25,19 @@ final class EnclosedTransaction {
     this.isReadOnly = isReadOnly;
   }
 
-  /** Hides the global transaction until this one and its callbacks have ended. */
-  void leaveGlobalTransaction() {
-    suspension = TransactionScope.suspendContext();
+  /** With {@code isIndependent}, hides the global transaction until this one has ended. */
+  void begin(Invocation original, boolean isIndependent) throws Throwable {
+    if (isIndependent) {
+      outerResources = LocalSuspension.suspendForTransaction();
+      suspension = TransactionScope.suspendContext();
+    }
+    try {
+      original.proceed();
+    } catch (Throwable failure) {
+      resumeGlobalTransaction();
+      throw failure;
+    }
+    work = isIndependent ? null : PendingWork.beginWork(context);
   }
 
   void commit(DefaultTransactionStatus status, Invocation original) throws Throwable {
@@ -52,13 +65,26 @@ final class EnclosedTransaction {
   }
 
   void cleanUp(Invocation original, OutcomeCallbacks callbacks) throws Throwable {
-    try (TransactionScope ignored = suspension) {
+    try {
       original.proceed();
     } finally {
+      resumeGlobalTransaction();
       if (deferred != null) {
         deferred.unbindResources(outerResourceKeys);
         callbacks.addCallback(context, deferred);
       }
+      if (work != null) {
+        work.endWork();
+      }
+    }
+  }
+
+  private void resumeGlobalTransaction() {
+    if (suspension != null) {
+      suspension.close();
+    }
+    if (outerResources != null) {
+      outerResources.close();
     }
   }
 
@@ -71,7 +97,7 @@ final class EnclosedTransaction {
       if (!isReadOnly) {
         context.markRollbackOnly();
       }
-      leaveGlobalTransaction();
+      suspension = TransactionScope.suspendContext();
     }
   }
 }

@@ -71,10 +71,7 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
               Objects.requireNonNullElse(definition.getName(), "A programmatic transaction")));
     }
     EnclosedTransaction transaction = new EnclosedTransaction(context, definition.isReadOnly());
-    original.proceed();
-    if (isRequiresNew && requiresNew == RequiresNew.INDEPENDENT) {
-      transaction.leaveGlobalTransaction();
-    }
+    transaction.begin(original, isRequiresNew && requiresNew == RequiresNew.INDEPENDENT);
     transactions.put(key, transaction);
   }
 }

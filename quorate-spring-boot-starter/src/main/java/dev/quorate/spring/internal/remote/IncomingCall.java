@@ -41,12 +41,24 @@ public final class IncomingCall {
     return TransactionScope.bindContext(context);
   }
 
-  public void markRollbackOnly() {
-    context.markRollbackOnly();
+  public void markRollbackOnly(String reason) {
+    context.markRollbackOnly(reason);
   }
 
   public void recordException(Throwable failure) {
     context.markRollbackOnly(failure.getClass().getName());
+  }
+
+  public boolean isExpired() {
+    return context.getRemainingTime().isZero();
+  }
+
+  public PendingWork beginWork() {
+    return PendingWork.beginWork(context);
+  }
+
+  public void runAfterPendingWork(Runnable action) {
+    PendingWork.runWhenFinished(context, action);
   }
 
   public void waitForPendingWork() {

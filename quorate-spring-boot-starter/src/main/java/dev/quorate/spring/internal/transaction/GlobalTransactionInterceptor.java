@@ -8,6 +8,7 @@ import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.local.LocalSuspension;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -83,7 +84,9 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
           "cannot begin a global transaction inside a local one, which would commit after the"
               + " global decision. Put @GlobalTransactional on the outermost @Transactional method");
     }
-    return initiator.get().runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs());
+    try (LocalSuspension ignored = suspendCallerResources()) {
+      return initiator.get().runTransaction((ProxyMethodInvocation) call, annotation.timeoutMs());
+    }
   }
 
   private @Nullable Object runInCurrent(MethodInvocation call, TransactionContext context)
@@ -101,8 +104,14 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   }
 
   private static @Nullable Object runOutside(MethodInvocation call) throws Throwable {
-    try (TransactionScope ignored = TransactionScope.suspendContext()) {
+    try (LocalSuspension ignoredResources = suspendCallerResources();
+        TransactionScope ignored = TransactionScope.suspendContext()) {
       return call.proceed();
     }
+  }
+
+  /** Returns null if the caller has no global transaction, whose resources these would be. */
+  private static @Nullable LocalSuspension suspendCallerResources() {
+    return TransactionContext.getCurrent() == null ? null : LocalSuspension.suspendForMethod();
   }
 }

@@ -11,6 +11,7 @@ import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
+import dev.quorate.spring.internal.local.PersistenceContexts;
 import dev.quorate.spring.internal.observation.Observations;
 import io.micrometer.common.KeyValue;
 import io.micrometer.observation.Observation;

@@ -1,0 +1,77 @@
+package dev.quorate.spring.grpc;
+
+import dev.quorate.spring.internal.context.PendingWork;
+import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.remote.IncomingCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.net.HttpURLConnection;
+
+/**
+ * A call in its caller's transaction. The status permits the caller to commit, so it follows the
+ * handler's return and all work that the handler started.
+ */
+final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<RequestT, ResponseT> {
+  private final IncomingCall incoming;
+
+  ParticipantCall(ServerCall<RequestT, ResponseT> delegate, IncomingCall incoming) {
+    super(delegate);
+    this.incoming = incoming;
+  }
+
+  @Override
+  public void sendMessage(ResponseT message) {
+    // The caller gets a single message together with the status.
+    if (!getMethodDescriptor().getType().serverSendsOneMessage()) {
+      incoming.prepareResponse(HttpURLConnection.HTTP_OK);
+    }
+    super.sendMessage(message);
+  }
+
+  @Override
+  public void close(Status status, Metadata trailers) {
+    GrpcProtocol.describeFailure(status).ifPresent(incoming::markRollbackOnly);
+    deferStatus(status, trailers);
+    if (!isInCallback()) {
+      incoming.runAfterPendingWork(Context.current().wrap(this::sendDeferredStatus));
+    }
+  }
+
+  @Override
+  void invokeHandler(Runnable callback) {
+    PendingWork work = incoming.beginWork();
+    try (TransactionScope ignored = incoming.joinTransaction(false)) {
+      super.invokeHandler(callback);
+    } catch (Throwable failure) {
+      incoming.recordException(failure);
+      incoming.prepareResponse(
+          convertHandlerStatus(
+              Status.fromThrowable(failure), HttpURLConnection.HTTP_INTERNAL_ERROR));
+      if (incoming.hasAbortFailed()) {
+        // An exception handler would choose the status, and omit the rollback-only trailer.
+        delegate().close(Status.UNAVAILABLE.withCause(failure), new Metadata());
+      }
+      throw failure;
+    } finally {
+      work.endWork();
+    }
+  }
+
+  @Override
+  void prepareStatus(Status status, Metadata trailers) {
+    incoming.waitForPendingWork();
+    if (incoming.prepareResponse(
+        convertHandlerStatus(status, GrpcProtocol.convertToHttpStatus(status)))) {
+      trailers.put(GrpcProtocol.ROLLBACK_ONLY_KEY, "true");
+    }
+  }
+
+  /** A handler may authenticate its caller by itself. */
+  private static int convertHandlerStatus(Status status, int defaultHttpStatus) {
+    return status.getCode() == Status.Code.UNAUTHENTICATED
+        ? HttpURLConnection.HTTP_UNAUTHORIZED
+        : defaultHttpStatus;
+  }
+}

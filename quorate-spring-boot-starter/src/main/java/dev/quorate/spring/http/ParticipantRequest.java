@@ -1,0 +1,93 @@
+package dev.quorate.spring.http;
+
+import dev.quorate.spring.internal.context.InterfaceProxies;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends the response of an asynchronous request that ends without another dispatch. */
+final class ParticipantRequest extends HttpServletRequestWrapper implements AsyncListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ParticipantRequest.class);
+
+  private final ParticipantResponse response;
+  private volatile boolean hasFailed;
+
+  ParticipantRequest(HttpServletRequest request, ParticipantResponse response) {
+    super(request);
+    this.response = response;
+  }
+
+  @Override
+  public AsyncContext startAsync() {
+    return startAsync(this, response);
+  }
+
+  @Override
+  public AsyncContext startAsync(ServletRequest asyncRequest, ServletResponse asyncResponse) {
+    AsyncContext context = super.startAsync(asyncRequest, asyncResponse);
+    response.setAsynchronous(true);
+    context.addListener(this);
+    return wrapContext(context);
+  }
+
+  @Override
+  public AsyncContext getAsyncContext() {
+    return wrapContext(super.getAsyncContext());
+  }
+
+  @Override
+  public void onTimeout(AsyncEvent event) {
+    failRequest("an asynchronous request timed out");
+  }
+
+  @Override
+  public void onError(AsyncEvent event) {
+    failRequest("an asynchronous request failed");
+  }
+
+  @Override
+  public void onStartAsync(AsyncEvent event) {}
+
+  @Override
+  public void onComplete(AsyncEvent event) {}
+
+  private void failRequest(String reason) {
+    hasFailed = true;
+    response.failResponse(HttpServletResponse.SC_INTERNAL_SERVER_ERROR, reason);
+  }
+
+  private AsyncContext wrapContext(AsyncContext context) {
+    return InterfaceProxies.createProxy(
+        AsyncContext.class,
+        context,
+        (method, target) -> {
+          if (hasFailed || !method.getName().equals("complete")) {
+            return target.proceed();
+          }
+          response.getCall().runAfterPendingWork(() -> completeRequest(context));
+          return null;
+        });
+  }
+
+  private void completeRequest(AsyncContext context) {
+    // After a failure, the container may have reused the response for another request.
+    if (hasFailed) {
+      return;
+    }
+    try {
+      response.sendResponse();
+    } catch (IOException disconnection) {
+      LOGGER.debug("Sending an asynchronous response failed", disconnection);
+    } finally {
+      context.complete();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.quorate.spring.internal.local;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/**
+ * Hides the calling thread's local transactions, sessions and persistence contexts while its global
+ * transaction is suspended. They buffer that transaction's writes, which other code must neither
+ * flush nor discard.
+ *
+ * <p>A transaction manager's own suspension covers one resource, and not the entity manager of
+ * {@code spring.jpa.open-in-view} between local transactions.
+ */
+public final class LocalSuspension implements AutoCloseable {
+  private final Deque<Runnable> resumeActions = new ArrayDeque<>();
+
+  private LocalSuspension(boolean replacesEntityManagers) {
+    try {
+      if (TransactionSynchronizationManager.isSynchronizationActive()) {
+        suspendSynchronizations();
+      }
+      Map.copyOf(TransactionSynchronizationManager.getResourceMap())
+          .forEach((key, resource) -> suspendResource(key, resource, replacesEntityManagers));
+    } catch (RuntimeException | Error failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  /** Precedes a method, which gets an empty persistence context for each one of its caller. */
+  public static LocalSuspension suspendForMethod() {
+    return new LocalSuspension(true);
+  }
+
+  /** Precedes a transaction manager's {@code doBegin}, which opens its own persistence context. */
+  static LocalSuspension suspendForTransaction() {
+    return new LocalSuspension(false);
+  }
+
+  /** Runs every resume action, in reverse order of suspension, even if one fails. */
+  @Override
+  public void close() {
+    Runnable action = resumeActions.poll();
+    if (action != null) {
+      try {
+        action.run();
+      } finally {
+        close();
+      }
+    }
+  }
+
+  private void suspendSynchronizations() {
+    List<TransactionSynchronization> synchronizations =
+        TransactionSynchronizationManager.getSynchronizations();
+    for (TransactionSynchronization synchronization : synchronizations) {
+      synchronization.suspend();
+      resumeActions.push(synchronization::resume);
+    }
+    String name = TransactionSynchronizationManager.getCurrentTransactionName();
+    boolean isReadOnly = TransactionSynchronizationManager.isCurrentTransactionReadOnly();
+    Integer isolation = TransactionSynchronizationManager.getCurrentTransactionIsolationLevel();
+    boolean isActive = TransactionSynchronizationManager.isActualTransactionActive();
+    TransactionSynchronizationManager.clear();
+    resumeActions.push(
+        () -> {
+          TransactionSynchronizationManager.setCurrentTransactionName(name);
+          TransactionSynchronizationManager.setCurrentTransactionReadOnly(isReadOnly);
+          TransactionSynchronizationManager.setCurrentTransactionIsolationLevel(isolation);
+          TransactionSynchronizationManager.setActualTransactionActive(isActive);
+          TransactionSynchronizationManager.initSynchronization();
+          synchronizations.forEach(TransactionSynchronizationManager::registerSynchronization);
+        });
+  }
+
+  private void suspendResource(Object key, Object resource, boolean replacesEntityManagers) {
+    TransactionSynchronizationManager.unbindResourceIfPossible(key);
+    resumeActions.push(() -> TransactionSynchronizationManager.bindResource(key, resource));
+    if (PersistenceContexts.isPersistenceContext(resource)) {
+      resumeActions.push(
+          replacesEntityManagers
+              ? PersistenceContexts.bindReplacement(key, resource)
+              : PersistenceContexts.preventReuse(resource));
+    }
+  }
+}

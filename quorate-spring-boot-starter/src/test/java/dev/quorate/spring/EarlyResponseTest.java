@@ -1,0 +1,294 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.insertEntryAfterDelay;
+import static dev.quorate.spring.Applications.readSettledEntries;
+import static dev.quorate.spring.GrpcPropagationTest.METHOD;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.StringValue;
+import dev.quorate.client.TransactionContext;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.ServerCalls;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.grpc.client.GrpcChannelFactory;
+import org.springframework.grpc.server.lifecycle.GrpcServerLifecycle;
+import org.springframework.util.function.ThrowingConsumer;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RequestMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.ModelAndView;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
+
+/** A handler that responds first, and writes or fails afterwards. The service calls itself. */
+class EarlyResponseTest {
+  private static final String BODY = "done";
+  private static final String LARGE_BODY =
+      IntStream.range(0, 500_000).mapToObj(Integer::toString).collect(Collectors.joining("é"));
+
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static DataSource database;
+  private static Executor executor;
+  private static Channel channel;
+  private static volatile Runnable afterResponse;
+
+  @EnableAutoConfiguration
+  @Import({Transactions.class, WebSecurity.class})
+  @RestController
+  static class Service {
+    @Bean
+    HttpClient httpClient() {
+      return HttpClient.newHttpClient();
+    }
+
+    @Bean
+    BindableService entryService() {
+      return () ->
+          ServerServiceDefinition.builder("Entries")
+              .addMethod(
+                  METHOD,
+                  ServerCalls.asyncUnaryCall(
+                      (request, response) ->
+                          selectRunner(request.getValue())
+                              .accept(
+                                  () -> {
+                                    response.onNext(StringValue.of(BODY));
+                                    response.onCompleted();
+                                    afterResponse.run();
+                                  })))
+              .build();
+    }
+
+    private static ThrowingConsumer<Runnable> selectRunner(String style) {
+      return switch (style) {
+        case "grpc-local" -> handler -> transactions.runLocal(handler::run);
+        case "grpc-global" -> handler -> transactions.runGlobal(handler::run);
+        case "grpc-task" -> executor::execute;
+        case "grpc-thread" ->
+            handler ->
+                new Thread(
+                        TransactionContext.wrap(() -> selectRunner("grpc-local").accept(handler)))
+                    .start();
+        default -> Runnable::run;
+      };
+    }
+
+    @RequestMapping("/{style}")
+    void writeResponse(@PathVariable String style, HttpServletResponse response)
+        throws IOException {
+      response.setContentType("text/plain;charset=UTF-8");
+      switch (style) {
+        case "close" -> response.getWriter().append(BODY).close();
+        case "large" -> response.getWriter().write(LARGE_BODY);
+        case "redirect" -> response.sendRedirect("/close");
+        case "content-length" -> {
+          response.setContentLength(BODY.length());
+          response.getOutputStream().print(BODY);
+        }
+        default -> {
+          response.getWriter().write("discarded");
+          response.resetBuffer();
+          response.getWriter().write(BODY);
+          response.flushBuffer();
+        }
+      }
+      afterResponse.run();
+    }
+
+    @RequestMapping("/forward")
+    ModelAndView forwardRequest() {
+      return new ModelAndView("forward:/flush");
+    }
+
+    @RequestMapping("/stream")
+    StreamingResponseBody streamResponse() {
+      return stream -> {
+        stream.write(BODY.getBytes(UTF_8));
+        stream.flush();
+        afterResponse.run();
+      };
+    }
+
+    @RequestMapping("/async-context")
+    void completeInTask(HttpServletRequest request, HttpServletResponse response)
+        throws IOException {
+      AsyncContext context = request.startAsync();
+      response.getWriter().write(BODY);
+      executor.execute(
+          () -> {
+            context.complete();
+            afterResponse.run();
+          });
+    }
+  }
+
+  @BeforeAll
+  static void startService(@TempDir Path directory) {
+    application =
+        Applications.startWithEntryTable(
+            Service.class,
+            directory,
+            "early-response",
+            "spring.main.web-application-type=servlet",
+            "spring.grpc.server.enabled=true",
+            "spring.grpc.server.servlet.enabled=false",
+            "spring.grpc.server.port=0",
+            GrpcPropagationTest.LOOPBACK_PROPERTY,
+            "quorate.participant-hosts=127.0.0.1");
+    transactions = application.getBean(Transactions.class);
+    database = application.getBean(DataSource.class);
+    executor = application.getBean("applicationTaskExecutor", Executor.class);
+    channel =
+        application
+            .getBean(GrpcChannelFactory.class)
+            .createChannel("127.0.0.1:" + application.getBean(GrpcServerLifecycle.class).getPort());
+  }
+
+  @AfterAll
+  static void stopService() {
+    application.close();
+  }
+
+  static Stream<String> listStyles() {
+    return Stream.of(
+        "grpc",
+        "grpc-local",
+        "grpc-task",
+        "grpc-thread",
+        "close",
+        "flush",
+        "content-length",
+        "large",
+        "redirect",
+        "stream",
+        "async-context");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStyles")
+  void writeAfterTheResponseCommits(String style) throws Exception {
+    afterResponse = () -> insertEntryAfterDelay(database, style);
+
+    transactions.runGlobal(() -> sendRequest(style));
+
+    assertThat(readSettledEntries(database)).contains(style);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStyles")
+  void failureAfterTheResponseRollsBack(String style) {
+    String name = UUID.randomUUID().toString();
+    afterResponse =
+        () -> {
+          insertEntryAfterDelay(database, name);
+          TransactionContext.getCurrent().markRollbackOnly();
+        };
+
+    transactions.assertRollback(() -> sendRequest(style));
+
+    assertThat(readSettledEntries(database)).doesNotContain(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"grpc", "close", "stream"})
+  void exceptionAfterTheResponseRollsBack(String style) {
+    afterResponse =
+        () -> {
+          insertEntryAfterDelay(database, "undone");
+          throw new IllegalStateException("Intended failure");
+        };
+
+    transactions.assertRollback(
+        () -> {
+          var unused = catchThrowable(() -> sendRequest(style));
+        });
+
+    assertThat(readSettledEntries(database)).doesNotContain("undone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"close", "flush", "content-length", "large", "forward", "stream", "async-context"})
+  void deferredBodyIsUnchanged(String style) throws Exception {
+    afterResponse = () -> {};
+
+    String body =
+        transactions.callGlobal(() -> fetchBody(style, HttpResponse.BodyHandlers.ofString()));
+
+    assertThat(body).isEqualTo(style.equals("large") ? LARGE_BODY : BODY);
+  }
+
+  @Test
+  void grpcInitiatorReportsSuccessOnlyAfterItsCommit() throws Exception {
+    afterResponse = () -> insertEntryAfterDelay(database, "initiator");
+    sendRequest("grpc-global");
+    assertThat(readSettledEntries(database)).contains("initiator");
+
+    afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
+    assertThatThrownBy(() -> sendRequest("grpc-global")).isInstanceOf(StatusRuntimeException.class);
+  }
+
+  @Test
+  void commitWaitsForTheCallbackOfGrpcCall() throws Exception {
+    afterResponse = () -> insertEntryAfterDelay(database, "callee");
+
+    transactions.runGlobal(
+        () ->
+            ClientCalls.futureUnaryCall(
+                    channel.newCall(METHOD, CallOptions.DEFAULT), StringValue.of("grpc"))
+                .addListener(() -> insertEntryAfterDelay(database, "callback"), Runnable::run));
+
+    assertThat(readSettledEntries(database)).contains("callee", "callback");
+  }
+
+  /** An HTTP caller continues as soon as it has the headers. */
+  private static void sendRequest(String style) throws Exception {
+    if (style.startsWith("grpc")) {
+      ClientCalls.blockingUnaryCall(channel, METHOD, CallOptions.DEFAULT, StringValue.of(style));
+    } else {
+      fetchBody(style, HttpResponse.BodyHandlers.ofInputStream()).close();
+    }
+  }
+
+  private static <T> T fetchBody(String style, HttpResponse.BodyHandler<T> handler)
+      throws Exception {
+    URI url = URI.create(Applications.getBaseUrl(application) + "/" + style);
+    return application
+        .getBean(HttpClient.class)
+        .send(HttpRequest.newBuilder(url).build(), handler)
+        .body();
+  }
+}

@@ -1,0 +1,211 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.insertEntry;
+import static dev.quorate.spring.Applications.readSettledEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.spring.HibernateTest.Account;
+import dev.quorate.spring.LocalTransactionTest.Purchase;
+import dev.quorate.spring.Transactions.Work;
+import dev.quorate.testdatabases.DatabaseProduct;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityManagerFactory;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.apache.ibatis.annotations.Update;
+import org.apache.ibatis.session.ExecutorType;
+import org.apache.ibatis.session.SqlSessionFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.mybatis.spring.SqlSessionTemplate;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.transaction.PlatformTransactionManager;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.util.function.ThrowingConsumer;
+
+/** Code outside a suspended global transaction neither flushes nor discards its buffered writes. */
+class SuspensionTest {
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static TransactionTemplate independentTransactions;
+  private static EntityManagerFactory factory;
+  private static EntityManager entities;
+  private static DataSource database;
+
+  private EntityManagerHolder requestEntities;
+
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Service {
+    @Bean
+    PersistenceManagedTypes managedTypes() {
+      return PersistenceManagedTypes.of(Account.class.getName(), Purchase.class.getName());
+    }
+  }
+
+  interface Accounts {
+    @Update("UPDATE account SET balance = balance + 10 WHERE id = 0")
+    void creditAccount();
+  }
+
+  @BeforeAll
+  static void startService() throws Exception {
+    application =
+        Applications.startApplication(
+            Service.class,
+            "quorate.resource-name=suspension",
+            "quorate.requires-new=independent",
+            "spring.autoconfigure.exclude=",
+            "spring.jpa.hibernate.ddl-auto=update",
+            "spring.datasource.url="
+                + DatabaseServers.createDatabase(DatabaseProduct.POSTGRESQL, "suspension"));
+    transactions = application.getBean(Transactions.class);
+    factory = application.getBean(EntityManagerFactory.class);
+    entities = application.getBean(EntityManager.class);
+    database = application.getBean(DataSource.class);
+    independentTransactions =
+        new TransactionTemplate(application.getBean(PlatformTransactionManager.class));
+    independentTransactions.setPropagationBehavior(TransactionDefinition.PROPAGATION_REQUIRES_NEW);
+  }
+
+  @AfterAll
+  static void stopService() {
+    application.close();
+  }
+
+  /** This is the binding that spring.jpa.open-in-view makes for a request. */
+  @BeforeEach
+  void beginRequest() {
+    new JdbcTemplate(database).update("INSERT INTO account (id, balance) VALUES (0, 100)");
+    requestEntities = new EntityManagerHolder(factory.createEntityManager());
+    TransactionSynchronizationManager.bindResource(factory, requestEntities);
+  }
+
+  @AfterEach
+  void endRequest() {
+    assertThat(TransactionSynchronizationManager.unbindResource(factory)).isSameAs(requestEntities);
+    assertThat(TransactionSynchronizationManager.getResourceMap()).isEmpty();
+    requestEntities.getEntityManager().close();
+    new JdbcTemplate(database).update("DELETE FROM account");
+    new JdbcTemplate(database).update("DELETE FROM entry");
+  }
+
+  static Stream<Named<ThrowingConsumer<Runnable>>> listSuspensions() {
+    return Stream.of(
+        Named.of(
+            "NOT_SUPPORTED",
+            audit -> transactions.runOutside(() -> transactions.runLocal(audit::run))),
+        Named.of(
+            "global REQUIRES_NEW",
+            audit -> transactions.runIndependent(() -> transactions.runLocal(audit::run))),
+        Named.of("local REQUIRES_NEW", SuspensionTest::runInIndependentTransaction),
+        Named.of(
+            "after-commit callback of a global REQUIRES_NEW",
+            audit ->
+                transactions.runIndependent(
+                    () -> transactions.runLocal(() -> registerAfterCommit(audit)))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void auditDoesNotFlushTheRequestsEntities(ThrowingConsumer<Runnable> suspension) {
+    transactions.runAndRollBack(
+        () -> {
+          findAccount().balance += 10;
+          suspension.accept(() -> insertEntry(database, "audit"));
+        });
+
+    assertThat(readSettledEntries(database)).containsExactly("audit");
+    assertThat(readSettledBalance()).isEqualTo(100);
+  }
+
+  @Test
+  void queryDoesNotFlushTheCallersEntities() throws Exception {
+    assertCreditFollowsOutcome(
+        () -> {
+          findAccount().balance += 10;
+          transactions.runOutside(
+              () ->
+                  assertThat(entities.createQuery("SELECT balance FROM account").getSingleResult())
+                      .isEqualTo(100));
+        });
+  }
+
+  @Test
+  void flushDoesNotSendTheCallersMyBatisBatch() throws Exception {
+    SqlSessionTemplate session =
+        new SqlSessionTemplate(application.getBean(SqlSessionFactory.class), ExecutorType.BATCH);
+    session.getConfiguration().addMapper(Accounts.class);
+
+    assertCreditFollowsOutcome(
+        () -> {
+          session.getMapper(Accounts.class).creditAccount();
+          transactions.runOutside(session::flushStatements);
+        });
+  }
+
+  @Test
+  void innerRollbackKeepsTheOuterEntitiesManaged() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Account account = findAccount();
+          assertThatThrownBy(
+                  () ->
+                      transactions.runIndependent(
+                          () -> transactions.runAndFail(() -> findAccount().balance += 1)))
+              .isInstanceOf(Transactions.IntendedFailure.class);
+          independentTransactions.executeWithoutResult(TransactionStatus::setRollbackOnly);
+          transactions.runLocal(() -> account.balance += 10);
+        });
+
+    assertThat(readSettledBalance()).isEqualTo(110);
+  }
+
+  private static void assertCreditFollowsOutcome(Work credit) throws Exception {
+    transactions.runAndRollBack(() -> transactions.runLocal(credit));
+    assertThat(readSettledBalance()).isEqualTo(100);
+
+    transactions.runGlobalAndLocal(credit);
+    assertThat(readSettledBalance()).isEqualTo(110);
+  }
+
+  private static void runInIndependentTransaction(Runnable work) {
+    independentTransactions.executeWithoutResult(status -> work.run());
+  }
+
+  private static void registerAfterCommit(Runnable work) {
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            runInIndependentTransaction(work);
+          }
+        });
+  }
+
+  private static Account findAccount() {
+    return entities.find(Account.class, 0);
+  }
+
+  private static Integer readSettledBalance() {
+    Applications.waitForPhaseTwo(database);
+    return new JdbcTemplate(database).queryForObject("SELECT balance FROM account", Integer.class);
+  }
+}
