@@ -86,16 +86,18 @@ record DatabaseSetup(
   private static void ensureTables(
       Connection connection, DialectProvider provider, Dialect dialect, boolean createsTables)
       throws SQLException {
+    String creationFailure = "";
     for (int attemptCount = 1;
         !listMissingObjects(connection, provider, dialect).isEmpty();
         attemptCount++) {
       if (!createsTables || attemptCount > MAX_CREATE_ATTEMPT_COUNT) {
         throw new SQLNonTransientException(
             String.format(
-                "Schema %s lacks %s; `quorate schema %s` prints the definitions. After an upgrade, see the steps in CHANGELOG.md",
+                "Schema %s lacks %s; `quorate schema %s` prints the definitions. After an upgrade, see the steps in CHANGELOG.md%s",
                 dialect.getHomeSchema(),
                 listMissingObjects(connection, provider, dialect),
-                provider.getNames().get(0)),
+                provider.getNames().get(0),
+                creationFailure),
             "42S02");
       }
       try {
@@ -103,9 +105,7 @@ record DatabaseSetup(
           Queries.executeSql(connection, sql);
         }
       } catch (SQLException failure) {
-        if (attemptCount == MAX_CREATE_ATTEMPT_COUNT) {
-          throw failure;
-        }
+        creationFailure = ". Creating them failed: " + failure.getMessage();
       }
     }
   }

@@ -229,6 +229,14 @@ final class LeastPrivilegeTest {
   }
 
   @Test
+  void missingTableThatTheAccountCannotCreateNamesTheCommand() throws Exception {
+    database.execute("DROP TABLE quorate_resource");
+
+    assertThatThrownBy(wrapped::startInstance)
+        .hasMessageContainingAll("quorate_resource", "quorate schema", "denied");
+  }
+
+  @Test
   void tccStoreNeedsNoDdlRightOnceItsTablesExist() throws Exception {
     DataSource pool = wrapped.getInstance().getPool();
     assertThatThrownBy(() -> JdbcTccStore.open("payment", pool))
