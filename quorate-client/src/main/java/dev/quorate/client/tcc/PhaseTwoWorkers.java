@@ -5,6 +5,7 @@ import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.internal.participant.BatchExecution;
 import dev.quorate.client.internal.participant.ReportBuilder;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -27,7 +28,8 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
    * Orders that are unfinished by then are reported as blocked, but stay queued. It is below the
    * second after which the leader gives the batch to another instance.
    */
-  private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+  private static final long REPORT_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Timeouts.OUTAGE_MS - Timeouts.SILENCE_MS);
 
   private static final long CLOSE_TIMEOUT_S = 5;
   private static final int MAX_PENDING_ORDER_COUNT = 4_096;

@@ -110,6 +110,9 @@ public final class JdbcBenchCommand implements Callable<Integer> {
           printTimings(workload, measureWorkload(workload, bare, wrapped, client));
         }
       }
+      PhaseTwoTimings phaseTwo = new PhaseTwoTimings(client, workloadPattern, repeatCount);
+      phaseTwo.printUndoTimings(wrapped);
+      phaseTwo.printTccTimings(name + "-tcc", pool);
       checkEqual("the final rows", hashRows(bare), hashRows(pool));
     }
   }

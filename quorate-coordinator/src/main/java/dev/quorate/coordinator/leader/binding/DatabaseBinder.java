@@ -9,6 +9,7 @@ import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.DatabaseClaim.Role;
 import dev.quorate.protocol.wire.OrderBatch;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseBinder {
 
   /** A database that is in use and has no orders gets an empty batch this often. */
-  private static final long CHECKPOINT_INTERVAL_MS = 1_000;
+  private static final long CHECKPOINT_INTERVAL_MS = Timeouts.OUTAGE_MS;
 
   private static final long TAKEOVER_DELAY_MS = Limits.TAKEOVER_DELAY.toMillis();
 

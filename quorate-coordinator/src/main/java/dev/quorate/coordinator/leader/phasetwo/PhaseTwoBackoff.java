@@ -1,12 +1,12 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
+import dev.quorate.protocol.Timeouts;
+
 /**
  * Delays the attempts that follow one without progress. The delay equals the time since the first
  * of them, so it doubles. Each attempt goes to another instance, so more instances shorten it.
  */
 final class PhaseTwoBackoff {
-  private static final long MIN_DELAY_MS = 125;
-  private static final long MAX_DELAY_MS = 1_000;
 
   private boolean isActive;
   private long startMs;
@@ -19,8 +19,8 @@ final class PhaseTwoBackoff {
   void recordFailure(int instanceCount, long nowMs) {
     startMs = isActive ? startMs : nowMs;
     isActive = true;
-    long delayMs = Math.min(nowMs - startMs, MAX_DELAY_MS) / Math.max(1, instanceCount);
-    resumeMs = nowMs + Math.max(delayMs, MIN_DELAY_MS);
+    long delayMs = Math.min(nowMs - startMs, Timeouts.OUTAGE_MS) / Math.max(1, instanceCount);
+    resumeMs = nowMs + Math.max(delayMs, Timeouts.SILENCE_MS / 2);
   }
 
   void recordProgress() {

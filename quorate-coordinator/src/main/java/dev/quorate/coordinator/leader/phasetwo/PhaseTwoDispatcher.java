@@ -12,6 +12,7 @@ import dev.quorate.coordinator.leader.phasetwo.PhaseTwoBacklog.Claim;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class PhaseTwoDispatcher {
 
   /** After this time the next instance gets the batch too. The first report ends it. */
-  private static final long REPORT_TIMEOUT_MS = 1_000;
+  private static final long REPORT_TIMEOUT_MS = Timeouts.OUTAGE_MS;
 
   /** A slow database gets up to this many timeouts at first, so that it does no work twice. */
   private static final int SLOW_TIMEOUT_FACTOR = 4;
@@ -274,7 +275,7 @@ public final class PhaseTwoDispatcher {
     batch = null;
     isFenced = true;
     boolean isPreferred =
-        report.getBlockedTransactionIdsCount() == 0 && latencyMs <= REPORT_TIMEOUT_MS / 4;
+        report.getBlockedTransactionIdsCount() == 0 && latencyMs <= Timeouts.SILENCE_MS;
     polls.setPreferredSession(isPreferred ? session : null);
     binder.onCheckpointStored(
         Math.max(sent.message.getNewCheckpoint(), sent.message.getFinalCheckpoint()));

@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
+import dev.quorate.protocol.Timeouts;
+
 /**
  * Limits the size of one database's batches. A batch covers what arrived since the last one, so
  * phase two keeps up with a slow database, plus a window of the backlog. The window grows while it
@@ -17,7 +19,7 @@ final class PhaseTwoWindow {
    * The first pause within a backlog, which follows a failure that the services also recover from.
    * The pauses then shrink, and add up to 2 s.
    */
-  private static final long SLOW_START_PAUSE_MS = 100;
+  private static final long SLOW_START_PAUSE_MS = Timeouts.PROBE_MS;
 
   /** How long the window may occupy the database, and so delay a new branch. */
   private static final long TARGET_LATENCY_MS = 15;

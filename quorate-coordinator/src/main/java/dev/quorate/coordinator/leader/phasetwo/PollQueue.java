@@ -4,6 +4,7 @@ import dev.quorate.coordinator.leader.binding.DatabaseBinder;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PollQueue {
   private static final int MAX_POLL_COUNT = 10_000;
-  private static final long VERIFICATION_INTERVAL_MS = 1_000;
 
   private final LeaderContext context;
   private final DatabaseBinder binder;
@@ -80,7 +80,7 @@ final class PollQueue {
           OrderBatch.newBuilder().setTerm(context.term).setMinCheckpoint(Long.MAX_VALUE);
       foreignPolls.forEach(poll -> poll.reply(Reply.newBuilder().setOrders(batch)));
       foreignPolls.clear();
-      nextVerificationMs = context.nowMs + VERIFICATION_INTERVAL_MS;
+      nextVerificationMs = context.nowMs + Timeouts.OUTAGE_MS;
     }
   }
 }

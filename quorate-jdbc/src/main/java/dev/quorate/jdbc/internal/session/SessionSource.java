@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.session;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.protocol.Timeouts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Borrows connections from a pool and tracks whether the database is reachable. Thread-safe. */
 public final class SessionSource {
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long OUTAGE_ASSUMPTION_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(Timeouts.PROBE_MS).toNanos();
+  private static final long OUTAGE_ASSUMPTION_NANOS =
+      Duration.ofMillis(Timeouts.OUTAGE_MS).toNanos();
   private static final int PROBE_TIMEOUT_SECONDS = 2;
   private static final int MAX_KNOWN_CONNECTION_COUNT = 4_096;
 
