@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How to run one statement against one generation of the schema. Immutable. */
 public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Write, LockingReadPlan {
@@ -15,9 +16,10 @@ public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Writ
   /**
    * A write to tables that global transactions cannot write, and so never lock.
    *
-   * @param construct what a global transaction is told when it is refused
+   * @param construct what a global transaction is told when it is refused; null if it may run the
+   *     write
    */
-  record Uncaptured(String construct, boolean isExcluded) implements Plan {}
+  record Uncaptured(@Nullable String construct, boolean isExcluded) implements Plan {}
 
   /** A write whose rows are locked and captured. */
   non-sealed interface Write extends Plan {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
@@ -191,6 +192,10 @@ public final class Planner {
       Table table = resolveTable(target).orElse(null);
       if (table == null) {
         return new Plan.Uncaptured("a write to " + target + ", because it is not a table", false);
+      } else if (TablePolicy.isSequence(table.getMetadata())
+          && statement instanceof Modification update
+          && update.kind() == WriteKind.UPDATE) {
+        return planIdAllocation(table);
       } else if (table.getPolicy().refusalReason() != null) {
         return new Plan.Uncaptured(
             "a write to " + table + ", because " + table.getPolicy().refusalReason(),
@@ -212,6 +217,17 @@ public final class Planner {
       return table.hasKey()
           ? ReservationPlan.createPlan(modification, selector)
           : new KeylessModificationPlan(modification, selector);
+    }
+
+    /** Like {@code nextval}, the update of an excluded sequence table is never undone. */
+    private static Plan planIdAllocation(Table table) {
+      return table.getPolicy().isExcluded()
+          ? new Plan.Uncaptured(null, true)
+          : new Plan.Uncaptured(
+              "an update of "
+                  + table
+                  + ", because it looks like a sequence, whose undo would issue ids twice; name it in excludeTable",
+              false);
     }
 
     private Plan planSeveralTargets(

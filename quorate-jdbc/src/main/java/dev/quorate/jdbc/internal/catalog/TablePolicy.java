@@ -162,6 +162,18 @@ public record TablePolicy(
             triggers.assignedColumns(), findBounds(table, declarations).keySet());
   }
 
+  /**
+   * Returns whether {@code table} is one number without a key, as ORMs use to imitate a sequence.
+   */
+  public static boolean isSequence(TableMetadata table) {
+    return table.columns().size() == 1
+        && table.columns().get(0).hasTrait(Trait.EXACT_NUMERIC)
+        && findKeyColumns(table).isEmpty()
+        && table.foreignKeys().isEmpty()
+        && table.triggerNames().isEmpty()
+        && table.refusalReason() == null;
+  }
+
   static List<String> findKeyColumns(TableMetadata table) {
     if (!table.primaryKey().isEmpty()) {
       return table.primaryKey();
@@ -175,9 +187,7 @@ public record TablePolicy(
 
   private static @Nullable String findKeylessProblem(
       TableMetadata table, Declarations declarations) {
-    if (table.columns().size() == 1 && table.columns().get(0).hasTrait(Trait.EXACT_NUMERIC)) {
-      return "looks like a sequence, whose undo would issue ids twice";
-    } else if (!table.triggerNames().isEmpty()) {
+    if (!table.triggerNames().isEmpty()) {
       return "has triggers";
     } else if (table.foreignKeys().stream()
         .anyMatch(key -> key.parentTable().equals(table.name()))) {

@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.transaction.WaitLimit;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -86,6 +87,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   public void execute(Capture capture) throws SQLException {
     beginRun();
     statement.runStatement();
+    countWrittenRows(capture);
     expectUnreadRows();
   }
 
@@ -103,6 +105,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     }
     beginRun();
     boolean isSame = statement.repeatStatement();
+    countWrittenRows(capture);
     if (results.isFinished() && isResultConclusive()) {
       read.keepValidation();
     }
@@ -127,6 +130,16 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     }
     beginRun(other);
     return statement.copyForHolder(other).repeatStatement();
+  }
+
+  /** The only uncaptured write of a branch is that of a sequence table. */
+  private void countWrittenRows(Capture capture) throws SQLException {
+    if (getAccess() == Access.WRITE) {
+      capture
+          .getSession()
+          .getWriteCounter()
+          .addExpectedRows(Arrays.stream(statement.getUpdateCounts()).sum());
+    }
   }
 
   /** The first result of a call does not show what else it returns. */
