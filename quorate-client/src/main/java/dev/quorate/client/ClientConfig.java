@@ -73,7 +73,12 @@ public record ClientConfig(
    * @throws IllegalArgumentException if it is unreadable or has an unknown or invalid field
    */
   public static ClientConfig load(Path file) {
-    return ClientConfigFile.read(file);
+    return ClientConfigFile.read(file, builder());
+  }
+
+  /** Like {@link #load(Path)}, with {@code defaultClientName} if the file has no name. */
+  public static ClientConfig load(Path file, String defaultClientName) {
+    return ClientConfigFile.read(file, builder().setClientName(defaultClientName));
   }
 
   /**

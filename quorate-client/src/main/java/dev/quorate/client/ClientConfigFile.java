@@ -13,12 +13,12 @@ import java.util.function.Consumer;
 final class ClientConfigFile {
   private ClientConfigFile() {}
 
-  static ClientConfig read(Path file) {
-    return TomlTable.readFile(file, table -> parseConfig(table, file));
+  static ClientConfig read(Path file, ClientConfig.Builder defaults) {
+    return TomlTable.readFile(file, table -> parseConfig(table, file, defaults));
   }
 
-  private static ClientConfig parseConfig(TomlTable table, Path file) {
-    ClientConfig.Builder builder = ClientConfig.builder();
+  private static ClientConfig parseConfig(
+      TomlTable table, Path file, ClientConfig.Builder builder) {
     Map<String, Consumer<String>> setters = new LinkedHashMap<>();
     setters.put("seeds", field -> builder.setSeeds(table.getStrings(field)));
     setters.put("client_name", field -> builder.setClientName(table.getString(field)));

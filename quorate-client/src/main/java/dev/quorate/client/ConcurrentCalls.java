@@ -77,7 +77,7 @@ public final class ConcurrentCalls {
     // The cause must precede the failures that the flag provokes in other calls.
     failures.add(failure);
     if (context != null) {
-      context.markRollbackOnly();
+      context.markRollbackOnly(failure.getClass().getName());
     }
   }
 

@@ -9,7 +9,9 @@ public final class TransactionRolledBackException extends QuorateException {
 
   /** Why a transaction rolled back. */
   public enum Reason {
-    /** The group retains only the outcome of a settled transaction. */
+    /**
+     * The group retains only the outcome of a settled transaction, and this client saw no cause.
+     */
     UNKNOWN,
     REQUESTED,
     TIMED_OUT,
@@ -27,9 +29,15 @@ public final class TransactionRolledBackException extends QuorateException {
 
   public TransactionRolledBackException(
       long transactionId, Reason reason, @Nullable Throwable cause) {
+    this(transactionId, reason, "", cause);
+  }
+
+  /** {@code detail} is this service's {@link TransactionContext#getRollbackReason}. */
+  public TransactionRolledBackException(
+      long transactionId, Reason reason, String detail, @Nullable Throwable cause) {
     super(
         ErrorCode.ROLLED_BACK,
-        "Transaction " + TransactionIds.format(transactionId) + " rolled back, reason " + reason,
+        formatMessage(TransactionIds.format(transactionId), reason, detail),
         cause);
     this.transactionId = transactionId;
     this.reason = reason;
@@ -41,5 +49,10 @@ public final class TransactionRolledBackException extends QuorateException {
 
   public Reason getReason() {
     return reason;
+  }
+
+  private static String formatMessage(String id, Reason reason, String detail) {
+    return "Transaction %s rolled back, reason %s%s. See: quorate transactions show %s"
+        .formatted(id, reason, detail.isEmpty() ? "" : " (" + detail + ")", id);
   }
 }

@@ -8,6 +8,7 @@ import dev.quorate.spring.executor.ExecutorPostProcessor;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import dev.quorate.spring.internal.jdbc.ManagedDataSource;
 import dev.quorate.spring.internal.local.GlobalEventListenerFactory;
+import dev.quorate.spring.internal.local.LocalSuspension;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
 import dev.quorate.spring.internal.local.TransactionManagerPostProcessor;
 import dev.quorate.spring.internal.observation.Observations;
@@ -20,6 +21,7 @@ import io.micrometer.observation.ObservationRegistry;
 import java.lang.reflect.Modifier;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -52,7 +54,10 @@ public final class QuorateAutoConfiguration {
   @Bean
   @ConditionalOnMissingBean
   QuorateClient quorateClient(QuorateProperties properties, Environment environment) {
-    String clientName = environment.getProperty("spring.application.name", "spring");
+    String clientName =
+        environment.getProperty(
+            "spring.application.name",
+            Objects.requireNonNullElse(properties.resourceName(), "spring"));
     return QuorateClient.connect(properties.createClientConfig(clientName));
   }
 
@@ -179,7 +184,11 @@ public final class QuorateAutoConfiguration {
       List<BranchAction> actions,
       QuorateProperties properties) {
     return TccParticipant.start(
-        client.getProxy(), store, actions, properties.tcc().createOptions());
+        client.getProxy(),
+        store,
+        actions,
+        properties.tcc().createOptions(),
+        () -> LocalSuspension.suspendForMethod()::close);
   }
 
   private static Advisor createAdvisor(

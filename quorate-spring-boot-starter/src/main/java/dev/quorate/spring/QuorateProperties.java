@@ -121,7 +121,7 @@ public record QuorateProperties(
         throw new IllegalArgumentException(
             "quorate.client-file excludes quorate.seeds, quorate.tls and quorate.client");
       }
-      return ClientConfig.load(clientFile.toPath());
+      return ClientConfig.load(clientFile.toPath(), clientName);
     }
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException(

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.tcc.TccParticipant;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.observation.Observation;
 import io.micrometer.observation.ObservationHandler;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +32,7 @@ import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.util.StringUtils;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -142,8 +147,80 @@ class DiagnosisTest {
                       }))
           .hasStackTraceContaining("rolled back");
 
-      waitForReason(ids.get(0), "rolled back: \\S+IntendedFailure");
-      waitForReason(ids.get(1), "failed: java.lang.IllegalStateException");
+      waitForReason(ids.get(0), "Client diagnosis rolled back: \\S+IntendedFailure");
+      waitForReason(ids.get(1), "Client diagnosis failed: java.lang.IllegalStateException");
+    }
+  }
+
+  @EnableAutoConfiguration
+  @Import({Transactions.class, CallbackAction.class})
+  static class ActionService {}
+
+  @Test
+  void failuresNameTheServiceTheActionAndTheRow() throws Exception {
+    Path clientFile =
+        Files.writeString(
+            directory.resolve("client.toml"),
+            "seeds = [\"%s\"]".formatted(DevelopmentCluster.SEED));
+    try (ConfigurableApplicationContext application =
+        Applications.startWithEntryTable(
+            ActionService.class,
+            directory,
+            "named-failures",
+            "quorate.seeds",
+            "quorate.client.begin-timeout",
+            "quorate.client.request-timeout",
+            "quorate.client-file=" + clientFile,
+            "quorate.data-source.lock-wait-timeout=1s",
+            "spring.application.name=billing")) {
+      Transactions transactions = application.getBean(Transactions.class);
+      DataSource database = application.getBean(DataSource.class);
+      List<String> ids = new ArrayList<>();
+
+      assertThatThrownBy(
+              () ->
+                  transactions.runGlobal(
+                      () -> {
+                        ids.add(Service.getLoggedId());
+                        assertThatThrownBy(
+                                () ->
+                                    application
+                                        .getBean(CallbackAction.class)
+                                        .runInTry(
+                                            application.getBean(TccParticipant.class),
+                                            Service::throwFailure))
+                            .hasMessage("a row value");
+                      }))
+          .hasMessageContaining(
+              "reason BRANCH_FAILED (java.lang.IllegalStateException in the try of action callback)");
+      waitForReason(
+          ids.get(0), "[^\"]*billing[^\"]*IllegalStateException in the try of action callback");
+
+      // Without a branch, the group forgets the cause as soon as it has decided.
+      assertThatThrownBy(
+              () ->
+                  transactions.runGlobal(
+                      () ->
+                          application
+                              .getBean(QuorateClient.class)
+                              .abortTransaction(TransactionContext.getCurrent())))
+          .hasMessageContaining("reason BRANCH_FAILED");
+
+      transactions.runGlobal(
+          () -> {
+            insertEntry(database, "contended");
+            FutureTask<Integer> waiter =
+                new FutureTask<>(
+                    () ->
+                        transactions.callGlobal(
+                            () ->
+                                new JdbcTemplate(database)
+                                    .update("DELETE FROM entry WHERE name = 'contended'")));
+            new Thread(waiter).start();
+            assertThatThrownBy(waiter::get)
+                .hasMessageContainingAll(
+                    "it waited for row ", "blocked by transaction " + Service.getLoggedId());
+          });
     }
   }
 
@@ -187,7 +264,7 @@ class DiagnosisTest {
         .untilAsserted(
             () ->
                 assertThat(client.send(HttpRequest.newBuilder(url).build(), ofString()).body())
-                    .containsPattern("\"reason\":\"Client \\S+ " + pattern + "\""));
+                    .containsPattern("\"reason\":\"" + pattern + "\""));
   }
 
   private static String sendRequest(ConfigurableApplicationContext application, String path)

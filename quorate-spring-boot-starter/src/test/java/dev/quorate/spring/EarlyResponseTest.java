@@ -128,6 +128,13 @@ class EarlyResponseTest {
       afterResponse.run();
     }
 
+    @RequestMapping("/late-length")
+    String returnValueAfterClosing(HttpServletResponse response) throws IOException {
+      response.getOutputStream().print(BODY);
+      response.getOutputStream().close();
+      return "ignored, and longer than the body";
+    }
+
     @RequestMapping("/forward")
     ModelAndView forwardRequest() {
       return new ModelAndView("forward:/flush");
@@ -241,7 +248,16 @@ class EarlyResponseTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"close", "flush", "content-length", "large", "forward", "stream", "async-context"})
+      strings = {
+        "close",
+        "flush",
+        "content-length",
+        "large",
+        "forward",
+        "late-length",
+        "stream",
+        "async-context"
+      })
   void deferredBodyIsUnchanged(String style) throws Exception {
     afterResponse = () -> {};
 

@@ -290,6 +290,26 @@ class LocalTransactionTest {
   }
 
   @Test
+  void synchronizationWithoutLocalTransactionFollowsTheOutcome() throws Exception {
+    TransactionTemplate template =
+        new TransactionTemplate(application.getBean(JpaTransactionManager.class));
+    template.setPropagationBehavior(TransactionDefinition.PROPAGATION_SUPPORTS);
+    Transactions.Work work =
+        () ->
+            template.executeWithoutResult(
+                status -> {
+                  application.getBean(EntityManager.class).find(Purchase.class, "absent");
+                  insertEntry(database, "purchase");
+                  registerSynchronization(new RecordingSynchronization());
+                });
+
+    transactions.runAndRollBack(work);
+    transactions.runGlobal(work);
+
+    assertThat(CALLS).containsExactly("rolled back", "afterCommit", "committed");
+  }
+
+  @Test
   void localSynchronizationIsNotDeferred() throws Exception {
     transactions.runGlobal(
         () -> {

@@ -5,6 +5,7 @@ import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.spring.HibernateTest.Account;
 import dev.quorate.spring.LocalTransactionTest.Purchase;
 import dev.quorate.spring.Transactions.Work;
@@ -52,7 +53,7 @@ class SuspensionTest {
   private EntityManagerHolder requestEntities;
 
   @EnableAutoConfiguration
-  @Import(Transactions.class)
+  @Import({Transactions.class, CallbackAction.class})
   static class Service {
     @Bean
     PersistenceManagedTypes managedTypes() {
@@ -115,6 +116,14 @@ class SuspensionTest {
         Named.of(
             "global REQUIRES_NEW",
             audit -> transactions.runIndependent(() -> transactions.runLocal(audit::run))),
+        Named.of(
+            "try of an action",
+            audit ->
+                application
+                    .getBean(CallbackAction.class)
+                    .runInTry(
+                        application.getBean(TccParticipant.class),
+                        () -> runInIndependentTransaction(audit))),
         Named.of("local REQUIRES_NEW", SuspensionTest::runInIndependentTransaction),
         Named.of(
             "after-commit callback of a global REQUIRES_NEW",

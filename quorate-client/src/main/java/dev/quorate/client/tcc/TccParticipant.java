@@ -6,6 +6,7 @@ import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import java.time.InstantSource;
 import java.util.Collection;
+import java.util.function.Supplier;
 
 /**
  * Runs {@link BranchAction}s as branches of the calling thread's global transaction, and confirms
@@ -20,9 +21,22 @@ public final class TccParticipant implements AutoCloseable {
   private final ActionRegistry actions;
   private final PhaseTwoWorkers workers;
   private final Resource resource;
+  private final Supplier<Suspension> suspender;
+
+  /** For framework integrations: hides the calling thread's local transactions until closed. */
+  @FunctionalInterface
+  public interface Suspension extends AutoCloseable {
+    @Override
+    void close();
+  }
 
   private TccParticipant(
-      QuorateClient client, TccStore store, ActionRegistry actions, TccOptions options) {
+      QuorateClient client,
+      TccStore store,
+      ActionRegistry actions,
+      TccOptions options,
+      Supplier<Suspension> suspender) {
+    this.suspender = suspender;
     this.store = store;
     this.actions = actions;
     store.registerCluster(client.getClusterId());
@@ -47,7 +61,20 @@ public final class TccParticipant implements AutoCloseable {
       TccStore store,
       Collection<? extends BranchAction> actions,
       TccOptions options) {
-    return new TccParticipant(client, store, new ActionRegistry(actions), options);
+    return start(client, store, actions, options, () -> () -> {});
+  }
+
+  /**
+   * For framework integrations: runs each try inside a result of {@code suspender}. A try is
+   * outside the global transaction, so it must not flush the writes that its caller has buffered.
+   */
+  public static TccParticipant start(
+      QuorateClient client,
+      TccStore store,
+      Collection<? extends BranchAction> actions,
+      TccOptions options,
+      Supplier<Suspension> suspender) {
+    return new TccParticipant(client, store, new ActionRegistry(actions), options, suspender);
   }
 
   /**
@@ -59,8 +86,19 @@ public final class TccParticipant implements AutoCloseable {
    * @throws TccStoreException if the branch could not be stored
    */
   public <Q, R> R executeTry(TccAction<Q, R> action, Q request) {
-    return openBranch(action)
-        .executeTry(request, idempotencyKey -> action.executeTry(idempotencyKey, request));
+    TransactionContext context = requireContext(action);
+    return openBranch(action, context)
+        .executeTry(
+            request,
+            idempotencyKey -> {
+              try (Suspension ignored = suspender.get()) {
+                return action.executeTry(idempotencyKey, request);
+              } catch (RuntimeException | Error failure) {
+                context.markRollbackOnly(
+                    failure.getClass().getName() + " in the try of action " + action.getName());
+                throw failure;
+              }
+            });
   }
 
   /**
@@ -68,7 +106,7 @@ public final class TccParticipant implements AutoCloseable {
    * like {@link #executeTry}.
    */
   public <Q> void confirmAfterCommit(ConfirmOnlyAction<Q> action, Q request) {
-    openBranch(action).deferConfirm(request);
+    openBranch(action, requireContext(action)).deferConfirm(request);
   }
 
   /** Stops taking orders, and waits up to 5 s for running callbacks. */
@@ -78,17 +116,21 @@ public final class TccParticipant implements AutoCloseable {
     workers.close();
   }
 
-  private TryExecutor openBranch(BranchAction action) {
+  private static TransactionContext requireContext(BranchAction action) {
     TransactionContext context = TransactionContext.getCurrent();
     if (context == null) {
       throw new IllegalStateException(
           "Action " + action.getName() + " needs a global transaction, and this thread has none");
     }
+    return context;
+  }
+
+  private TryExecutor openBranch(BranchAction action, TransactionContext context) {
     RegisteredAction registeredAction;
     try {
       registeredAction = actions.getAction(action.getName());
     } catch (IllegalArgumentException e) {
-      context.markRollbackOnly();
+      context.markRollbackOnly("action " + action.getName() + " is not registered");
       throw e;
     }
     return new TryExecutor(store, clock, resource.openBranch(context), registeredAction);

@@ -2,6 +2,7 @@ package dev.quorate.coordinator.diagnosis;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.TransactionIds;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import org.jspecify.annotations.Nullable;
 
@@ -16,5 +17,14 @@ public record Blocker(String key, long transactionId) {
     return new Blocker(
         key == null ? "" : new LockKey(key).toString(),
         transactionIds.isEmpty() ? 0 : transactionIds.iterator().nextLong());
+  }
+
+  /** Returns the explanation for the client whose wait has failed. */
+  public String formatDetail() {
+    return "it waited for "
+        + (key.isEmpty() ? "rows that it read" : "row " + key)
+        + (transactionId == 0
+            ? ""
+            : ", blocked by transaction " + TransactionIds.format(transactionId));
   }
 }

@@ -114,7 +114,7 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
         undeliveredMessages.forEach(super::onMessage);
         return status;
       } catch (RuntimeException failure) {
-        context.markRollbackOnly();
+        context.markRollbackOnly(failure.getClass().getName());
         return Status.CANCELLED.withCause(failure);
       }
     }

@@ -19,8 +19,8 @@ final class DeferredBody {
   private final ByteArrayOutputStream lastBytes = new ByteArrayOutputStream();
   private @Nullable FileChannel overflowFile;
 
-  boolean isEmpty() {
-    return lastBytes.size() == 0 && overflowFile == null;
+  long getByteCount() throws IOException {
+    return lastBytes.size() + (overflowFile == null ? 0 : overflowFile.size());
   }
 
   boolean hasOverflowed() {

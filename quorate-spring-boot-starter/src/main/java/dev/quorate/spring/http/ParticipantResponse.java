@@ -58,9 +58,14 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
     try {
       flushWriter();
       prepareHeaders(getStatus());
+      long byteCount = body.getByteCount();
+      // The container would have ignored a length that the handler declared after a flush.
+      if ((byteCount > 0 || redirectLocation != null) && containsHeader("Content-Length")) {
+        setContentLengthLong(byteCount);
+      }
       if (redirectLocation != null) {
         super.sendRedirect(redirectLocation);
-      } else if (!body.isEmpty()) {
+      } else if (byteCount > 0) {
         body.writeTo(super.getOutputStream());
       }
     } finally {

@@ -92,7 +92,7 @@ public final class TransactionCapability implements Capability {
         } finally {
           if (!boundHandler.isFinished
               && hosts.get().isParticipant(context, getAuthority(target.url()))) {
-            context.markRollbackOnly();
+            context.markRollbackOnly("a circuit breaker rejected or abandoned a call");
           }
         }
       };

@@ -4,6 +4,7 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.TransactionRolledBackException.Reason;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.DecideRequest;
@@ -130,7 +131,7 @@ final class DecideCall extends FutureCall<Void> {
     throw switch (reply.getStatus()) {
       case ROLLED_BACK ->
           new TransactionRolledBackException(
-              transactionId, WireConversions.convertRollbackCause(reply.getRollbackCause()));
+              transactionId, findReason(reply), rollbackReason, null);
       case COMMITTED ->
           new QuorateException(
               ErrorCode.ALREADY_COMMITTED,
@@ -139,6 +140,17 @@ final class DecideCall extends FutureCall<Void> {
           new OutcomeUnknownException(
               transactionId, WireConversions.convertRefusal("The decision", reply));
     };
+  }
+
+  /** The group has no cause for a settled transaction, so the client reports what it has seen. */
+  private Reason findReason(Reply reply) {
+    Reason logged = WireConversions.convertRollbackCause(reply.getRollbackCause());
+    if (logged != Reason.UNKNOWN) {
+      return logged;
+    } else if (isLate) {
+      return Reason.TIMED_OUT;
+    }
+    return rollbackCause == null ? logged : WireConversions.convertRollbackCause(rollbackCause);
   }
 
   @Override

@@ -55,7 +55,8 @@ final class TransactionHandle implements GlobalTransaction {
       context.markRolledBack();
       throw readFailure == null
           ? rollback
-          : new TransactionRolledBackException(getId(), rollback.getReason(), readFailure);
+          : new TransactionRolledBackException(
+              getId(), rollback.getReason(), context.getRollbackReason(), readFailure);
     }
   }
 

@@ -179,7 +179,11 @@ public final class PendingAcquire {
   }
 
   void recordWaitStart() {
-    blocker = Blocker.describeBlocker(findAwaitedKey(), findBlockers(1));
+    blocker = findCurrentBlocker();
+  }
+
+  Blocker findCurrentBlocker() {
+    return Blocker.describeBlocker(findAwaitedKey(), findBlockers(1));
   }
 
   void recordQueueRefusal(HotKey full) {

@@ -87,6 +87,7 @@ public final class WaitMonitor {
 
   /** Replies before the entry commits. If a grant precedes it, the outcome frees the keys. */
   private void cancel(PendingAcquire pending, Status status) {
+    String detail = pending.findCurrentBlocker().formatDetail();
     if (pending.waiter instanceof Waiter waiter) {
       context
           .proposals
@@ -94,6 +95,6 @@ public final class WaitMonitor {
           .addCancelledWaits(
               CancelWait.newBuilder().setResourceId(pending.resource.id).setWaiterId(waiter.id()));
     }
-    pending.refuse(status);
+    pending.refuse(status, detail);
   }
 }

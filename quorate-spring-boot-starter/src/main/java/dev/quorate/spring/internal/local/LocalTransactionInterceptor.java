@@ -13,11 +13,17 @@ import org.springframework.cglib.proxy.MethodProxy;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Overrides the template methods of one {@code AbstractPlatformTransactionManager}. */
 final class LocalTransactionInterceptor implements MethodInterceptor {
   static final Set<String> METHOD_NAMES =
-      Set.of("doBegin", "doCommit", "doRollback", "doCleanupAfterCompletion");
+      Set.of(
+          "doBegin",
+          "prepareSynchronization",
+          "doCommit",
+          "doRollback",
+          "doCleanupAfterCompletion");
 
   private final @Nullable RequiresNew requiresNew;
   private final OutcomeCallbacks callbacks;
@@ -38,6 +44,11 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
       beginTransaction(arguments[0], (TransactionDefinition) arguments[1], original);
       return null;
     }
+    if (method.getName().equals("prepareSynchronization")) {
+      original.proceed();
+      observeEmptyTransaction((DefaultTransactionStatus) arguments[0]);
+      return null;
+    }
     Object key =
         arguments[0] instanceof DefaultTransactionStatus status
             ? status.getTransaction()
@@ -55,6 +66,14 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
       }
     }
     return null;
+  }
+
+  private void observeEmptyTransaction(DefaultTransactionStatus status) {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context != null && status.isNewSynchronization() && !status.hasTransaction()) {
+      TransactionSynchronizationManager.registerSynchronization(
+          new EmptyTransaction(context, callbacks));
+    }
   }
 
   private void beginTransaction(Object key, TransactionDefinition definition, Invocation original)

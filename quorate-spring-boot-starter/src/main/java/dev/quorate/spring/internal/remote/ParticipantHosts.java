@@ -35,7 +35,7 @@ public record ParticipantHosts(List<String> participantPatterns, List<String> ex
     int participantLength = findLongestMatch(participantPatterns, address);
     int externalLength = findLongestMatch(externalPatterns, address);
     if (participantLength == 0 && externalLength == 0) {
-      context.markRollbackOnly();
+      context.markRollbackOnly("a call to the unlisted host " + address);
       throw new IllegalTransactionStateException(
           "Transaction %s calls %s, which is in neither quorate.participant-hosts nor quorate.external-hosts"
               .formatted(context, address));

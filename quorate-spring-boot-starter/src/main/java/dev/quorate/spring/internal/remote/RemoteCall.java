@@ -28,7 +28,10 @@ public final class RemoteCall implements AutoCloseable {
 
   public void recordResponse(int httpStatus, boolean hasRollbackOnlyHeader) {
     if (hasRollbackOnlyHeader || isServerError(httpStatus)) {
-      context.markRollbackOnly("a call to a participant failed with HTTP status " + httpStatus);
+      context.markRollbackOnly(
+          isServerError(httpStatus)
+              ? "a call to a participant failed with HTTP status " + httpStatus
+              : "a participant reported a failure");
     }
     work.endWork();
   }

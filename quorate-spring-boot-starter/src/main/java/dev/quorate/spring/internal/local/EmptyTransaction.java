@@ -1,0 +1,50 @@
+package dev.quorate.spring.internal.local;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.LocalSynchronization;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/**
+ * Defers the after-commit callbacks of a scope that has synchronizations but no local transaction,
+ * as with the propagation {@code SUPPORTS}. Spring completes it without calling {@code doCommit}.
+ */
+final class EmptyTransaction implements LocalSynchronization {
+  private final TransactionContext context;
+  private final OutcomeCallbacks callbacks;
+  private final Set<Object> outerResourceKeys =
+      Set.copyOf(TransactionSynchronizationManager.getResourceMap().keySet());
+  private boolean isCommitting;
+  private @Nullable DeferredSynchronizations deferred;
+
+  EmptyTransaction(TransactionContext context, OutcomeCallbacks callbacks) {
+    this.context = context;
+    this.callbacks = callbacks;
+  }
+
+  @Override
+  public void beforeCommit(boolean isReadOnly) {
+    isCommitting = true;
+  }
+
+  @Override
+  public void beforeCompletion() {
+    if (isCommitting) {
+      deferred = DeferredSynchronizations.removeFromThread();
+    }
+  }
+
+  @Override
+  public void afterCompletion(int status) {
+    if (deferred == null) {
+      return;
+    }
+    if (status == STATUS_COMMITTED) {
+      deferred.unbindResources(outerResourceKeys);
+      callbacks.addCallback(context, deferred);
+    } else {
+      deferred.accept(status);
+    }
+  }
+}
