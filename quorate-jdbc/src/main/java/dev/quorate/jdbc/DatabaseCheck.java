@@ -95,6 +95,7 @@ final class DatabaseCheck implements CatalogReader {
         }
       }
     }
+    tableNames.removeIf(OWN_OBJECT.asMatchPredicate());
     List<VersionColumn> versions = new ArrayList<>();
     for (String name : tableNames) {
       schema.loadTable(connection, new TableName(dialect.getHomeSchema(), name)).stream()
