@@ -41,6 +41,9 @@ same connection.
 
 Resources that the callbacks would have unbound move with them, so the common buffer-per-transaction idiom works on any thread.
 
+A `SUPPORTS` scope has synchronizations but no `doCommit`, so its callbacks at first ran before the decision. A fifth override,
+`prepareSynchronization`, now registers a synchronization that defers the others.
+
 A participant polls for the outcome, from 10 ms up to once a second, and only for transactions with callbacks. Phase-two
 orders cannot carry the outcome, because any instance may receive them.
 
