@@ -57,3 +57,47 @@ Times are microseconds in `pgbench`, prepared / unprepared, with 100 tables and 
 | A stored function that the planner folds into the fingerprint | Rejected. Its installation needs DDL rights |
 | Detect writes by the command counter | Rejected. Foreign key checks advance it too |
 | Find the written tables in `pg_locks` | Only under REPEATABLE READ, whose snapshot hides a new table |
+
+## Stored functions after all
+
+The reference checkout still took 2.02 times the CPU on PostgreSQL, 3.75 behind PgBouncer and 2.18 on MySQL. It sent PostgreSQL 39 statements
+instead of 15. The objection to a stored function was wrong: the wrapper already installs one, and `quorate schema` serves accounts without DDL rights.
+
+To price each part, a JDBC program sent the checkout's SQL in a dozen variants, interleaved checkout by checkout so that all met the same noise.
+Each variant had four sessions, whose CPU came from `/proc/PID/schedstat`. The figures are multiples of the bare statements in two runs of 15 s, with fsync on and without phase two.
+
+| PostgreSQL | Prepared | Unprepared |
+|---|---|---|
+| Images and the undo record | 1.20, 1.18 | 1.37, 1.30 |
+| With `SET LOCAL` for the idle timeout | 1.22 | 1.37 |
+| With a plan-time check in `RETURNING` that reads the catalog | 1.18 | 1.74 |
+| **With that check, cached in a prepared statement of the session** | 1.17, 1.17 | 1.49, 1.43 |
+| With the timeout and the write count in SQL, as before | 1.53, 1.43 | 2.20, 2.07 |
+| With both in PL/pgSQL | 1.50, 1.44 | 1.53, 1.50 |
+| The same, without the search of `pg_class` for new tables | 1.35, 1.31 | 1.42, 1.39 |
+| With the undo insert in the function too; in a procedure | 1.52; 1.48 | 1.48; 1.55 |
+
+So the check moved into the write, and the count into PL/pgSQL, which searches for new tables only at the commit. The undo insert and `SET LOCAL` stayed.
+
+- **A new table has no baseline.** Its count may include an earlier transaction of the session, so an excess there replays the branch with a new list of tables.
+- **The probe calls no function.** The obvious cache, a prepared call of an `IMMUTABLE` function, needs that function's schema inside another function. A constant
+  that is selected only while `'now'` has its first value needs nothing. It is prepared before the catalog is read, so no DDL falls between the two.
+- **`RETURNING *` fails before the check after `ADD COLUMN`**, and HikariCP evicts a connection for that error. A session with state of the application therefore keeps the separate check.
+- REPEATABLE READ keeps the client's plan stamps, because no function can read the current catalog there.
+- The old count locked `pg_class`, which made an open transaction notice DDL. One test relied on that to run a replaced function, and now reads a table.
+
+Not built: proving by the command counter, or by a plan-time list of a statement's functions, that no count is needed. Either would save the remaining 0.2, but the first must
+predict every foreign-key check, and the second needs a rule each for casts, policies, domains and reads.
+
+| MySQL, in random order | |
+|---|---|
+| As before | 1.57 |
+| A `VARCHAR` in UTF-8 selected by one cast instead of four functions | 1.49 |
+| **Also only the key and the time in the query for `ON UPDATE` times** | 1.42 |
+| Also a shorter collation weight; also new procedures with fewer statements | 1.43; 1.43 |
+| As before, without the query for the times | 1.39 |
+| As before, with the wrapper's queries prepared on the server | 1.43 |
+| As before, with a plain undo insert and a separate commit | 1.54 |
+
+Preparing on the server was rejected: it spends `max_prepared_stmt_count` behind the user's back, and binds the application's parameters by other rules than its own statements.
+A first run in fixed order showed a gain of 0.2 from the idle timeout and the weights. It was the position in the order, which decided whose caches were warm.

@@ -129,7 +129,9 @@ final class ConcurrentCallChangeTest extends EngineTest {
   /** MariaDB and MySQL lock a called function until the commit; PostgreSQL does not. */
   @Test
   void functionRevertedBeforeCommitIsDetected() throws Exception {
-    runAndRollBack(connection -> executeSql(connection, "SELECT get_number()"));
+    // An open transaction of PostgreSQL notices DDL when it takes a new lock.
+    String call = "SELECT get_number()" + chooseSql(" FROM rate", "");
+    runAndRollBack(connection -> executeSql(connection, call));
     database.execute(chooseSql("SET lock_timeout = 1000", "SET lock_wait_timeout = 1"));
     GlobalTransaction transaction = wrapped.beginTransaction();
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
@@ -143,7 +145,7 @@ final class ConcurrentCallChangeTest extends EngineTest {
               executeSql(connection, "SELECT 1");
               pausePoint.pauseAfter(engine.isMysqlFamily() ? 2 : 0); // The lock and the lookup.
               armed.complete(null);
-              executeSql(connection, "SELECT get_number()");
+              executeSql(connection, call);
               connection.commit();
             });
     CompletableFuture.anyOf(armed, work).join();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.jdbc.PgConnection;
 
 /** Definitions that change what a write does, added while the wrapper has the table cached. */
 @MethodSource("listEngines")
@@ -55,6 +57,78 @@ final class PostgresqlDefinitionTest extends EngineTest {
     }
     wrapped.rollBack(transaction);
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
+  }
+
+  /** The server has a generic plan of the write by then, which no longer evaluates the check. */
+  @ParameterizedTest
+  @ValueSource(
+      ints = {Connection.TRANSACTION_READ_COMMITTED, Connection.TRANSACTION_REPEATABLE_READ})
+  void preparedWriteIsRefusedBeforeNewTriggerFires(int isolationLevel) throws Exception {
+    database.execute(
+        "CREATE SEQUENCE calls",
+        "CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql"
+            + " AS $$BEGIN PERFORM nextval('calls'); RETURN NULL; END$$");
+    SqlWrite write =
+        new SqlWrite(
+            "UPDATE stock SET quantity = quantity + 1 WHERE id = ?", List.of(List.of(1)), false);
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setTransactionIsolation(isolationLevel);
+          connection.setAutoCommit(false);
+          for (int index = 0; index < 12; index++) {
+            write.execute(connection);
+            connection.commit();
+          }
+          database.execute(
+              "CREATE TRIGGER counter BEFORE UPDATE ON stock EXECUTE FUNCTION count_call()");
+          assertThatThrownBy(() -> write.execute(connection))
+              .hasMessageContaining("its triggers [counter]");
+        });
+    assertThat(database.queryRows("SELECT 1 FROM calls WHERE is_called")).isEmpty();
+    database.execute("DROP TRIGGER counter ON stock");
+    wrapped.rollBack(transaction);
+  }
+
+  @Test
+  void preparedWriteSurvivesNewColumn() throws Exception {
+    SqlWrite write =
+        new SqlWrite(
+            "UPDATE stock SET quantity = quantity + 1 WHERE id = ?", List.of(List.of(1)), false);
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          for (int index = 0; index < 12; index++) {
+            write.execute(connection);
+          }
+          database.execute("ALTER TABLE stock ADD note INT");
+          write.execute(connection);
+        });
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
+  }
+
+  /**
+   * The session has not reported those rows yet, and the first count of the branch omits their
+   * table.
+   */
+  @Test
+  void earlierWriteToNewTableIsNotAttributedToFunction() throws Exception {
+    database.execute("CREATE TABLE ledger (n INT)");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+            Queries.executeSql(
+                connection.unwrap(PgConnection.class), "INSERT INTO ledger VALUES (1)");
+          }
+          Queries.executeSql(connection, "UPDATE stock SET quantity = 1 WHERE id = 1");
+        });
+    transaction.commit();
+    assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("1");
   }
 
   @Test

@@ -7,8 +7,10 @@ import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.session.BufferedRows;
+import dev.quorate.jdbc.internal.session.DefinitionLocks.CheckedWrite;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.Session.ResultReader;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
@@ -72,30 +74,36 @@ final class WriteExecutor {
       outcome = new Outcome(new WriteResult(session.executeUpdate(sql), null), List.of());
     } else {
       boolean hasSeparator = condition != null || !returningList.isEmpty();
-      StringJoiner selections = new StringJoiner(", ", " RETURNING ", "");
-      if (returnsImages) {
-        selections.add(table.getImageFormat().getSelection());
-      }
-      if (hasSeparator) {
-
-        String separator = condition == null ? "1" : condition.formatRowCondition(qualifier);
-        selections.add(separator + " AS " + ImageFormat.SEPARATOR_LABEL);
-      }
-      sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
-      outcome =
-          session.executeQuery(
-              sql,
-              rows -> {
-                if (rows == null) { // MariaDB, if the predicate of a DELETE is constantly false.
-                  return new Outcome(
-                      new WriteResult(0, returningList.isEmpty() ? null : BufferedRows.EMPTY),
-                      List.of());
-                } else if (returnsImages) {
-                  capture.markWritten();
-                  table.getImageFormat().checkShape(rows, hasSeparator);
-                }
-                return readOutcome(capture, rows, table, returnsImages, !returningList.isEmpty());
-              });
+      ResultReader<Outcome> reader =
+          rows -> {
+            if (rows == null) { // MariaDB, if the predicate of a DELETE is constantly false.
+              return new Outcome(
+                  new WriteResult(0, returningList.isEmpty() ? null : BufferedRows.EMPTY),
+                  List.of());
+            } else if (returnsImages) {
+              capture.markWritten();
+              table.getImageFormat().checkShape(rows, hasSeparator);
+            }
+            return readOutcome(capture, rows, table, returnsImages, !returningList.isEmpty());
+          };
+      CheckedWrite<Outcome> write =
+          check -> {
+            StringJoiner selections = new StringJoiner(", ", " RETURNING ", "");
+            if (returnsImages) {
+              selections.add(table.getImageFormat().getSelection());
+            }
+            if (hasSeparator) {
+              String separator = condition == null ? "1" : condition.formatRowCondition(qualifier);
+              selections.add(
+                  (check == null ? "" : check + " AND ")
+                      + separator
+                      + " AS "
+                      + ImageFormat.SEPARATOR_LABEL);
+            }
+            sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
+            return session.executeQuery(sql, reader);
+          };
+      outcome = session.getDefinitionLocks().runCheckedWrite(table.getMetadata(), write);
     }
     capture.countWrittenRows(outcome.result().updateCount());
 

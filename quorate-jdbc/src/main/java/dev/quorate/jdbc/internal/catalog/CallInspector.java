@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
+import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.internal.session.Session;
@@ -45,8 +46,7 @@ public final class CallInspector {
   /** The names that reach no unsafe writer, and whether they reach a safe one. */
   private final Map<NameSet, Boolean> acceptedNames = new ConcurrentHashMap<>();
 
-  /** By whether the transaction keeps its snapshot. */
-  private final Map<Boolean, String> writeCountQueries = new ConcurrentHashMap<>();
+  private volatile @Nullable WriteCountQueries writeCountQueries;
 
   CallInspector(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
@@ -115,13 +115,17 @@ public final class CallInspector {
         || !session.getWriteCounter().needsStart()) {
       return;
     }
-    boolean keepsSnapshot = sessions.findOutsideReader() != null;
-    String sql = writeCountQueries.get(keepsSnapshot);
-    if (sql == null) {
-      sql = storedCode.readWriteCountSql(session.getConnection(), keepsSnapshot);
-      writeCountQueries.put(keepsSnapshot, sql);
+    WriteCountQueries queries = writeCountQueries;
+    if (queries == null) {
+      queries = storedCode.readWriteCountQueries(session.getConnection());
+      writeCountQueries = queries;
     }
-    session.getWriteCounter().startCounting(sql);
+    session.getWriteCounter().startCounting(queries);
+  }
+
+  /** Follows the first use of a table, which may be newer than the list of counted tables. */
+  void invalidateCountedTables() {
+    writeCountQueries = null;
   }
 
   private boolean inspectOnce(CatalogReader reader, UsedNames names) throws SQLException {

@@ -132,6 +132,7 @@ public final class Schema {
       return Optional.of(cached);
     }
     Connection connection = sessions.getSession().getConnection();
+    callInspector.invalidateCountedTables();
     boolean isLocked = tryLockForLoad();
     try {
       cached = tables.get(name);

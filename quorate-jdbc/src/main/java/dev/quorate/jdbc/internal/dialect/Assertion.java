@@ -18,11 +18,8 @@ public record Assertion(SqlTemplate template, String failureText) {
     return String.valueOf(failure.getMessage()).contains(failureText);
   }
 
-  /**
-   * Returns an assertion whose failure differs from the others' by {@code name}. Its text must be a
-   * string.
-   */
-  public Assertion assignName(String name) {
-    return create(template.text().replace(failureText, "%s"), "quorate_" + name + "_failed");
+  /** Returns an assertion that fails with {@code newText}. The present text must be a string. */
+  public Assertion replaceFailureText(String newText) {
+    return create(template.text().replace(failureText, "%s"), newText);
   }
 }

@@ -110,12 +110,8 @@ public interface StoredCode {
    */
   boolean locksAllNames();
 
-  /**
-   * Returns a query for a number that rises with each row that the open transaction writes. Called
-   * unless the database {@link #locksAllNames}.
-   */
-  default String readWriteCountSql(Connection connection, boolean keepsSnapshot)
-      throws SQLException {
+  /** Called unless the database {@link #locksAllNames}. */
+  default WriteCountQueries readWriteCountQueries(Connection connection) throws SQLException {
     throw new UnsupportedOperationException("The dialect has no write counters");
   }
 

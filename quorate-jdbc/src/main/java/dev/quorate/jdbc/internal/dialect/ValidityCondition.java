@@ -4,15 +4,28 @@ import java.util.List;
 
 /** An SQL condition that is false once DDL has changed what a write to one table does. */
 public interface ValidityCondition {
+  String FAILURE_TEXT = "quorate_definition_check_failed";
+
+  /** Returns the condition as a query of the catalog. */
   String formatSql();
 
   /**
-   * Returns a query that fails by {@code assertion} unless the condition holds. It selects the
-   * stamp of its own plan, which changes after any DDL on the table, and skips the catalog if its
-   * parameter is that stamp. With {@code isUnqualified}, the session must also resolve the bare
-   * name to the table.
+   * Returns the condition for a transaction without a fixed snapshot that holds the table's lock.
+   * It may fail with {@link #FAILURE_TEXT} instead of being false. With {@code isUnqualified}, the
+   * session must also resolve the bare name to the table.
    */
-  String formatStampedCheck(Assertion assertion, boolean isUnqualified);
+  String formatCheck(boolean isUnqualified);
+
+  /**
+   * Returns whether a write to the table that contains {@link #formatCheck} fails before it runs.
+   */
+  boolean canCheckInWrite();
+
+  /**
+   * Returns a query for the stamp of its own plan, which changes after any DDL on the table. The
+   * stamp is NULL if it proves nothing.
+   */
+  String formatStampQuery(Assertion assertion, boolean isUnqualified);
 
   /** Returns a statement that takes the table lock of a write. */
   String getLockSql();

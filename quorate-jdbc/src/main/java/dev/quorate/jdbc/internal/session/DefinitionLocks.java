@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,10 @@ public final class DefinitionLocks {
    * A check that precedes the next statement.
    *
    * @param outsideReader null unless it must repeat the check, because the snapshot can hide DDL
-   * @param isFinal whether the commit need not verify the table again
+   * @param isPinned whether the session must not meet a stale plan, for which a pool evicts it
    */
   private record ScheduledCheck(
-      TableMetadata table, @Nullable CatalogReader outsideReader, boolean isFinal) {}
+      TableMetadata table, @Nullable CatalogReader outsideReader, boolean isPinned) {}
 
   private record Target(TableMetadata table, Spelling spelling) {}
 
@@ -43,6 +44,12 @@ public final class DefinitionLocks {
   @FunctionalInterface
   private interface CheckSender<T extends @Nullable Object> {
     T sendChecks(Checks checks) throws SQLException;
+  }
+
+  /** A write whose RETURNING list must contain {@code check}, unless that is null. */
+  @FunctionalInterface
+  public interface CheckedWrite<T> {
+    T runWrite(@Nullable String check) throws SQLException;
   }
 
   private final Session session;
@@ -72,14 +79,17 @@ public final class DefinitionLocks {
         condition == null
             ? table.version() != null && !isVerified(table)
             : !condition.isProtectedByLock() || !isVerified(table);
-    scheduledCheck = isDue ? new ScheduledCheck(table, sessions.findOutsideReader(), true) : null;
+    scheduledCheck =
+        isDue ? new ScheduledCheck(table, sessions.findOutsideReader(), sessions.isPinned()) : null;
   }
 
   /** Outside a global transaction, checks {@code table} early only if that takes no round trip. */
   public void scheduleLocalCheck(TableMetadata table, SessionSupplier sessions)
       throws SQLException {
-    if (table.validityCondition() != null && !isVerified(table)) {
-      scheduledCheck = new ScheduledCheck(table, null, sessions.findOutsideReader() == null);
+    if (table.validityCondition() != null
+        && !isVerified(table)
+        && sessions.findOutsideReader() == null) {
+      scheduledCheck = new ScheduledCheck(table, null, sessions.isPinned());
     }
   }
 
@@ -159,6 +169,34 @@ public final class DefinitionLocks {
         });
   }
 
+  /** Returns whether a check is scheduled and {@link #runCheckedWrite} can send it. */
+  boolean canCheckInWrite() {
+    if (scheduledCheck == null || scheduledCheck.outsideReader != null || scheduledCheck.isPinned) {
+      return false;
+    }
+    ValidityCondition condition = scheduledCheck.table.validityCondition();
+    return condition != null && condition.canCheckInWrite();
+  }
+
+  /**
+   * Passes the scheduled check to a {@code write} of {@code table}, which takes the lock itself.
+   */
+  public <T> T runCheckedWrite(TableMetadata table, CheckedWrite<T> write) throws SQLException {
+    if (!canCheckInWrite() || requireNonNull(scheduledCheck).table != table) {
+      return write.runWrite(null);
+    }
+    scheduledCheck = null;
+    try {
+      T result =
+          write.runWrite(
+              requireNonNull(table.validityCondition()).formatCheck(isUnqualified(table)));
+      verifiedTables.add(table);
+      return result;
+    } catch (SQLException failure) {
+      throw translateFailure(table, failure);
+    }
+  }
+
   /** Runs the scheduled check, if any, or adds it to the leading statements. */
   void runScheduledCheck() throws SQLException {
     if (scheduledCheck == null) {
@@ -176,44 +214,53 @@ public final class DefinitionLocks {
     }
   }
 
-  /** As a separate statement, the query takes its snapshot after the wait for the lock. */
   private void addConditionCheck(ScheduledCheck check) throws SQLException {
-    ValidityCondition condition = requireNonNull(check.table.validityCondition());
-    Assertion assertion = session.getDialect().getAssertion().assignName("definition_check");
+    TableMetadata table = check.table;
+    ValidityCondition condition = requireNonNull(table.validityCondition());
+    Assertion assertion =
+        session.getDialect().getAssertion().replaceFailureText(ValidityCondition.FAILURE_TEXT);
     session.addLeadingStatement(
         new LeadingStatements.Entry(new SqlBuilder(condition.getLockSql()), null));
-    PreparedProbes stamps = session.getPreparedProbes();
-    List<OffsetDateTime> knownAndCurrent = new ArrayList<>(2);
-    session.addLeadingStatement(
-        new LeadingStatements.Entry(
-            new SqlBuilder(condition.formatStampedCheck(assertion, isUnqualified(check.table)))
-                .addBinding(
-                    (statement, index) -> {
-                      knownAndCurrent.add(stamps.takePlanStamp(sender.getCurrentScript()));
-                      statement.setObject(index, knownAndCurrent.get(0));
-                    }),
-            rows -> {
-              rows.next();
-              knownAndCurrent.add(rows.getObject(1, OffsetDateTime.class));
-              boolean isPlanUnchanged =
-                  knownAndCurrent.get(0).equals(knownAndCurrent.get(1)) && !rows.getBoolean(2);
-              if (isPlanUnchanged || (check.isFinal && check.outsideReader == null)) {
-                stamps.putPlanStamp(sender.getCurrentScript(), knownAndCurrent.get(1));
-                verifiedTables.add(check.table);
-              }
-            },
-            failure ->
-                assertion.isFailure(failure)
-                    ? new StaleSchemaException(check.table.name())
-                    : failure));
-    if (check.outsideReader != null) {
-      session.executeSql("SELECT 1");
-      if (!isVerified(check.table)) {
-        session.getWrittenTables().verifyCondition(check.table, check.outsideReader);
-        stamps.putPlanStamp(sender.getCurrentScript(), knownAndCurrent.get(1));
-        verifiedTables.add(check.table);
-      }
+    if (check.outsideReader == null) {
+      String sql = assertion.template().formatSql(condition.formatCheck(isUnqualified(table)));
+      session.addLeadingStatement(
+          new LeadingStatements.Entry(
+              new SqlBuilder("SELECT " + sql),
+              rows -> verifiedTables.add(table),
+              failure -> translateFailure(table, failure)));
+    } else {
+      checkOutsideSnapshot(
+          table, condition.formatStampQuery(assertion, isUnqualified(table)), check.outsideReader);
     }
+  }
+
+  /** Asks {@code outsideReader} unless the plan of {@code stampSql} has passed a check before. */
+  private void checkOutsideSnapshot(
+      TableMetadata table, String stampSql, CatalogReader outsideReader) throws SQLException {
+    Optional<OffsetDateTime> stamp;
+    try {
+      stamp =
+          session.executeQuery(
+              new SqlBuilder(stampSql),
+              rows ->
+                  Optional.ofNullable(
+                      rows.next() ? rows.getObject(1, OffsetDateTime.class) : null));
+    } catch (SQLException failure) {
+      throw translateFailure(table, failure);
+    }
+    PreparedProbes stamps = session.getPreparedProbes();
+    String script = sender.getCurrentScript();
+    if (stamp.isEmpty() || !stamps.hasPlanStamp(script, stamp.get())) {
+      session.getWrittenTables().verifyCondition(table, outsideReader);
+      stamp.ifPresent(current -> stamps.putPlanStamp(script, current));
+    }
+    verifiedTables.add(table);
+  }
+
+  private static SQLException translateFailure(TableMetadata table, SQLException failure) {
+    return String.valueOf(failure.getMessage()).contains(ValidityCondition.FAILURE_TEXT)
+        ? new StaleSchemaException(table.name())
+        : failure;
   }
 
   /** Sends the probe again if it has failed although the definition is unchanged. */

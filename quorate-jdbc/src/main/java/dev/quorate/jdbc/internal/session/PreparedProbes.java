@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +44,10 @@ final class PreparedProbes {
   private final Probe timeoutSetting = new Probe(1);
   private final Map<TableName, Probe> probes = new HashMap<>();
 
-  /** On PostgreSQL, the stamp of the plan that last passed each script's definition check. */
+  /**
+   * Under a fixed snapshot of PostgreSQL, the stamp of the plan that last passed each script's
+   * definition check.
+   */
   private final Map<String, OffsetDateTime> planStamps = new HashMap<>();
 
   private PreparedProbes() {}
@@ -66,9 +68,8 @@ final class PreparedProbes {
     return timeoutReset;
   }
 
-  /** Forgets the stamp, so that it stays known only if the check passes again. */
-  OffsetDateTime takePlanStamp(String script) {
-    return Objects.requireNonNullElse(planStamps.remove(script), OffsetDateTime.MIN);
+  boolean hasPlanStamp(String script, OffsetDateTime stamp) {
+    return stamp.equals(planStamps.get(script));
   }
 
   void putPlanStamp(String script, OffsetDateTime stamp) {

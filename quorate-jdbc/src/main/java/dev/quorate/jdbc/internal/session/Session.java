@@ -100,7 +100,9 @@ public final class Session implements SqlExecutor, AutoCloseable {
   /** Sends {@code query} ahead of the next statement; see {@link LeadingStatements}. */
   public void addLeadingQuery(SqlBuilder query, LeadingStatements.RowConsumer consumer)
       throws SQLException {
-    definitionLocks.runScheduledCheck();
+    if (!definitionLocks.canCheckInWrite()) {
+      definitionLocks.runScheduledCheck();
+    }
     addLeadingStatement(new LeadingStatements.Entry(query, consumer));
   }
 

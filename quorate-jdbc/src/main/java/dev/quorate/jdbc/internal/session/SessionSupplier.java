@@ -12,4 +12,9 @@ public interface SessionSupplier {
   default @Nullable CatalogReader findOutsideReader() throws SQLException {
     return null;
   }
+
+  /** Returns whether the application depends on the session, so that no other may replace it. */
+  default boolean isPinned() {
+    return false;
+  }
 }

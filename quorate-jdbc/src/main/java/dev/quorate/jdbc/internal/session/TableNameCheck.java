@@ -45,7 +45,8 @@ public record TableNameCheck(
 
   /** Unlike a query of the catalog, these functions ignore the transaction's snapshot. */
   private void scheduleAssertion(Set<TableName> names) {
-    Assertion assertion = session.getDialect().getAssertion().assignName("table_name_check");
+    Assertion assertion =
+        session.getDialect().getAssertion().replaceFailureText("quorate_table_name_check_failed");
     String condition =
         "(pg_identify_object('pg_class'::regclass, to_regclass(?), 0)).type IS DISTINCT FROM 'view'";
     SqlBuilder sql =

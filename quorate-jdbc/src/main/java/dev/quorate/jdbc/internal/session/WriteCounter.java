@@ -1,6 +1,6 @@
 package dev.quorate.jdbc.internal.session;
 
-import dev.quorate.jdbc.internal.dialect.Assertion;
+import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteCounter {
   private final Session session;
-  private @Nullable String countSql;
+  private @Nullable WriteCountQueries queries;
   private @Nullable Long initialCount;
   private long expectedRowCount;
   private boolean hasUpsert;
@@ -24,7 +24,7 @@ public final class WriteCounter {
   }
 
   public boolean needsStart() {
-    return countSql == null && !isDisabled;
+    return queries == null && !isDisabled;
   }
 
   /**
@@ -40,12 +40,13 @@ public final class WriteCounter {
     hasFailed = false;
   }
 
-  /** Counts from the next statement on, with the query {@code sql}. */
-  public void startCounting(String sql) throws SQLException {
-    countSql = sql;
+  /** Counts from the next statement on. */
+  public void startCounting(WriteCountQueries newQueries) throws SQLException {
+    queries = newQueries;
     expectedRowCount = 0;
     session.addLeadingQuery(
-        new SqlBuilder(sql), rows -> initialCount = rows.next() ? rows.getLong(1) : 0);
+        new SqlBuilder(newQueries.countSql()),
+        rows -> initialCount = rows.next() ? rows.getLong(1) : 0);
   }
 
   public void addExpectedRows(long rowCount) {
@@ -73,20 +74,22 @@ public final class WriteCounter {
   }
 
   private void addVerification() {
-    if (countSql != null && initialCount != null) {
-      Assertion assertion = session.getDialect().getAssertion().assignName("write_count");
+    if (queries != null && initialCount != null) {
       boolean mayBeSpurious = hasUpsert;
       session.addLeadingStatement(
           new LeadingStatements.Entry(
-              new SqlBuilder("SELECT " + assertion.template().formatSql("(" + countSql + ") <= ?"))
-                  .addLong(initialCount + expectedRowCount),
+              new SqlBuilder(queries.checkSql()).addLong(initialCount + expectedRowCount),
               null,
               failure -> {
-                if (!assertion.isFailure(failure)) {
+                String message = String.valueOf(failure.getMessage());
+                if (!message.contains(WriteCountQueries.FAILURE_TEXT)) {
                   return failure;
                 }
                 hasFailed = true;
-                return createFailure(mayBeSpurious);
+                return message.contains(WriteCountQueries.NEW_TABLE_FAILURE_TEXT)
+                    ? new StaleSchemaException(
+                        "A new table has writes of an earlier transaction, or of a function that has written rows")
+                    : createFailure(mayBeSpurious);
               }));
     }
   }
@@ -100,7 +103,7 @@ public final class WriteCounter {
 
   /** Also follows a failed statement, whose rows the server has counted. */
   public void stopCounting() {
-    countSql = null;
+    queries = null;
     initialCount = null;
     hasUpsert = false;
   }

@@ -252,8 +252,8 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return session != null && (hasRunStatement || isSessionModified);
   }
 
-  /** Returns whether the session must be kept even through a wait. */
-  boolean isPinned() {
+  @Override
+  public boolean isPinned() {
     return session != null
         && (isSessionModified
             || readsGeneratedKey

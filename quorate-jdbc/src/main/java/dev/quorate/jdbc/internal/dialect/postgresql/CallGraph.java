@@ -51,7 +51,8 @@ final class CallGraph {
         concat((SELECT string_agg(pg_describe_object(refclassid, refobjid, 0), ' ') FROM pg_depend
           WHERE classid = 'pg_proc'::regclass AND objid = routine.oid
             AND refclassid = ANY ('{pg_proc, pg_operator, pg_class}'::regclass[]))) AS dependencies
-      FROM pg_proc routine WHERE (%4$s) OR %1$s
+      FROM pg_proc routine
+      WHERE ((%4$s) OR %1$s) AND proname NOT IN ('quorate_verify_table', 'quorate_check_table')
       """
           .formatted(
               PostgresqlStoredCode.MAY_WRITE_SQL,

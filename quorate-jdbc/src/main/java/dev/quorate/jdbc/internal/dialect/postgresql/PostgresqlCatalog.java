@@ -169,9 +169,12 @@ final class PostgresqlCatalog {
 
   private final PostgresqlCodecs codecs;
   private final PostgresqlStoredCode storedCode;
+  private final String checkFunction;
 
-  PostgresqlCatalog(PostgresqlStoredCode storedCode, PostgresqlCodecs codecs) {
+  PostgresqlCatalog(
+      PostgresqlStoredCode storedCode, PostgresqlCodecs codecs, String checkFunction) {
     this.codecs = codecs;
+    this.checkFunction = checkFunction;
     this.storedCode = storedCode;
   }
 
@@ -211,7 +214,8 @@ final class PostgresqlCatalog {
     String oid = relations.get(0).oid();
     // Read first, so that DDL during the other queries makes the condition false.
     PostgresqlImplicitCalls implicitCalls = storedCode.readImplicitCalls(connection);
-    PostgresqlValidity validity = PostgresqlValidity.readCondition(connection, oid, implicitCalls);
+    PostgresqlValidity validity =
+        PostgresqlValidity.readCondition(connection, oid, implicitCalls, checkFunction);
     Map<String, Column> columns = new LinkedHashMap<>();
     Map<String, Comparison> comparisons = new HashMap<>();
     for (Attribute attribute : readAttributes(connection, oid)) {

@@ -65,7 +65,8 @@ final class PostgresqlDialect implements Dialect {
     catalog =
         new PostgresqlCatalog(
             storedCode,
-            new PostgresqlCodecs(quoteTable(new TableName(homeSchema, "quorate_format_value"))));
+            new PostgresqlCodecs(quoteTable(new TableName(homeSchema, "quorate_format_value"))),
+            quoteTable(new TableName(homeSchema, "quorate_check_table")));
   }
 
   @Override

@@ -11,22 +11,14 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Provides the PostgreSQL dialect. */
 public final class PostgresqlDialectProvider implements DialectProvider {
   private static final int MIN_MAJOR_VERSION = 14;
 
-  /** The function comes first, so that the existence of the tables implies its own. */
-  private static final List<String> SCHEMA_STATEMENTS =
+  private static final List<String> TABLE_DEFINITIONS =
       List.of(
-          """
-          CREATE OR REPLACE FUNCTION quorate_format_value(value anyelement) RETURNS text
-            LANGUAGE plpgsql STABLE STRICT
-            SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601'
-            SET extra_float_digits = 3 SET bytea_output = 'hex' SET lc_monetary = 'C'
-            SET search_path = pg_catalog
-            AS 'BEGIN RETURN format(''%s'', value); END'\
-          """,
           """
           CREATE TABLE IF NOT EXISTS quorate_undo (
             transaction_id bigint NOT NULL,
@@ -57,7 +49,22 @@ public final class PostgresqlDialectProvider implements DialectProvider {
 
   @Override
   public List<String> getSchemaStatements() {
-    return SCHEMA_STATEMENTS;
+    return Stream.concat(PostgresqlFunctions.DEFINITIONS.stream(), TABLE_DEFINITIONS.stream())
+        .toList();
+  }
+
+  @Override
+  public List<String> listMissingFunctions(Connection connection, String schema)
+      throws SQLException {
+    return Queries.queryStrings(
+        connection,
+        """
+        SELECT unnest(string_to_array(?, ',')) EXCEPT
+        SELECT proname FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE nspname = ? AND proname LIKE 'quorate%'
+        """,
+        String.join(",", PostgresqlFunctions.NAMES),
+        schema);
   }
 
   @Override

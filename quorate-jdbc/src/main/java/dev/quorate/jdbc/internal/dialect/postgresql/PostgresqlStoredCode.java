@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -51,28 +52,7 @@ final class PostgresqlStoredCode implements StoredCode {
   private static final Set<String> NILADIC_FUNCTIONS =
       Set.of("now", "count", "clock_timestamp", "gen_random_uuid", "lastval");
 
-  /**
-   * Listing the tables takes a quarter of the time of a scan of {@code pg_class}. A new one has a
-   * higher oid, and DDL counts as a write to {@code pg_class}. Table 2995 has a row per large
-   * object.
-   */
-  @SuppressWarnings("InlineFormatString")
-  private static final String WRITE_COUNT_SQL =
-      """
-      SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
-        + pg_stat_get_xact_tuples_deleted(id)), '0') + pg_stat_get_xact_tuples_deleted('2995')
-      FROM unnest(array_cat('%s', ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid > '%s' AND relkind = 'r'%s))) AS id
-      WHERE pg_stat_get_xact_blocks_fetched(id) + pg_stat_get_xact_tuples_inserted(id) > '0'\
-      """;
-
-  /** Only the locks reveal a table that is newer than the snapshot. */
-  private static final String HIDDEN_TABLES_SQL =
-      """
-       UNION ALL SELECT relation FROM pg_catalog.pg_locks
-      WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
-        AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation OFFSET 0)\
-      """;
-
+  /** A newer table has a higher oid, and DDL counts as a write to {@code pg_class}. */
   private static final String COUNTED_TABLES_SQL =
       """
       SELECT CAST(ARRAY(SELECT oid FROM pg_catalog.pg_class
@@ -244,15 +224,18 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
-  public String readWriteCountSql(Connection connection, boolean keepsSnapshot)
-      throws SQLException {
-    return Queries.queryRows(
-            connection,
-            COUNTED_TABLES_SQL,
-            row ->
-                WRITE_COUNT_SQL.formatted(
-                    row.getString(1), row.getString(2), keepsSnapshot ? HIDDEN_TABLES_SQL : ""))
-        .get(0);
+  public WriteCountQueries readWriteCountQueries(Connection connection) throws SQLException {
+    String function =
+        dialect.quoteTable(new TableName(dialect.getHomeSchema(), "quorate_count_writes"));
+    String prefix =
+        Queries.queryRows(
+                connection,
+                COUNTED_TABLES_SQL,
+                row ->
+                    "SELECT %s('%s', '%s', "
+                        .formatted(function, row.getString(1), row.getString(2)))
+            .get(0);
+    return new WriteCountQueries(prefix + "NULL)", prefix + "?)");
   }
 
   @Override

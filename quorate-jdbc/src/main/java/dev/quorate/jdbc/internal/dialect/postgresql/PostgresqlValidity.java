@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableOids of the table and its partitions
  * @param lockSql takes the table lock of a write
+ * @param checkPrefix a call of {@code quorate_check_table}, up to its last argument
  * @param dependencySql further conjuncts, on objects whose DDL leaves plans valid
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  */
@@ -24,30 +25,12 @@ record PostgresqlValidity(
     List<String> tableOids,
     String lockSql,
     String sql,
+    String checkPrefix,
     String dependencySql,
     boolean isProtectedByLock,
     List<String> writingDefaultFunctions,
     List<ImplicitCall> implicitCalls)
     implements ValidityCondition {
-
-  /**
-   * A foreign key counts by the internal triggers on both of its tables. Arrays take half the
-   * planning time of sums.
-   */
-  private static final String FINGERPRINT_SQL =
-      """
-      ARRAY(SELECT oid FROM pg_catalog.pg_trigger WHERE tgrelid IN (%2$s) AND tgenabled <> 'D' ORDER BY 1),
-      ARRAY(SELECT indexrelid FROM pg_catalog.pg_index
-        WHERE indrelid = '%1$s' AND (indisunique OR indisexclusion) ORDER BY 1),
-      ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = '%1$s' AND attnum > '0' ORDER BY attnum),
-      (SELECT (oid, relhasrules, relhassubclass, relrowsecurity, relchecks)
-        FROM pg_catalog.pg_class WHERE oid = CAST(CAST(%3$s AS regclass) AS oid))
-      """;
-
-  private static final String PARTITION_FINGERPRINT_SQL =
-      """
-      , ARRAY(SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent IN (%2$s) ORDER BY 1)
-      """;
 
   /**
    * The domains of a table's columns, and the functions of their defaults and its defaults,
@@ -75,11 +58,16 @@ record PostgresqlValidity(
   private record Dependency(String condition, @Nullable String writingFunction) {}
 
   static PostgresqlValidity readCondition(
-      Connection connection, String oid, PostgresqlImplicitCalls implicitCalls)
+      Connection connection,
+      String oid,
+      PostgresqlImplicitCalls implicitCalls,
+      String checkFunction)
       throws SQLException {
     List<String> partitionOids =
         Queries.queryStrings(
-            connection, "SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid))", oid);
+            connection,
+            "SELECT CAST(relid AS oid) FROM pg_partition_tree(CAST(? AS oid)) ORDER BY level",
+            oid);
     List<String> names =
         Queries.queryStrings(
             connection,
@@ -101,14 +89,10 @@ record PostgresqlValidity(
             ? "LOCK TABLE " + tableSql + " IN ROW EXCLUSIVE MODE"
             : "EXPLAIN UPDATE %s SET %2$s = %2$s".formatted(tableSql, names.get(2));
     List<String> tableOids = partitionOids.isEmpty() ? List.of(oid) : partitionOids;
-    String fingerprint =
-        ("pg_catalog.hashtext(pg_catalog.concat("
-                + FINGERPRINT_SQL
-                + (partitionOids.isEmpty() ? "" : PARTITION_FINGERPRINT_SQL)
-                + "))")
-            .formatted(oid, formatList(tableOids), nameLiteral);
-    String condition =
-        fingerprint + " = " + Queries.queryString(connection, "SELECT " + fingerprint);
+    String fingerprintSql =
+        PostgresqlFunctions.FINGERPRINT_FORMAT.formatted(
+            "CAST('{" + String.join(",", tableOids) + "}' AS oid[])");
+    String fingerprint = Queries.queryString(connection, "SELECT " + fingerprintSql);
     List<Dependency> dependencies =
         Queries.queryRows(
             connection,
@@ -130,7 +114,8 @@ record PostgresqlValidity(
         oid,
         tableOids,
         lockSql,
-        condition,
+        fingerprintSql + " = " + fingerprint,
+        "%s(%s, '%s', ".formatted(checkFunction, formatRelations(tableOids), fingerprint),
         dependencies.stream().map(Dependency::condition).collect(Collectors.joining()),
         partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
@@ -161,26 +146,42 @@ record PostgresqlValidity(
     return sql + dependencySql;
   }
 
+  @Override
+  public String formatCheck(boolean isUnqualified) {
+    return checkPrefix + isUnqualified + ")" + formatRuntimeConjuncts(isUnqualified);
+  }
+
+  @Override
+  public boolean canCheckInWrite() {
+    return isProtectedByLock && dependencySql.isEmpty();
+  }
+
   /**
    * The literal 'now' is converted when the statement is analyzed, which the server repeats after
-   * DDL on a table that a regclass constant names. Within one transaction it would not change. As
-   * dynamic SQL, the catalog query costs nothing while it is skipped.
+   * DDL on a table that a regclass constant names. Within one transaction it would not change. The
+   * comment gives each definition its own statement.
    */
   @Override
-  public String formatStampedCheck(Assertion assertion, boolean isUnqualified) {
-    String condition =
-        """
-        CASE WHEN CAST('now' AS timestamptz) = nullif(?, pg_catalog.now()) THEN true
-          ELSE pg_catalog.query_to_xml($quorate$SELECT %s$quorate$, false, true, '') IS NOT NULL END%s%s\
-        """
-            .formatted(
-                assertion.template().formatSql(sql),
-                dependencySql,
-                isUnqualified ? " AND pg_catalog.pg_table_is_visible('" + oid + "')" : "");
-    return "SELECT CAST('now' AS timestamptz), 'now' = pg_catalog.now(), "
-        + assertion.template().formatSql(condition)
-        + tableOids.stream()
-            .map(id -> "CAST('" + id + "' AS regclass)")
-            .collect(Collectors.joining(", ", ", ARRAY[", "] IS NULL"));
+  public String formatStampQuery(Assertion assertion, boolean isUnqualified) {
+    return "SELECT nullif('now', pg_catalog.now()), %s /* %d */"
+        .formatted(
+            assertion
+                .template()
+                .formatSql(
+                    formatRelations(tableOids)
+                        + " IS NOT NULL"
+                        + formatRuntimeConjuncts(isUnqualified)),
+            sql.hashCode());
+  }
+
+  private String formatRuntimeConjuncts(boolean isUnqualified) {
+    return isUnqualified
+        ? dependencySql + " AND pg_catalog.pg_table_is_visible('" + oid + "')"
+        : dependencySql;
+  }
+
+  /** A plan depends on each element of a constructor, but not on those of an array literal. */
+  private static String formatRelations(List<String> oids) {
+    return "CAST(ARRAY[" + formatList(oids) + "] AS regclass[])";
   }
 }
