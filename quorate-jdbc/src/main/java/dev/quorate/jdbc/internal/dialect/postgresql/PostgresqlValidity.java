@@ -72,7 +72,7 @@ record PostgresqlValidity(
         Queries.queryStrings(
             connection,
             """
-            SELECT unnest(ARRAY[name, quote_literal(name),
+            SELECT unnest(ARRAY[name,
               (SELECT coalesce(min(quote_ident(attname)), '') FROM pg_attribute
                WHERE NOT has_table_privilege(oid, 'INSERT, UPDATE, DELETE')
                  AND attrelid = oid AND attnum > 0 AND attgenerated = '' AND attidentity <> 'a'
@@ -82,12 +82,12 @@ record PostgresqlValidity(
             """,
             oid);
     String tableSql = names.get(0);
-    String nameLiteral = names.get(1);
+
     // A privilege on columns does not permit LOCK TABLE. Planning an update takes the same locks.
     String lockSql =
-        names.get(2).isEmpty()
+        names.get(1).isEmpty()
             ? "LOCK TABLE " + tableSql + " IN ROW EXCLUSIVE MODE"
-            : "EXPLAIN UPDATE %s SET %2$s = %2$s".formatted(tableSql, names.get(2));
+            : "EXPLAIN UPDATE %s SET %2$s = %2$s".formatted(tableSql, names.get(1));
     List<String> tableOids = partitionOids.isEmpty() ? List.of(oid) : partitionOids;
     String fingerprintSql =
         PostgresqlFunctions.FINGERPRINT_FORMAT.formatted(
