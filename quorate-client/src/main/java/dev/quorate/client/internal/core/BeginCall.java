@@ -2,6 +2,7 @@ package dev.quorate.client.internal.core;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.Reply;
@@ -48,6 +49,15 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   @Override
   void routeToGroup(Dispatcher dispatcher, long nowNanos) {
     moveTo(dispatcher.getHomeGroupSelector().selectSession(nowNanos), nowNanos);
+  }
+
+  /**
+   * Returns whether the call must stop waiting for a leader. One that an outage has cost half of
+   * its transaction's timeout would only add doomed work to the recovery.
+   */
+  boolean isOverdue(long beginTimeoutNanos, long nowNanos) {
+    long usefulNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(Timeouts.OUTAGE_MS, timeoutMs / 2));
+    return nowNanos - getStartNanos() >= Math.min(beginTimeoutNanos, usefulNanos);
   }
 
   void moveTo(GroupSession session, long nowNanos) {

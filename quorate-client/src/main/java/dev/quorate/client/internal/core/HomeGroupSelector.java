@@ -116,7 +116,7 @@ final class HomeGroupSelector {
     List<Call> overdueCalls =
         session.removeCalls(
             call ->
-                call instanceof BeginCall && nowNanos - call.getStartNanos() >= beginTimeoutNanos);
+                call instanceof BeginCall begin && begin.isOverdue(beginTimeoutNanos, nowNanos));
     overdueCalls.forEach(call -> call.handleFailure(session.createTimeoutFailure(call, nowNanos)));
     if (session.getTracker().isFailing(nowNanos) && leaveGroup(session.getGroupId(), nowNanos)) {
       for (Call call : session.removeCalls(BeginCall.class::isInstance)) {

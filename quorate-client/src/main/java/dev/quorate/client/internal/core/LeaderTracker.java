@@ -253,9 +253,17 @@ final class LeaderTracker {
     boolean isRedundant =
         (leader != null && leader.isRecentLinkTo(address, nowNanos))
             || probes.stream().anyMatch(probe -> probe.isRecentLinkTo(address, nowNanos));
-    if (!isRedundant) {
+    // More handshakes would only slow a busy node further.
+    if (!isRedundant && listHandshakes(address).size() < 2) {
       probes.add(new Link(address, nowNanos));
     }
+  }
+
+  /** Returns the probes that await a Welcome from {@code address}, oldest first. */
+  private List<Link> listHandshakes(ServerAddress address) {
+    return probes.stream()
+        .filter(probe -> probe.nodeId == ClusterView.NO_NODE && probe.address.equals(address))
+        .toList();
   }
 
   /** Keeps only the probes that can be standbys of a connected leader. */
@@ -320,7 +328,10 @@ final class LeaderTracker {
     void checkTimeouts(long nowNanos) {
       if (!isRedirected && nowNanos - activeNanos >= SILENCE_NANOS) {
         view.suspectAddress(address, nowNanos);
-        if (nowNanos - activeNanos >= PROBE_TIMEOUT_NANOS) {
+        // The oldest handshake is nearest to completion, however slow the node is.
+        boolean isOldestHandshake = listHandshakes(address).indexOf(this) == 0;
+        if (nowNanos - activeNanos
+            >= (isOldestHandshake ? STANDBY_INTERVAL_NANOS : PROBE_TIMEOUT_NANOS)) {
           handleClosed("no reply");
         }
       }

@@ -4,6 +4,7 @@ import static dev.quorate.client.internal.core.ClientFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.protocol.TransactionIds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,18 @@ class FailoverPropertiesTest {
         .filteredOn(nodeId -> nodeId != 1)
         .containsExactlyInAnyOrder(2, 3);
     assertThat(cluster.listOpenConnections()).filteredOn(open -> open.nodeId != 1).hasSize(2);
+  }
+
+  @Property(tries = 20, seed = "10")
+  void slowHandshakesCompleteAndDoNotMultiply(@ForAll long seed) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    cluster.connections.clear();
+    cluster.handshakeNanos = TimeUnit.MILLISECONDS.toNanos(3_900);
+
+    assertThat(cluster.runUntilDone(client.queryOutcomeAsync(TransactionIds.create(0, 1))))
+        .isCompleted();
+    assertThat(cluster.connections).as("two per replica").hasSize(6);
   }
 
   @Property(tries = 10, seed = "9")

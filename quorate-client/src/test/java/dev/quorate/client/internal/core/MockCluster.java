@@ -39,6 +39,7 @@ final class MockCluster implements ClientEnvironment {
   final List<MockConnection> connections = new ArrayList<>();
   final List<RequestBatch> leaderFrames = new ArrayList<>();
   long oneWayDelayNanos = 200_000;
+  long handshakeNanos;
   Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster").setHeaderKey("key");
 
   private final int[] leaderNodeIds = {1, 2, 3, 1, 2, 3};
@@ -175,7 +176,7 @@ final class MockCluster implements ClientEnvironment {
     connection.runOnNode(
         () -> {
           Welcome reply = welcome.setNodeId(address.port()).setTopology(createTopology()).build();
-          connection.respond(() -> listener.handleWelcome(reply));
+          schedule(handshakeNanos, () -> connection.respond(() -> listener.handleWelcome(reply)));
         });
     return connection;
   }
