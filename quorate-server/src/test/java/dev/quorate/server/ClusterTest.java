@@ -143,6 +143,27 @@ class ClusterTest {
   }
 
   @Test
+  void newLeaderAnswersAStandbyWithoutAnotherPing() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 1)) {
+      cluster.killNode(1);
+      try (CheckoutDriver driver = new CheckoutDriver(configureClient(cluster.getSeeds()))) {
+        driver.commitTransactions(1); // Node 1 lacks it, so only node 3 can win below.
+      }
+      cluster.killNode(2);
+      cluster.waitUntil(status -> !status.isAvailable());
+      try (RawConnection standby = RawConnection.open(cluster.getConfig(3).getListenAddress())) {
+        standby.sendHello(RawConnection.createHello(Hello.Purpose.CLIENT));
+        standby.sendFrame(RequestBatch.getDefaultInstance().toByteArray());
+        assertThat(ReplyBatch.parseFrom(standby.readFrame()).hasRedirect()).isTrue();
+
+        cluster.startNode(1);
+
+        assertThat(ReplyBatch.parseFrom(standby.readFrame()).getPosition().getTerm()).isPositive();
+      }
+    }
+  }
+
+  @Test
   void restartedNodeGetsItsShareOfLeadersBack() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, 6)) {
       cluster.waitUntil(ClusterTest::hasBalancedLeaders);

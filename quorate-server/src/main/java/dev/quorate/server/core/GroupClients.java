@@ -8,6 +8,7 @@ import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.raft.Replica;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 
@@ -30,6 +31,9 @@ final class GroupClients {
   /** Sessions of an ended term. They wait for the end of the turn, when a leader may be known. */
   private final Set<ClientSession> orphanedSessions = new LinkedHashSet<>();
 
+  /** Probes that stay open after a redirect. */
+  private final Set<ClientSession> standbySessions = new LinkedHashSet<>();
+
   GroupClients(int nodeId, Replica replica, GroupCoordinator coordinator, MessageRouter router) {
     this.nodeId = nodeId;
     this.replica = replica;
@@ -45,6 +49,11 @@ final class GroupClients {
   void handleRequests(ClientSession session, RequestBatch batch, long queueDelayMs) {
     if (!isLeader() || orphanedSessions.contains(session)) {
       session.redirect(createRedirect());
+      if (session.isClosed()) {
+        standbySessions.remove(session);
+      } else {
+        standbySessions.add(session);
+      }
     } else if (heldBatches.isEmpty() && canServe()) {
       serveBatch(session, batch, queueDelayMs);
     } else {
@@ -54,6 +63,7 @@ final class GroupClients {
   }
 
   void removeSession(ClientSession session) {
+    standbySessions.remove(session);
     heldBatches.removeIf(held -> held.session().equals(session));
     if (servedSessions.remove(session)) {
       coordinator.handleConnectionClosed(session);
@@ -71,6 +81,9 @@ final class GroupClients {
       orphanHeldSessions();
     }
     redirectOrphanedSessions();
+    if (!standbySessions.isEmpty() && canServe()) {
+      announceLeadership();
+    }
     while (!heldBatches.isEmpty() && canServe()) {
       HeldBatch held = heldBatches.remove();
       if (!held.session().isClosed()) {
@@ -85,6 +98,13 @@ final class GroupClients {
     handleLeadershipEnded();
     orphanHeldSessions();
     redirectOrphanedSessions();
+  }
+
+  /** Answers each standby's last ping again, so that its client need not notice the failure. */
+  private void announceLeadership() {
+    List<ClientSession> sessions = List.copyOf(standbySessions);
+    standbySessions.clear();
+    sessions.forEach(session -> session.serveFrame(new byte[0], /* queueDelayMs= */ 0));
   }
 
   private boolean canServe() {

@@ -74,6 +74,17 @@ class RoutingTest extends ClientFixture {
     assertThat(readReportedBacklog()).isZero();
   }
 
+  @Test
+  void beginWaitsForALeaderForHalfOfItsTransactionTimeoutAtMost() {
+    client =
+        cluster.connectClient(MockCluster.createConfig().setBeginTimeout(Duration.ofSeconds(5)), 0);
+    IntStream.rangeClosed(1, 3).forEach(cluster::crashNode);
+    CompletableFuture<GlobalTransaction> begin = client.beginAsync(Duration.ofSeconds(4));
+
+    assertThat(cluster.measureMs(() -> begin)).isBetween(2_000L, 2_020L);
+    assertThat(getFailure(begin).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
   private void delayBeginsByACrash(int beginCount) {
     cluster.crashNode(1);
     getResult(CompletableFuture.allOf(startBegins(beginCount).toArray(CompletableFuture[]::new)));
