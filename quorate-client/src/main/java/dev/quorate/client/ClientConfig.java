@@ -110,7 +110,7 @@ public record ClientConfig(
     private Duration connectTimeout = Duration.ofSeconds(10);
     private Duration beginTimeout = Duration.ofMillis(700);
     private Duration requestTimeout = Duration.ofSeconds(5);
-    private Duration lockWait = Duration.ofSeconds(2);
+    private Duration lockWait = Duration.ofSeconds(10);
     private Duration maxBatchDelay = Duration.ofMillis(Batching.MAX_FRAME_DELAY_MS);
     private int maxPendingRequests = 100_000;
 

@@ -9,6 +9,7 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -177,12 +178,17 @@ class LockWaitTest {
   @Test
   void standingQueueIsShortEvenForALongLockWait() {
     stock.prepare(1);
-    IntStream.range(0, 20).forEach(_ -> stock.lock(cluster.begin(), 1));
-    cluster.runFor(1_100);
+    Supplier<Call> lock =
+        () ->
+            stock.acquire(
+                stock
+                    .createAcquire(cluster.begin())
+                    .addAllWriteKeys(TestInstance.createKeys(1))
+                    .setWaitMs(4_000));
+    assertThat(IntStream.range(0, 20).mapToObj(_ -> lock.get())).noneMatch(Call::isAnswered);
+    cluster.runFor(2_100);
 
-    var acquire = stock.createAcquire(cluster.begin()).addAllWriteKeys(TestInstance.createKeys(1));
-    assertThat(stock.acquire(acquire.setWaitMs(10_000)).getStatus())
-        .isEqualTo(Status.LOCK_QUEUE_FULL);
+    assertThat(lock.get().getStatus()).isEqualTo(Status.LOCK_QUEUE_FULL);
   }
 
   @Test

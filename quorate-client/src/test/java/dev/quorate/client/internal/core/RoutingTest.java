@@ -8,6 +8,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -75,8 +75,14 @@ public final class LockService {
     AcquireRequest acquire = pending.message;
     long[] writeKeys = KeyHashes.hashAll(acquire.getWriteKeysList(), LongArrays.EMPTY_ARRAY);
     if (acquire.getWaitMs() != 0 && isContended(pending, writeKeys)) {
+      // A branch that has only tried to get its keys is a member, but keeps nobody waiting.
+      boolean holdsKeys =
+          pending.resource.state.find(acquire.getTransactionId()) instanceof Participation own
+              && own.writeKeys().length + own.reservationKeys().length > 0;
       priorityQueries.findPriority(
-          acquire.getTransactionId(), priority -> handlePriority(pending, writeKeys, priority));
+          acquire.getTransactionId(),
+          /* ignoredBranchId= */ holdsKeys ? 0 : acquire.getBranchId(),
+          priority -> handlePriority(pending, writeKeys, priority));
     } else {
       submitAcquire(pending, writeKeys);
     }

@@ -36,19 +36,21 @@ public final class PriorityQueries {
   }
 
   /** Calls {@code onPriority} once, with 0 if the home group does not answer in time. */
-  void findPriority(long transactionId, IntConsumer onPriority) {
+  void findPriority(long transactionId, long ignoredBranchId, IntConsumer onPriority) {
     queries.put(nextQueryId, new Query(onPriority, context.nowMs + TIMEOUT_MS));
     context
         .getHomeChannel(transactionId)
         .getMessage()
         .addProgressQueries(
-            ProgressQuery.newBuilder().setQueryId(nextQueryId++).setTransactionId(transactionId));
+            ProgressQuery.newBuilder()
+                .setQueryId(nextQueryId++)
+                .setTransactionId(transactionId)
+                .setIgnoredBranchId(ignoredBranchId));
   }
 
   /** Answers the queries in {@code message} as the home group, and handles its reports. */
   public void handleMessage(GroupMessage message) {
     for (ProgressQuery query : message.getProgressQueriesList()) {
-      Transaction transaction = context.state.getTransactions().find(query.getTransactionId());
       context
           .channels
           .get(message.getSourceGroupId())
@@ -56,14 +58,23 @@ public final class PriorityQueries {
           .addProgressReports(
               ProgressReport.newBuilder()
                   .setQueryId(query.getQueryId())
-                  .setBranchCount(
-                      transaction == null ? 0 : context.members.listMembers(transaction).size()));
+                  .setBranchCount(countBranches(query)));
     }
     for (ProgressReport report : message.getProgressReportsList()) {
       if (queries.remove(report.getQueryId()) instanceof Query query) {
         query.onPriority().accept(Math.clamp(report.getBranchCount(), 0, Acquire.MAX_PRIORITY));
       }
     }
+  }
+
+  private int countBranches(ProgressQuery query) {
+    return context.state.getTransactions().find(query.getTransactionId())
+            instanceof Transaction transaction
+        ? (int)
+            context.members.listMembers(transaction).stream()
+                .filter(member -> member.branchId() != query.getIgnoredBranchId())
+                .count()
+        : 0;
   }
 
   public void flush() {

@@ -2,7 +2,6 @@ package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.command.Acquire;
-import dev.quorate.protocol.AdmissionWindow;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Arrays;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * long is refused before it costs a log entry. All state belongs to one key and ends with its
  * queue.
  *
- * <p>A burst may queue for half of the caller's lock wait. A queue that has lasted a second serves
+ * <p>A burst may queue for half of the caller's lock wait. A queue that has outlasted that serves
  * no more requests by being long, so it is kept short. See journal/hot-row-admission.md.
  */
 public final class QueueAdmission {
@@ -50,7 +49,7 @@ public final class QueueAdmission {
     boolean tryAdmit(int priority, long waitMs, long nowMs) {
       // The prediction omits the later requests that will pass one of a lower priority.
       boolean mayBurst =
-          nowMs - queuedSinceMs <= AdmissionWindow.HISTORY_MS && priority >= maxPriority;
+          nowMs - queuedSinceMs <= BURST_WAIT_SHARE * waitMs && priority >= maxPriority;
       double limitMs =
           Math.min(BURST_WAIT_SHARE * waitMs, mayBurst ? Double.MAX_VALUE : STANDING_WAIT_MS);
       int aheadCount =
