@@ -83,7 +83,7 @@ public final class AdmissionWindow<T> {
   /** Refuses the requests that have waited too long, and starts as many others as fit. */
   public void serveRequests(long nowMs) {
     if (nowMs / INTERVAL_MS > intervalIndex) {
-      adjustLimit(nowMs < overloadEndMs);
+      adjustLimit(nowMs);
       advanceToInterval(nowMs / INTERVAL_MS);
     }
     while (!waiters.isEmpty() && inFlightCount < limit + backlogCount) {
@@ -141,11 +141,15 @@ public final class AdmissionWindow<T> {
   }
 
   /** Scales what is in flight and not the limit, which therefore never runs far ahead of it. */
-  private void adjustLimit(boolean isOverloaded) {
+  private void adjustLimit(long nowMs) {
+    boolean isOverloaded = nowMs < overloadEndMs;
     double gain = isOverloaded ? OVERLOAD_GAIN : 1;
     double level = listener.takeCongestionLevel();
     double factor = Math.pow(computeGrowthFactor(level), gain);
-    congestedMs = factor < 1 ? congestedMs + INTERVAL_MS : 0;
+    // One long interval is a pause, but a loop that stays this late must not need three to react.
+    long elapsedMs =
+        congestedMs == 0 ? INTERVAL_MS : (nowMs / INTERVAL_MS - intervalIndex) * INTERVAL_MS;
+    congestedMs = factor < 1 ? congestedMs + elapsedMs : 0;
     long usedCount = peakInFlightCount - backlogCount;
     if (factor >= 1) {
       limit = Math.max(limit, Math.min(IDLE_LIMIT, (int) (factor * limit)));

@@ -21,6 +21,7 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
   private final CongestionMeter meter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
   private final AdmissionWindow<AcquireCall<?>> window;
   private long nowNanos;
+  private double previousLevel;
 
   BranchWindow(GroupSession session, long nowNanos) {
     this.session = session;
@@ -50,9 +51,12 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
     return window.removeRequests();
   }
 
+  /** An interval without a frame says nothing: a long turn is often followed by one. */
   @Override
   public double takeCongestionLevel() {
-    return meter.takeLevel();
+    double inheritedLevel = meter.getSampleCount() == 0 ? previousLevel : 0;
+    previousLevel = meter.takeLevel();
+    return Math.max(inheritedLevel, previousLevel);
   }
 
   @Override
