@@ -31,6 +31,20 @@ Marking the holder as synchronized makes it open another one.
 The costs are those of Spring's own `REQUIRES_NEW`: SQL in the method needs a second connection, and does not see the caller's
 uncommitted writes. A transaction that suspends nothing pays nothing.
 
+## Entities that cross the boundary
+
+The first version accepted that such entities are detached, as after Spring's `REQUIRES_NEW`. The trial's next run showed two
+silently lost writes under open-in-view: a change of an entity that a `NOT_SUPPORTED` method had returned, and a change that a
+`NOT_SUPPORTED` `@Transactional` method made to its caller's entity.
+
+| Option | Verdict |
+|---|---|
+| Share the entity manager while it has no changes | Both would be stored. But an inner rollback clears it again, and an entity that the method loads escapes the caller's read validation |
+| Attach the returned entities to the caller | Hibernate 7 has removed reattachment |
+| **Keep them apart, and fail if a change is neither flushed nor merged** | It compares the entities with their loaded state, only in transactions that suspend. Code that changes a returned entity without intending to save it fails too |
+
 ## Left open
+
+The comparison needs Hibernate, and ends with the global transaction or the participant's response.
 
 `TransactionContext.join(null)` and a nested `QuorateClient.begin` know nothing of Spring, and hide only the global context.

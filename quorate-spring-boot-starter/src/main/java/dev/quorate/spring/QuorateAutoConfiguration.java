@@ -188,7 +188,7 @@ public final class QuorateAutoConfiguration {
         store,
         actions,
         properties.tcc().createOptions(),
-        () -> LocalSuspension.suspendForMethod()::close);
+        context -> LocalSuspension.suspendForMethod(context)::close);
   }
 
   private static Advisor createAdvisor(

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.spring.HibernateTest.Account;
+import dev.quorate.spring.HibernateTest.Price;
 import dev.quorate.spring.LocalTransactionTest.Purchase;
 import dev.quorate.spring.Transactions.Work;
 import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.apache.ibatis.annotations.Update;
@@ -57,7 +59,8 @@ class SuspensionTest {
   static class Service {
     @Bean
     PersistenceManagedTypes managedTypes() {
-      return PersistenceManagedTypes.of(Account.class.getName(), Purchase.class.getName());
+      return PersistenceManagedTypes.of(
+          Account.class.getName(), Purchase.class.getName(), Price.class.getName());
     }
   }
 
@@ -145,6 +148,58 @@ class SuspensionTest {
     assertThat(readSettledBalance()).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void changeOfReturnedEntityIsMergedOrRefused(ThrowingConsumer<Runnable> suspension)
+      throws Exception {
+    assertCreditNeedsMerge(
+        credit -> {
+          AtomicReference<Account> account = new AtomicReference<>();
+          suspension.accept(() -> account.set(findAccount()));
+          transactions.runLocal(() -> credit.accept(account.get()));
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSuspensions")
+  void changeOfPassedEntityIsMergedOrRefused(ThrowingConsumer<Runnable> suspension)
+      throws Exception {
+    assertCreditNeedsMerge(
+        credit -> {
+          Account account = findAccount();
+          suspension.accept(() -> credit.accept(account));
+        });
+  }
+
+  @Test
+  void changeOfReturnedCollectionIsRefused() throws Exception {
+    transactions.runGlobalAndLocal(() -> entities.persist(new Price()));
+    AtomicReference<Price> price = new AtomicReference<>();
+    Work lookup = () -> transactions.runOutside(() -> price.set(entities.find(Price.class, 0)));
+
+    transactions.runGlobalAndLocal(lookup);
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobalAndLocal(
+                    () -> {
+                      lookup.run();
+                      price.get().tags.add("sale");
+                    }))
+        .hasMessageContaining("Price would be lost");
+  }
+
+  @Test
+  void callerFlushesChangeByMethodWithoutLocalTransaction() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          Account account = findAccount();
+          transactions.runOutside(() -> account.balance += 10);
+          transactions.runLocal(() -> {});
+        });
+
+    assertThat(readSettledBalance()).isEqualTo(110);
+  }
+
   @Test
   void queryDoesNotFlushTheCallersEntities() throws Exception {
     assertCreditFollowsOutcome(
@@ -184,6 +239,24 @@ class SuspensionTest {
           transactions.runLocal(() -> account.balance += 10);
         });
 
+    assertThat(readSettledBalance()).isEqualTo(110);
+  }
+
+  private static void assertCreditNeedsMerge(ThrowingConsumer<ThrowingConsumer<Account>> work)
+      throws Exception {
+    transactions.runGlobal(() -> work.accept(account -> {}));
+    assertThatThrownBy(
+            () -> transactions.runGlobal(() -> work.accept(account -> account.balance += 10)))
+        .hasMessageContaining("Account would be lost");
+    assertThat(readSettledBalance()).isEqualTo(100);
+
+    transactions.runGlobal(
+        () ->
+            work.accept(
+                account -> {
+                  account.balance += 10;
+                  entities.merge(account);
+                }));
     assertThat(readSettledBalance()).isEqualTo(110);
   }
 

@@ -6,7 +6,7 @@ import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
 import java.time.InstantSource;
 import java.util.Collection;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Runs {@link BranchAction}s as branches of the calling thread's global transaction, and confirms
@@ -21,7 +21,7 @@ public final class TccParticipant implements AutoCloseable {
   private final ActionRegistry actions;
   private final PhaseTwoWorkers workers;
   private final Resource resource;
-  private final Supplier<Suspension> suspender;
+  private final Function<TransactionContext, Suspension> suspender;
 
   /** For framework integrations: hides the calling thread's local transactions until closed. */
   @FunctionalInterface
@@ -35,7 +35,7 @@ public final class TccParticipant implements AutoCloseable {
       TccStore store,
       ActionRegistry actions,
       TccOptions options,
-      Supplier<Suspension> suspender) {
+      Function<TransactionContext, Suspension> suspender) {
     this.suspender = suspender;
     this.store = store;
     this.actions = actions;
@@ -61,7 +61,7 @@ public final class TccParticipant implements AutoCloseable {
       TccStore store,
       Collection<? extends BranchAction> actions,
       TccOptions options) {
-    return start(client, store, actions, options, () -> () -> {});
+    return start(client, store, actions, options, context -> () -> {});
   }
 
   /**
@@ -73,7 +73,7 @@ public final class TccParticipant implements AutoCloseable {
       TccStore store,
       Collection<? extends BranchAction> actions,
       TccOptions options,
-      Supplier<Suspension> suspender) {
+      Function<TransactionContext, Suspension> suspender) {
     return new TccParticipant(client, store, new ActionRegistry(actions), options, suspender);
   }
 
@@ -91,7 +91,7 @@ public final class TccParticipant implements AutoCloseable {
         .executeTry(
             request,
             idempotencyKey -> {
-              try (Suspension ignored = suspender.get()) {
+              try (Suspension ignored = suspender.apply(context)) {
                 return action.executeTry(idempotencyKey, request);
               } catch (RuntimeException | Error failure) {
                 context.markRollbackOnly(

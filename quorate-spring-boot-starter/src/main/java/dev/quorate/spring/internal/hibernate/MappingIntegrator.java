@@ -8,6 +8,7 @@ import org.hibernate.boot.Metadata;
 import org.hibernate.boot.spi.BootstrapContext;
 import org.hibernate.engine.config.spi.ConfigurationService;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
+import org.hibernate.event.spi.EventType;
 import org.hibernate.integrator.spi.Integrator;
 import org.hibernate.service.spi.SessionFactoryServiceRegistry;
 
@@ -19,6 +20,11 @@ public final class MappingIntegrator implements Integrator {
   @Override
   public void integrate(
       Metadata metadata, BootstrapContext bootstrap, SessionFactoryImplementor factory) {
+    factory
+        .getEventEngine()
+        .getListenerRegistry()
+        .getEventListenerGroup(EventType.MERGE)
+        .appendListener(new MergeObserver());
     WrappedDatabases databases = findDatabases(factory);
     if (!databases.isEmpty()) {
       VersionColumns.declareColumns(metadata, databases);

@@ -28,7 +28,7 @@ final class EnclosedTransaction {
   /** With {@code isIndependent}, hides the global transaction until this one has ended. */
   void begin(Invocation original, boolean isIndependent) throws Throwable {
     if (isIndependent) {
-      outerResources = LocalSuspension.suspendForTransaction();
+      outerResources = LocalSuspension.suspendForTransaction(context);
       suspension = TransactionScope.suspendContext();
     }
     try {
@@ -66,6 +66,9 @@ final class EnclosedTransaction {
 
   void cleanUp(Invocation original, OutcomeCallbacks callbacks) throws Throwable {
     try {
+      if (outerResources != null) {
+        outerResources.recordInnerEntities();
+      }
       original.proceed();
     } finally {
       resumeGlobalTransaction();

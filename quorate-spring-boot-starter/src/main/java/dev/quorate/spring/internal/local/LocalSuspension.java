@@ -1,6 +1,9 @@
 package dev.quorate.spring.internal.local;
 
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +20,20 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  */
 public final class LocalSuspension implements AutoCloseable {
   private final Deque<Runnable> resumeActions = new ArrayDeque<>();
+  private final UnmanagedEntities unmanagedEntities;
 
-  private LocalSuspension(boolean replacesEntityManagers) {
+  /** The keys of the persistence contexts that Spring alone would have shared with the caller. */
+  private final List<Object> separatedKeys = new ArrayList<>();
+
+  private LocalSuspension(TransactionContext context, boolean replacesEntityManagers) {
+    unmanagedEntities = UnmanagedEntities.forContext(context);
     try {
       if (TransactionSynchronizationManager.isSynchronizationActive()) {
         suspendSynchronizations();
       }
       Map.copyOf(TransactionSynchronizationManager.getResourceMap())
           .forEach((key, resource) -> suspendResource(key, resource, replacesEntityManagers));
+      resumeActions.push(this::recordInnerEntities);
     } catch (RuntimeException | Error failure) {
       close();
       throw failure;
@@ -32,13 +41,23 @@ public final class LocalSuspension implements AutoCloseable {
   }
 
   /** Precedes a method, which gets an empty persistence context for each one of its caller. */
-  public static LocalSuspension suspendForMethod() {
-    return new LocalSuspension(true);
+  public static LocalSuspension suspendForMethod(TransactionContext context) {
+    return new LocalSuspension(context, true);
   }
 
   /** Precedes a transaction manager's {@code doBegin}, which opens its own persistence context. */
-  static LocalSuspension suspendForTransaction() {
-    return new LocalSuspension(false);
+  static LocalSuspension suspendForTransaction(TransactionContext context) {
+    return new LocalSuspension(context, false);
+  }
+
+  /** Precedes the closing of the persistence contexts that were opened during the suspension. */
+  void recordInnerEntities() {
+    for (Object key : separatedKeys) {
+      unmanagedEntities.addInnerEntities(
+          PersistenceContexts.createDirtyChecks(
+              TransactionSynchronizationManager.getResource(key)));
+    }
+    separatedKeys.clear();
   }
 
   /** Runs every resume action, in reverse order of suspension, even if one fails. */
@@ -80,11 +99,20 @@ public final class LocalSuspension implements AutoCloseable {
   private void suspendResource(Object key, Object resource, boolean replacesEntityManagers) {
     TransactionSynchronizationManager.unbindResourceIfPossible(key);
     resumeActions.push(() -> TransactionSynchronizationManager.bindResource(key, resource));
-    if (PersistenceContexts.isPersistenceContext(resource)) {
-      resumeActions.push(
-          replacesEntityManagers
-              ? PersistenceContexts.bindReplacement(key, resource)
-              : PersistenceContexts.preventReuse(resource));
+    if (!PersistenceContexts.isPersistenceContext(resource)) {
+      return;
     }
+    boolean isInTransaction = PersistenceContexts.isInTransaction(resource);
+    if (!isInTransaction) {
+      resumeActions.push(
+          unmanagedEntities.addCallerEntities(PersistenceContexts.createDirtyChecks(resource)));
+    }
+    if (replacesEntityManagers || !isInTransaction) {
+      separatedKeys.add(key);
+    }
+    resumeActions.push(
+        replacesEntityManagers
+            ? PersistenceContexts.bindReplacement(key, resource)
+            : PersistenceContexts.preventReuse(resource));
   }
 }

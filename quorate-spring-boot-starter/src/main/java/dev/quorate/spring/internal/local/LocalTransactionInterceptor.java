@@ -2,6 +2,7 @@ package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
+import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.lang.reflect.Method;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +42,11 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
       Object manager, Method method, Object[] arguments, MethodProxy proxy) throws Throwable {
     Invocation original = () -> proxy.invokeSuper(manager, arguments);
     if (method.getName().equals("doBegin")) {
-      beginTransaction(arguments[0], (TransactionDefinition) arguments[1], original);
+      TransactionDefinition definition = (TransactionDefinition) arguments[1];
+      beginTransaction(arguments[0], definition, original);
+      if (!definition.isReadOnly()) {
+        UnmanagedEntities.recordWriteTransaction();
+      }
       return null;
     }
     if (method.getName().equals("prepareSynchronization")) {

@@ -1,7 +1,11 @@
 package dev.quorate.spring.internal.local;
 
+import dev.quorate.spring.internal.hibernate.ManagedEntities;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -13,6 +17,8 @@ public final class PersistenceContexts {
       ClassUtils.isPresent(
           "org.springframework.orm.jpa.EntityManagerHolder",
           PersistenceContexts.class.getClassLoader());
+  private static final boolean IS_HIBERNATE_PRESENT =
+      ClassUtils.isPresent("org.hibernate.Session", PersistenceContexts.class.getClassLoader());
 
   private PersistenceContexts() {}
 
@@ -27,6 +33,16 @@ public final class PersistenceContexts {
 
   static boolean isPersistenceContext(Object resource) {
     return IS_JPA_PRESENT && resource instanceof EntityManagerHolder;
+  }
+
+  static boolean isInTransaction(Object resource) {
+    return ((EntityManagerHolder) resource).getEntityManager().isJoinedToTransaction();
+  }
+
+  static Map<Object, BooleanSupplier> createDirtyChecks(@Nullable Object resource) {
+    return IS_HIBERNATE_PRESENT && resource instanceof EntityManagerHolder holder
+        ? ManagedEntities.createDirtyChecks(holder.getEntityManager())
+        : Map.of();
   }
 
   /** Binds a new entity manager instead of {@code resource}. The result unbinds and closes it. */

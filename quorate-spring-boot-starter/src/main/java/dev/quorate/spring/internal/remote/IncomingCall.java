@@ -6,9 +6,11 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.net.HttpURLConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.transaction.IllegalTransactionStateException;
 
 /** A request that carries a transaction header. It decides what precedes the response. */
 public final class IncomingCall {
@@ -61,8 +63,14 @@ public final class IncomingCall {
     PendingWork.runWhenFinished(context, action);
   }
 
+  /** Waits for the work of the request, and then verifies that it has lost no change. */
   public void waitForPendingWork() {
     PendingWork.waitUntilFinished(context);
+    try {
+      UnmanagedEntities.forContext(context).verifyInnerEntities();
+    } catch (IllegalTransactionStateException lostChange) {
+      LOGGER.error("{}", lostChange.getMessage());
+    }
   }
 
   /**

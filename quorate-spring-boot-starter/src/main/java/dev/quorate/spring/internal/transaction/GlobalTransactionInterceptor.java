@@ -112,6 +112,7 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
 
   /** Returns null if the caller has no global transaction, whose resources these would be. */
   private static @Nullable LocalSuspension suspendCallerResources() {
-    return TransactionContext.getCurrent() == null ? null : LocalSuspension.suspendForMethod();
+    TransactionContext caller = TransactionContext.getCurrent();
+    return caller == null ? null : LocalSuspension.suspendForMethod(caller);
   }
 }

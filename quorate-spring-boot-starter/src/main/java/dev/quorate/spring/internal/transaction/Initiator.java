@@ -10,6 +10,7 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.context.UnmanagedEntities;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
 import dev.quorate.spring.internal.local.PersistenceContexts;
 import dev.quorate.spring.internal.observation.Observations;
@@ -106,6 +107,7 @@ public final class Initiator {
         result = invokeMethod(call);
         if (!MethodResults.isFailedResult(call, result)) {
           PendingWork.waitUntilFinished(transaction.getContext());
+          UnmanagedEntities.forContext(transaction.getContext()).verifyInnerEntities();
           commit();
         }
       } catch (Throwable failure) {
