@@ -83,6 +83,24 @@ final class ReservationTest extends EngineTest {
   }
 
   @Test
+  void debitOfZeroInAutocommitModeCountsItsRow() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          try (Statement statement = connection.createStatement()) {
+            assertThat(
+                    statement.executeUpdate(
+                        "UPDATE wallet SET cents = cents - 0, note = note + 0 WHERE id = 1"))
+                .isOne();
+          }
+        });
+    wrapped.rollBack(transaction);
+
+    assertThat(readCents()).isEqualTo(10);
+  }
+
+  @Test
   void creditCannotBeSpentBeforeCommit() throws Exception {
     GlobalTransaction committed = executeInNewTransaction(CREDIT);
     GlobalTransaction undone = executeInNewTransaction(CREDIT);

@@ -161,6 +161,7 @@ final class ReservationPlan implements Plan.Write {
   /** Returns false for a statement that consists of credits. */
   private boolean writesRow(Reservation reservation) {
     return shape.assignsOtherColumn()
+        || reservation.amounts.stream().noneMatch(Amount::isCredit)
         || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
   }
 
@@ -229,7 +230,10 @@ final class ReservationPlan implements Plan.Write {
             capture.getSession().getDialect(), statement.returningList(), keyRequest);
     List<Amount> credits = reservation.amounts.stream().filter(Amount::isCredit).toList();
     WriteResult result =
-        returningList.isEmpty() && credits.isEmpty() && capture.mayDeferWrite(table)
+        returningList.isEmpty()
+                && credits.isEmpty()
+                && debitedIndex >= 0
+                && capture.mayDeferWrite(table)
             ? capture.deferWrite(sql)
             : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
                 .result();
