@@ -24,6 +24,14 @@ public interface Disk {
   /** Opens an existing file for reading and writing. */
   DiskFile openFile(Path file) throws IOException;
 
+  /**
+   * Opens an existing file only for writes whose offset and length are multiples of {@code
+   * blockBytes}. They may bypass the page cache, and still need {@link DiskFile#force}.
+   */
+  default DiskFile openFileForBlockWrites(Path file, int blockBytes) throws IOException {
+    return openFile(file);
+  }
+
   /** Renames {@code source} atomically, replacing {@code target} if it exists. */
   void renameFile(Path source, Path target) throws IOException;
 

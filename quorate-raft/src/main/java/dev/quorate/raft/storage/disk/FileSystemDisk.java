@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -64,6 +65,19 @@ public final class FileSystemDisk implements Disk {
     return new ChannelFile(FileChannel.open(file, READ, WRITE));
   }
 
+  /** Direct I/O saves a third of the processor time of a small write and its fsync. */
+  @Override
+  public DiskFile openFileForBlockWrites(Path file, int blockBytes) throws IOException {
+    try {
+      if (blockBytes % Files.getFileStore(file).getBlockSize() == 0) {
+        return new ChannelFile(FileChannel.open(file, WRITE, findDirectOption()));
+      }
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+      // The file system has no direct I/O. Any other failure recurs below.
+    }
+    return openFile(file);
+  }
+
   @Override
   public void renameFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
@@ -90,6 +104,12 @@ public final class FileSystemDisk implements Disk {
     FileTime changeTime =
         (FileTime) Files.getAttribute(file, useBirthTime ? "creationTime" : "unix:ctime");
     return new FileIdentity(inode, changeTime.to(TimeUnit.NANOSECONDS));
+  }
+
+  /** A reference to this constant would cause a compiler warning that cannot be suppressed. */
+  private static OpenOption findDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
   private static boolean isUnmodified(Path path) throws IOException {

@@ -32,7 +32,7 @@ public final class SegmentWriter implements Closeable {
   /** Continues segment {@code number}, whose size must be durable, at {@code offset}. */
   public SegmentWriter(NumberedFiles files, long number, int offset) throws IOException {
     this.files = files;
-    this.file = files.openFile(number);
+    this.file = openSegment(files, number);
     this.segment = describeSegment(files, number, file);
     this.offset = offset;
   }
@@ -84,7 +84,7 @@ public final class SegmentWriter implements Closeable {
     offset = header.getEndOffset();
     if (sealed) {
       file.close();
-      file = files.openFile(segment.number() + 1);
+      file = openSegment(files, segment.number() + 1);
       segment = describeSegment(files, segment.number() + 1, file);
       offset = 0;
     }
@@ -101,6 +101,10 @@ public final class SegmentWriter implements Closeable {
       batch = ByteBuffer.allocate(Math.max(batchBytes, 2 * batch.capacity()));
     }
     batch.limit(batchBytes).position(HEADER_BYTES);
+  }
+
+  private static DiskFile openSegment(NumberedFiles files, long number) throws IOException {
+    return files.disk().openFileForBlockWrites(files.getPath(number), BLOCK_BYTES);
   }
 
   private static Segment describeSegment(NumberedFiles files, long number, DiskFile file)
