@@ -31,6 +31,11 @@ public interface GroupRuntime {
    */
   void sendToGroup(int groupId, byte[] message);
 
+  /** Like {@link #sendToGroup}, but {@code message} may wait up to 10 ms to share a packet. */
+  default void sendDeferrableToGroup(int groupId, byte[] message) {
+    sendToGroup(groupId, message);
+  }
+
   /** Returns the budget that all groups of the node share. */
   MemoryBudget getMemoryBudget();
 

@@ -5,8 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 /**
  * The bounds of the waits that form batches. A quiet sender waits for nothing.
  *
- * <p>A node's waits are proportional to the round trip between its event loop and a peer's, so they
- * add the same share to the latency on any network. See journal/batching-rule.md.
+ * <p>See journal/batching-rule.md.
  */
 public final class Batching {
   /** A longer round trip counts as this, because still larger batches would save nothing. */
@@ -15,16 +14,9 @@ public final class Batching {
   /** The longest time that a reply, and by default a request, waits to share a frame. */
   public static final int MAX_FRAME_DELAY_MS = 20;
 
-  private static final int TURNS_PER_ROUND_TRIP = 4;
-
   private static final int ROUND_TRIPS_PER_DEFERRAL = 32;
 
   private Batching() {}
-
-  /** Returns the time between two turns of a node's event loop. */
-  public static long computeTurnIntervalNanos(int roundTripUs) {
-    return MICROSECONDS.toNanos(roundTripUs) / TURNS_PER_ROUND_TRIP;
-  }
 
   /** Returns how long after an entry the commands that nobody awaits get an entry of their own. */
   public static long computeDeferralNanos(int roundTripUs) {

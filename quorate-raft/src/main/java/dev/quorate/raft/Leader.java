@@ -19,6 +19,7 @@ final class Leader {
   private final Applier applier;
   private final StateMachine stateMachine;
   private final ReplicatorSet replicators;
+  private final QuorumSelector quorumSelector;
   private final LeadershipTransfer transfer;
   private final MembershipChanger membershipChanger;
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
@@ -39,6 +40,7 @@ final class Leader {
     this.applier = applier;
     this.stateMachine = stateMachine;
     replicators = new ReplicatorSet(context, applier);
+    quorumSelector = new QuorumSelector(context, replicators);
     transfer = new LeadershipTransfer(context, replicators);
     membershipChanger = new MembershipChanger(context, replicators, transfer);
     quorumContactMs = clock.getNowMs();
@@ -122,8 +124,9 @@ final class Leader {
   void advanceCommitIndex() {
     long index = replicators.getQuorumValue(log.getDurableIndex(), Replicator::getMatchIndex);
     // An entry of an earlier term can be overwritten even on a quorum (Raft paper, figure 8).
-    if (index >= firstIndex) {
+    if (index >= firstIndex && index > log.getCommitIndex()) {
       log.advanceCommitIndex(index);
+      quorumSelector.recordCommit(index);
     }
   }
 
@@ -162,8 +165,14 @@ final class Leader {
     }
     long releasableIndex = computeReleasableIndex();
     long readRound = pendingReads.isEmpty() ? 0 : pendingReads.getLast().round();
+    if (transfer.isInProgress()) {
+      quorumSelector.endSelection();
+    }
+    quorumSelector.updateSelection(readRound > 0 || log.getCommitIndex() < log.getLastIndex());
     for (Replicator replicator : replicators.getReplicators()) {
-      replicator.sendRequests(round, readRound, releasableIndex);
+      if (!quorumSelector.isDeferred(replicator)) {
+        replicator.sendRequests(round, readRound, releasableIndex);
+      }
     }
     round++;
     applier.releaseEntries(

@@ -115,6 +115,14 @@ final class Replicator {
     return nextIndex > log.getLastIndex();
   }
 
+  long countUnsentBytes() {
+    return log.countBytes(nextIndex - 1, log.getLastIndex());
+  }
+
+  boolean isHeartbeatDue() {
+    return clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs();
+  }
+
   /** Returns whether the member has all that its predecessor can have had, and keeps up. */
   boolean isCaughtUp() {
     return isReachable()
@@ -207,8 +215,7 @@ final class Replicator {
       sendRequest(round, entries, releasableIndex);
       nextIndex += entries.size();
     }
-    if (clock.getElapsedMs(lastSendMs) >= settings.heartbeatIntervalMs()
-        || (sentRound < readRound && isReachable() && isVoter())) {
+    if (isHeartbeatDue() || (sentRound < readRound && isReachable() && isVoter())) {
       sendHeartbeat(round, releasableIndex);
     }
   }

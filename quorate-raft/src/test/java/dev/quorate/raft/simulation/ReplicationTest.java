@@ -43,7 +43,7 @@ class ReplicationTest {
   }
 
   @Property(seed = "4")
-  void entryAndReadShareTwoMessagesPerFollower(@ForAll long seed) {
+  void entryAndReadShareTwoMessagesWithOneFollower(@ForAll long seed) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
     AtomicInteger passedCount = new AtomicInteger();
     cluster.commitEntries(1);
@@ -57,7 +57,8 @@ class ReplicationTest {
     }
 
     assertThat(passedCount).hasValue(20);
-    assertThat(cluster.getNetwork().getMessageCount() - messageCount).isEqualTo(20 * 4);
+    // The other follower takes part once per heartbeat interval.
+    assertThat(cluster.getNetwork().getMessageCount() - messageCount).isBetween(20 * 2L, 20 * 3L);
   }
 
   @Property(seed = "5")

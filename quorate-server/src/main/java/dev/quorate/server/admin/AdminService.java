@@ -95,7 +95,8 @@ public final class AdminService {
         cluster.headerKey(),
         cluster.groupCount(),
         cluster.replicasPerGroup(),
-        core.listNodes());
+        core.listNodes(),
+        core.listGroupLoads());
   }
 
   private CompletableFuture<Boolean> revokeCertificate(String serialNumber) {

@@ -4,13 +4,16 @@ import dev.quorate.server.config.NodeEndpoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's constants and its current nodes, as one node knows them. */
+/**
+ * The cluster's constants, its nodes and the relative loads of its groups, as one node knows them.
+ */
 public record ClusterDescription(
     String clusterId,
     @Nullable String headerKey,
     int groupCount,
     int replicasPerGroup,
-    List<NodeEndpoint> nodes) {
+    List<NodeEndpoint> nodes,
+    List<Long> groupLoads) {
   public List<Integer> listNodeIds() {
     return nodes.stream().map(NodeEndpoint::id).toList();
   }

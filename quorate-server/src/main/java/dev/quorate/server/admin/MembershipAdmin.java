@@ -116,6 +116,7 @@ public final class MembershipAdmin {
     ReplicaPlan plan =
         new ReplicaPlan(
             status.groups().stream().map(GroupStatus::listMemberNodeIds).toList(),
+            cluster.groupLoads(),
             availableNodeIds,
             cluster.replicasPerGroup(),
             Zones.fromNodes(cluster.nodes()));

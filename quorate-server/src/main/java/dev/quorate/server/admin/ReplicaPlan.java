@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The members that each group should have, derived from the current ones with few moves. It has no
@@ -15,6 +17,7 @@ import java.util.TreeSet;
  */
 final class ReplicaPlan {
   private final List<SortedSet<Integer>> membersByGroup = new ArrayList<>();
+  private final List<Long> groupLoads;
   private final SortedSet<Integer> availableNodeIds;
   private final int replicaCount;
   private final Zones zones;
@@ -23,11 +26,13 @@ final class ReplicaPlan {
   /** {@code availableNodeIds} are the nodes that can take a replica now. */
   ReplicaPlan(
       List<? extends Collection<Integer>> members,
+      List<Long> groupLoads,
       Collection<Integer> availableNodeIds,
       int replicaCount,
       Zones zones) {
     this.replicaCount = replicaCount;
     this.zones = zones;
+    this.groupLoads = groupLoads;
     members.forEach(nodeIds -> membersByGroup.add(new TreeSet<>(nodeIds)));
     this.availableNodeIds = new TreeSet<>(availableNodeIds);
   }
@@ -94,8 +99,14 @@ final class ReplicaPlan {
     return false;
   }
 
+  /** Prefers the group with which the loads of the nodes become even when their counts do. */
   private boolean tryMoveReplica(int source, int target) {
-    for (SortedSet<Integer> members : membersByGroup) {
+    long idealLoad =
+        (sumLoads(source) - sumLoads(target)) / (countReplicas(source) - countReplicas(target));
+    Comparator<Integer> preference =
+        Comparator.comparingLong(groupId -> Math.abs(groupLoads.get(groupId) - idealLoad));
+    for (int groupId : streamGroupIds().sorted(preference).toList()) {
+      SortedSet<Integer> members = getMembers(groupId);
       if (members.remove(source)) {
         boolean isAllowed = canJoin(target, members);
         members.add(isAllowed ? target : source);
@@ -109,6 +120,17 @@ final class ReplicaPlan {
 
   private boolean canJoin(int nodeId, SortedSet<Integer> members) {
     return !members.contains(nodeId) && zones.allowsMember(nodeId, members, replicaCount);
+  }
+
+  private Stream<Integer> streamGroupIds() {
+    return IntStream.range(0, membersByGroup.size()).boxed();
+  }
+
+  private long sumLoads(int nodeId) {
+    return streamGroupIds()
+        .filter(groupId -> getMembers(groupId).contains(nodeId))
+        .mapToLong(groupLoads::get)
+        .sum();
   }
 
   private long countReplicas(int nodeId) {

@@ -117,6 +117,12 @@ public final class DataDirectory implements Closeable {
     return metadata.getNodesList();
   }
 
+  /** Returns whether the removal of {@code nodeId} is stored. Any thread may call it. */
+  public boolean isNodeRemoved(int nodeId) {
+    return listStoredNodes().stream()
+        .anyMatch(node -> node.getNodeId() == nodeId && node.getIsRemoved());
+  }
+
   /** Returns the stored serial numbers of revoked certificates. Any thread may call it. */
   public List<String> listRevokedSerialNumbers() {
     return metadata.getRevokedSerialNumbersList();
@@ -194,7 +200,7 @@ public final class DataDirectory implements Closeable {
         IntStream.range(0, metadata.getGroupCount())
             .mapToObj(groupId -> computeFounders(metadata, groupId))
             .toList();
-    List<Integer> firstLeaders = LeaderBalancer.computePreferredLeaders(founders);
+    List<Integer> firstLeaders = PreferredLeaders.balanceCounts(founders);
     List<ReplicaOptions> replicas = new ArrayList<>();
     for (int groupId = 0; groupId < founders.size(); groupId++) {
       List<Integer> nodeIds = founders.get(groupId);

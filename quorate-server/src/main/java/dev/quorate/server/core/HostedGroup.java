@@ -39,9 +39,16 @@ public final class HostedGroup {
   private final Replica replica;
   private final GroupClients clients;
 
+  private final GroupLoad load;
+  private List<Integer> fastMemberIds = List.of();
   private Role role = Role.FOLLOWER;
   private long announcementCount;
   private boolean isAnnouncementDue;
+
+  /** Set by a tick, a storage callback and any access to the parts. A turn skips other groups. */
+  private boolean hasInput = true;
+
+  private boolean hasDueEntries;
 
   HostedGroup(
       NodeConfig config,
@@ -55,6 +62,7 @@ public final class HostedGroup {
     this.nodeId = options.nodeId();
     this.runtime = runtime;
     this.router = router;
+    load = new GroupLoad(runtime.getMonotonicTimeMs());
     this.heap = heap;
     coordinator =
         new GroupCoordinator(
@@ -79,14 +87,17 @@ public final class HostedGroup {
   }
 
   public Replica getReplica() {
+    hasInput = true;
     return replica;
   }
 
   public GroupCoordinator getCoordinator() {
+    hasInput = true;
     return coordinator;
   }
 
   GroupClients getClients() {
+    hasInput = true;
     return clients;
   }
 
@@ -94,20 +105,54 @@ public final class HostedGroup {
     return role == Role.OBSOLETE;
   }
 
+  void recordInput() {
+    hasInput = true;
+  }
+
+  boolean isLeaderWithInput() {
+    return hasInput && clients.isLeader();
+  }
+
+  boolean isFollowerWithDueEntries() {
+    return hasDueEntries && !clients.isLeader();
+  }
+
+  boolean applyCommittedEntries() {
+    return replica.applyCommittedEntries();
+  }
+
   void tick() {
+    hasInput = true;
     replica.tick();
     coordinator.chargeMemoryBudget();
     coordinator.reportMemoryUse();
   }
 
+  List<Integer> getFastMemberIds() {
+    return fastMemberIds;
+  }
+
+  void runMaintenance(long nowMs) {
+    fastMemberIds = router.listFastMembers(groupId);
+    load.tick(nowMs);
+    RouteRecord route = router.getRoute(groupId);
+    isAnnouncementDue |= load.selectBytesPerSecond(route) != route.getCommandBytesPerSecond();
+  }
+
   /** Runs steps 3 and 4 of a {@link Replica}'s turn, and returns whether work remains. */
   boolean finishTurn() {
+    if (!hasInput) {
+      return false;
+    }
+    hasInput = false;
     clients.releaseWaitingSessions();
     if (replica.isLeading()) {
       announceRouteIfDue();
       coordinator.flush();
     }
-    return replica.flush();
+    hasDueEntries = replica.flush();
+    hasInput |= hasDueEntries;
+    return hasDueEntries && clients.isLeader();
   }
 
   private void announceRouteIfDue() {
@@ -120,6 +165,7 @@ public final class HostedGroup {
               .setTerm(replica.getTerm())
               .setSequence(++announcementCount)
               .setLeaderNodeId(nodeId)
+              .setCommandBytesPerSecond(load.selectBytesPerSecond(router.getRoute(groupId)))
               .addAllMemberNodeIds(members.stream().map(Member::nodeId).toList())
               .build());
     }
@@ -161,6 +207,11 @@ public final class HostedGroup {
     public void sendToGroup(int targetGroupId, byte[] message) {
       router.sendToLeader(targetGroupId, message);
     }
+
+    @Override
+    public void sendDeferrableToGroup(int targetGroupId, byte[] message) {
+      router.sendDeferrableToLeader(targetGroupId, message);
+    }
   }
 
   /** What Raft asks of the node and of the application. */
@@ -176,17 +227,24 @@ public final class HostedGroup {
     }
 
     @Override
+    public boolean isNodeSlow(int memberId) {
+      return !fastMemberIds.isEmpty() && !fastMemberIds.contains(memberId);
+    }
+
+    @Override
     public void handleStatusChange(ReplicaStatus status) {
       boolean isCatchingUp = CATCH_UP_ROLES.contains(status.role());
       if (isCatchingUp != CATCH_UP_ROLES.contains(role)) {
         LOGGER.info("The replica of group {} is now {}", groupId, status.role());
       }
       role = status.role();
+      hasInput = true;
       isAnnouncementDue = true;
     }
 
     @Override
     public void apply(long index, long term, long timeMs, byte[] payload) {
+      load.recordEntry(payload.length);
       coordinator.apply(index, term, timeMs, payload);
     }
 

@@ -3,15 +3,12 @@ package dev.quorate.server.core;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.server.wire.RouteRecord;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Returns leadership to each group's preferred node. The preference is a function of the groups'
- * members alone, so leaders agree on it without talking, and leadership cannot oscillate.
+ * Transfers each group to its {@link PreferredLeaders preferred leader}, unless that node is slow.
  */
 final class LeaderBalancer {
   /** A node that has just restarted runs cold code, and one that keeps failing must not lead. */
@@ -28,28 +25,6 @@ final class LeaderBalancer {
     startupEndMs = startTimeMs + REQUIRED_HEALTH_MS;
   }
 
-  /**
-   * Returns the preferred leader of each group: in order of group id, the member with the fewest
-   * groups so far and, among those, the fewest chances left. It is 0 for a group without members.
-   */
-  static List<Integer> computePreferredLeaders(List<List<Integer>> membersByGroup) {
-    Map<Integer, Integer> leaderCounts = new HashMap<>();
-    Map<Integer, Integer> remainingCounts = new HashMap<>();
-    membersByGroup.forEach(ids -> ids.forEach(id -> remainingCounts.merge(id, 1, Integer::sum)));
-    Comparator<Integer> preference =
-        Comparator.<Integer>comparingInt(id -> leaderCounts.getOrDefault(id, 0))
-            .thenComparingInt(id -> remainingCounts.getOrDefault(id, 0))
-            .thenComparingInt(id -> id);
-    List<Integer> leaders = new ArrayList<>();
-    for (List<Integer> members : membersByGroup) {
-      int leader = members.stream().min(preference).orElse(0);
-      leaders.add(leader);
-      leaderCounts.merge(leader, 1, Integer::sum);
-      members.forEach(id -> remainingCounts.merge(id, -1, Integer::sum));
-    }
-    return leaders;
-  }
-
   /** Transfers each group whose preferred node has kept up at every call for long enough. */
   void balanceLeaders(List<HostedGroup> groups, List<RouteRecord> routes, long nowMs) {
     Map<Integer, Observation> previous = observations;
@@ -57,10 +32,16 @@ final class LeaderBalancer {
     if (routes.stream().anyMatch(route -> route.getLeaderNodeId() == 0)) {
       return;
     }
+    // Loads and delays change too fast during a start for transfers without an observation.
+    boolean isStartup = isStarting(nowMs);
     List<Integer> preferredLeaders =
-        computePreferredLeaders(routes.stream().map(RouteRecord::getMemberNodeIdsList).toList());
+        isStartup
+            ? PreferredLeaders.balanceCounts(
+                routes.stream().map(RouteRecord::getMemberNodeIdsList).toList())
+            : PreferredLeaders.balanceLoads(routes);
     for (HostedGroup group : groups) {
-      int targetNodeId = preferredLeaders.get(group.getGroupId());
+      int preferredNodeId = preferredLeaders.get(group.getGroupId());
+      int targetNodeId = isStartup ? preferredNodeId : selectFastNode(group, preferredNodeId);
       Replica replica = group.getReplica();
       if (targetNodeId == nodeId || !replica.isLeading()) {
         continue;
@@ -86,6 +67,13 @@ final class LeaderBalancer {
    */
   boolean isStarting(long nowMs) {
     return nowMs < startupEndMs;
+  }
+
+  private static int selectFastNode(HostedGroup group, int preferredNodeId) {
+    List<Integer> fastNodeIds = group.getFastMemberIds();
+    return fastNodeIds.isEmpty() || fastNodeIds.contains(preferredNodeId)
+        ? preferredNodeId
+        : fastNodeIds.get(group.getGroupId() % fastNodeIds.size());
   }
 
   private long getRequiredHealthMs(long nowMs) {

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * The groups of one event loop. All calls, including the constructor, are made on that loop.
  *
  * <p>A turn is any input ({@link #handleMessage}, {@link ClientSession#handleFrame}, {@link #tick},
- * tasks given to {@link LoopRuntime#execute}), then {@link #finishTurn}, then the socket writes. An
- * exception from any method means that an invariant is violated: the node must stop.
+ * tasks given to {@link LoopRuntime#execute}), then {@link #finishTurn}, the socket writes and
+ * {@link #applyFollowerEntries}. An exception from any method means that an invariant is violated:
+ * the node must stop.
  */
 public final class LoopCore {
   public static final int TICK_INTERVAL_MS = 10;
@@ -76,7 +77,10 @@ public final class LoopCore {
     this.loopIndex = loopIndex;
     this.runtime = runtime;
     this.random = random;
-    log = dataDirectory.getStorage().createChannel(runtime);
+    log =
+        dataDirectory
+            .getStorage()
+            .createChannel(task -> runtime.execute(() -> runStorageCallback(task)));
     directory = new ClusterDirectory(config, dataDirectory.listStoredNodes());
     directory.mergeRevocations(dataDirectory.listRevokedSerialNumbers());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
@@ -139,6 +143,7 @@ public final class LoopCore {
 
   /** Checks the timeouts. Call it every {@link #TICK_INTERVAL_MS}. */
   public void tick() {
+    router.sendAllDeferredMessages();
     for (HostedGroup group : groups) {
       group.tick();
     }
@@ -158,15 +163,15 @@ public final class LoopCore {
   }
 
   /**
-   * Applies committed entries, serves the queued requests, and then lets each group admit new
-   * transactions, append and send. Each step is bounded, so that heartbeats leave on time at any
-   * load.
+   * Applies the leaders' committed entries, serves the queued requests, and then lets each group
+   * admit new transactions, append and send. Each step is bounded, so that heartbeats leave on time
+   * at any load.
    *
    * @return whether work remains
    */
   public boolean finishTurn() {
     long startMs = runtime.getMonotonicTimeMs();
-    boolean hasWork = applyEntries(startMs + STEP_BUDGET_MS);
+    boolean hasWork = applyEntries(HostedGroup::isLeaderWithInput, startMs);
     hasWork |= requestQueue.serveFrames(STEP_BUDGET_MS);
     for (int index = groups.size() - 1; index >= 0; index--) {
       HostedGroup group = groups.get(index);
@@ -179,6 +184,19 @@ public final class LoopCore {
     router.flushOutboxes();
     lastFlushMs = runtime.getMonotonicTimeMs();
     requestQueue.recordTurnDuration(lastFlushMs - startMs);
+    return hasWork;
+  }
+
+  /**
+   * Applies the entries of the groups that this node follows. Nobody waits for those, so call it
+   * after the turn's socket writes.
+   *
+   * @return whether work remains
+   */
+  public boolean applyFollowerEntries() {
+    long startMs = runtime.getMonotonicTimeMs();
+    boolean hasWork = applyEntries(HostedGroup::isFollowerWithDueEntries, startMs);
+    requestQueue.extendTurnDuration(runtime.getMonotonicTimeMs() - startMs);
     return hasWork;
   }
 
@@ -232,6 +250,11 @@ public final class LoopCore {
     return directory.listEndpoints();
   }
 
+  /** Returns the relative load of each group, by group id. */
+  public List<Long> listGroupLoads() {
+    return directory.listRoutes().stream().map(GroupLoad::getLoad).toList();
+  }
+
   public boolean isNodeKnown(int nodeId) {
     return directory.findEndpoint(nodeId) != null;
   }
@@ -273,16 +296,24 @@ public final class LoopCore {
   }
 
   /** Applies a slice for each group in rotation, and returns whether entries may remain. */
-  private boolean applyEntries(long deadlineMs) {
+  private boolean applyEntries(Predicate<HostedGroup> filter, long startMs) {
     boolean hasWork = false;
     for (int count = groups.size(); count > 0; count--) {
       appliedGroupIndex = (appliedGroupIndex + 1) % groups.size();
-      hasWork |= groups.get(appliedGroupIndex).getReplica().applyCommittedEntries();
-      if (runtime.getMonotonicTimeMs() >= deadlineMs) {
-        return true;
+      HostedGroup group = groups.get(appliedGroupIndex);
+      if (filter.test(group)) {
+        hasWork |= group.applyCommittedEntries();
+        if (runtime.getMonotonicTimeMs() - startMs >= STEP_BUDGET_MS) {
+          return true;
+        }
       }
     }
     return hasWork;
+  }
+
+  private void runStorageCallback(Runnable callback) {
+    groups.forEach(HostedGroup::recordInput);
+    callback.run();
   }
 
   private boolean acceptOrForward(int groupId, PeerMessage message) {
@@ -336,8 +367,10 @@ public final class LoopCore {
   private void runMaintenance(long nowMs) {
     if (loopIndex == 0) {
       router.runGossipRound();
+      router.reportSchedulingDelay();
       dataDirectory.saveRecords(directory.listAllRecords());
     }
+    groups.forEach(group -> group.runMaintenance(nowMs));
     balanceLeaders(nowMs);
     listGroups().stream().filter(this::isAbandoned).forEach(this::deleteGroup);
   }

@@ -17,6 +17,18 @@ public record LoopLayout(int groupCount, int loopCount) {
     return groupId >= 0 && groupId < groupCount;
   }
 
+  /** Returns the index of the loop that owns the group of {@code message}, or else 0. */
+  public int findRecipientIndex(PeerMessage message) {
+    int groupId =
+        switch (message) {
+          case PeerMessage.Raft raft -> raft.message().groupId();
+          case PeerMessage.ToLeader toLeader -> toLeader.groupId();
+          case PeerMessage.Relay relay -> relay.message().groupId();
+          case PeerMessage.Gossip _ -> 0;
+        };
+    return containsGroup(groupId) ? getLoopIndex(groupId) : 0;
+  }
+
   public int getLoopIndex(int groupId) {
     return groupId * loopCount / groupCount;
   }

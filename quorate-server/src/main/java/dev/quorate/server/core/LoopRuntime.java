@@ -21,6 +21,9 @@ public interface LoopRuntime extends Executor {
   /** Returns the recent round trip to the nearest peer, or 0 if none is connected. */
   int getRoundTripUs();
 
+  /** Returns how late an idle thread of this node has recently woken up, on average. */
+  int getSchedulingDelayUs();
+
   /** Returns whether recent messages from this loop to {@code nodeId} seem to be lost. */
   boolean isLinkFailing(int nodeId);
 

@@ -5,6 +5,8 @@ import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.wire.Directory;
 import dev.quorate.server.wire.RouteRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -27,6 +29,11 @@ final class MessageRouter {
   /** This turn's messages for each loop. One hand-over per turn wakes the recipient only once. */
   private final List<List<PeerMessage>> outboxes = new ArrayList<>();
 
+  /** By node id, the messages that leave with the next one to that node. */
+  private final Int2ObjectMap<List<PeerMessage.ToLeader>> deferredMessages =
+      new Int2ObjectOpenHashMap<>();
+
+  private final NodeDelays nodeDelays = new NodeDelays();
   private int gossipRoundCount;
 
   MessageRouter(
@@ -46,6 +53,7 @@ final class MessageRouter {
   }
 
   void sendToNode(int recipientNodeId, PeerMessage message) {
+    sendDeferredMessages(recipientNodeId);
     NodeEndpoint endpoint = directory.findEndpoint(recipientNodeId);
     if (endpoint != null && recipientNodeId != nodeId) {
       runtime.sendToNode(endpoint, message);
@@ -62,6 +70,27 @@ final class MessageRouter {
     RouteRecord route = directory.getRoute(groupId);
     if (runtime.isLinkFailing(route.getLeaderNodeId())) {
       sendThroughMember(route, new PeerMessage.Relay(message));
+    }
+  }
+
+  /**
+   * Like {@link #sendToLeader}, but waits for another message to that node, or for the next tick.
+   */
+  void sendDeferrableToLeader(int groupId, byte[] payload) {
+    deferredMessages
+        .computeIfAbsent(directory.getRoute(groupId).getLeaderNodeId(), _ -> new ArrayList<>())
+        .add(new PeerMessage.ToLeader(nodeId, groupId, payload));
+  }
+
+  void sendAllDeferredMessages() {
+    for (int recipientNodeId : deferredMessages.keySet().toIntArray()) {
+      sendDeferredMessages(recipientNodeId);
+    }
+  }
+
+  private void sendDeferredMessages(int recipientNodeId) {
+    if (deferredMessages.remove(recipientNodeId) instanceof List<PeerMessage.ToLeader> messages) {
+      messages.forEach(message -> sendToLeader(message.groupId(), message.payload()));
     }
   }
 
@@ -85,6 +114,7 @@ final class MessageRouter {
     }
     int leaderNodeId = directory.getRoute(groupId).getLeaderNodeId();
     if (leaderNodeId == nodeId) {
+      sendDeferredMessages(nodeId);
       sendToOwningLoop(groupId, message);
     } else {
       sendToNode(leaderNodeId, message);
@@ -103,6 +133,33 @@ final class MessageRouter {
         outbox.clear();
       }
     }
+  }
+
+  RouteRecord getRoute(int groupId) {
+    return directory.getRoute(groupId);
+  }
+
+  List<Integer> listFastMembers(int groupId) {
+    return nodeDelays.listFastMembers(getRoute(groupId).getMemberNodeIdsList());
+  }
+
+  /**
+   * Sends this node's scheduling delay to its loops, and to the nodes that share a group with it.
+   */
+  void reportSchedulingDelay() {
+    PeerMessage report =
+        new PeerMessage.Gossip(
+            nodeId,
+            Directory.newBuilder()
+                .putSchedulingDelaysUs(nodeId, runtime.getSchedulingDelayUs())
+                .build());
+    outboxes.forEach(outbox -> outbox.add(report));
+    directory.listRoutes().stream()
+        .map(RouteRecord::getMemberNodeIdsList)
+        .filter(memberIds -> memberIds.contains(nodeId))
+        .flatMap(List::stream)
+        .distinct()
+        .forEach(memberId -> sendToNode(memberId, report));
   }
 
   void announceRoute(RouteRecord route) {
@@ -136,10 +193,14 @@ final class MessageRouter {
   void handleGossip(PeerMessage.Gossip gossip) {
     Directory received =
         gossip.senderNodeId() == nodeId ? gossip.directory() : confirmSenderAddress(gossip);
+    nodeDelays.mergeDelays(received.getSchedulingDelaysUsMap());
     received.getNodesList().forEach(directory::mergeNode);
     directory.mergeRevocations(received.getRevokedSerialNumbersList());
     for (RouteRecord route : received.getRoutesList()) {
-      if (directory.mergeRoute(route)) {
+      boolean isNewTerm =
+          layout.containsGroup(route.getGroupId())
+              && route.getTerm() > getRoute(route.getGroupId()).getTerm();
+      if (directory.mergeRoute(route) && isNewTerm) {
         leaderChangeHandler.accept(route.getGroupId());
       }
     }

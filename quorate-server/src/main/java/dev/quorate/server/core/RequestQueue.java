@@ -64,6 +64,10 @@ final class RequestQueue {
     previousTurnMs = durationMs;
   }
 
+  void extendTurnDuration(long durationMs) {
+    previousTurnMs += durationMs;
+  }
+
   private void serveOldestFrame(long nowMs) {
     QueuedFrame queued = frames.remove();
     queuedBytes -= queued.getSizeBytes();

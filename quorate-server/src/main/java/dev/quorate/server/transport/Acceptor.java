@@ -5,6 +5,7 @@ import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.AdminService;
 import dev.quorate.server.config.RuntimeConfig;
 import dev.quorate.server.core.HelloValidator;
+import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.security.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -43,6 +44,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private final List<EventLoop> loops;
   private final List<HandshakeQueue> handshakeQueues = new ArrayList<>();
   private final List<GroupLoop> groupLoops;
+  private final List<LoopThread> threads;
   private final AdminService adminService;
   private final HttpGateway http;
   private final RejectionLog rejections = new RejectionLog();
@@ -58,13 +60,14 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   Acceptor(
       NodeContext context,
       List<EventLoop> loops,
-      List<GroupLoop> groupLoops,
+      LoopThreads loopThreads,
       AdminService adminService,
       HttpGateway http) {
     this.http = http;
     this.context = context;
     this.loops = loops;
-    this.groupLoops = groupLoops;
+    this.groupLoops = loopThreads.getLoops();
+    this.threads = loopThreads.getThreads();
     this.adminService = adminService;
     RuntimeConfig limits = context.config().runtime();
     budget = new BufferBudget((long) limits.maxBufferMib() << 20);
@@ -183,26 +186,28 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
 
   private void admitConnection(
       FramedChannel channel, EventLoop loop, Hello hello, Optional<Identity> identity) {
+    channel.setReadingPaused(true);
     switch (hello.getPurpose()) {
       case CLIENT -> {
         Identity.Service service =
             identity.map(Identity.Service.class::cast).orElse(Identity.Service.UNRESTRICTED);
         GroupLoop target = groupLoops.get(context.layout().getLoopIndex(hello.getGroupId()));
-        channel.moveToLoop(
-            target.getEventLoop(),
-            () -> {
-              channel.setBudget(budget);
-              channel.setListener(new ClientListener(channel, target, hello, service));
-              channel.sendFrame(target.getCore().createWelcome());
-            });
+        channel.leaveLoop(
+            () ->
+                target.addClientChannel(
+                    channel, () -> admitClient(channel, target, hello, service)));
       }
       case PEER -> {
-        GroupLoop target =
-            groupLoops.get(Math.floorMod(hello.getEventLoopIndex(), groupLoops.size()));
-        channel.moveToLoop(target.getEventLoop(), () -> admitPeer(channel, target, hello));
+        int index = Math.floorMod(hello.getEventLoopIndex(), threads.size());
+        GroupLoop source = groupLoops.get(index);
+        channel.leaveLoop(
+            () ->
+                source.execute(
+                    () ->
+                        admitPeer(
+                            channel, source.getCore(), threads.get(index), hello.getNodeId())));
       }
       default -> {
-        channel.setReadingPaused(true);
         GroupLoop source = groupLoops.getFirst();
         source.execute(
             () -> {
@@ -213,14 +218,30 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void admitPeer(FramedChannel channel, GroupLoop target, Hello hello) {
-    if (target.getCore().isNodeRemoved(hello.getNodeId())) {
-      String refusal = "Node " + hello.getNodeId() + " was removed from the cluster";
-      refuseConnection(channel, Welcome.newBuilder().setRefusal(refusal));
-    } else {
-      channel.setListener(target.acceptPeer(channel, hello.getNodeId()));
-      channel.sendFrame(target.getCore().createWelcome());
-    }
+  private void admitClient(
+      FramedChannel channel, GroupLoop target, Hello hello, Identity.Service service) {
+    channel.setBudget(budget);
+    channel.setListener(new ClientListener(channel, target, hello, service));
+    channel.sendFrame(target.getCore().createWelcome());
+    channel.setReadingPaused(false);
+  }
+
+  /** Runs on the loop of {@code core}, and continues on {@code target}. */
+  private void admitPeer(FramedChannel channel, LoopCore core, LoopThread target, int nodeId) {
+    Welcome welcome = core.createWelcome();
+    Runnable onJoined =
+        core.isNodeRemoved(nodeId)
+            ? () ->
+                refuseConnection(
+                    channel,
+                    Welcome.newBuilder()
+                        .setRefusal("Node " + nodeId + " was removed from the cluster"))
+            : () -> {
+              channel.setListener(target.getPeers().acceptPeer(channel, nodeId));
+              channel.sendFrame(welcome);
+              channel.setReadingPaused(false);
+            };
+    target.getEventLoop().execute(() -> channel.joinLoop(target.getEventLoop(), onJoined));
   }
 
   private void admitOnLoop(FramedChannel channel, EventLoop loop, Hello hello, Welcome welcome) {

@@ -3,7 +3,7 @@ package dev.quorate.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.Timeouts;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -13,10 +13,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that runs turns: it handles all ready sockets and tasks, lets its owner finish the turn,
@@ -26,7 +27,7 @@ import java.util.function.IntSupplier;
  * the loop instead stops before it sends anything more, and reports the failure.
  */
 final class EventLoop implements Executor {
-  static final int TIMEOUT_CHECK_INTERVAL_MS = 250;
+  static final int TIMEOUT_CHECK_INTERVAL_MS = Timeouts.SILENCE_MS;
 
   /** Waking a thread takes about this long. */
   static final long POLL_NANOS = 100_000;
@@ -45,8 +46,12 @@ final class EventLoop implements Executor {
   private final FlushQueue flushQueue = new FlushQueue();
   private final byte[] scratch = new byte[SCRATCH_BYTES];
 
+  private final AtomicLong busyNanos = new AtomicLong();
   private BooleanSupplier turnFinisher = () -> false;
-  private IntSupplier roundTripSource = () -> 0;
+  private BooleanSupplier workAfterOutput = () -> false;
+  private @Nullable TurnLimiter turnLimiter;
+  private boolean isInTurn;
+  private long turnStartNanos;
   private boolean isPolling;
   private volatile boolean isStopping;
 
@@ -88,6 +93,27 @@ final class EventLoop implements Executor {
     }
   }
 
+  /** Makes another turn follow, unless the caller is part of a turn. */
+  void requestTurn() {
+    if (!nettyLoop.inEventLoop()) {
+      execute(() -> {});
+    }
+  }
+
+  /**
+   * Runs the queued tasks and those that they queue, and writes their output. No task may call it.
+   */
+  void runQueuedTasks() {
+    do {
+      flushQueue.flushChannels();
+    } while (nettyLoop.runNonBlockingTasks(0) > 0);
+  }
+
+  /** Returns the total duration of all turns. Any thread may call it. */
+  long getBusyNanos() {
+    return busyNanos.get();
+  }
+
   void scheduleRepeatedly(Runnable task, long intervalMs) {
     var _ = nettyLoop.scheduleWithFixedDelay(() -> runGuarded(task), 0, intervalMs, MILLISECONDS);
   }
@@ -98,6 +124,7 @@ final class EventLoop implements Executor {
 
   /** Runs {@code task} now, unless the loop is stopping, and stops the loop if it throws. */
   void runGuarded(Runnable task) {
+    recordTurnStart();
     if (!isStopping) {
       try {
         task.run();
@@ -113,6 +140,11 @@ final class EventLoop implements Executor {
     turnFinisher = finisher;
   }
 
+  /** Like {@link #setTurnFinisher}, for work that must not delay the turn's output. */
+  void setWorkAfterOutput(BooleanSupplier work) {
+    workAfterOutput = work;
+  }
+
   EventLoopGroup getNettyLoop() {
     return nettyLoop;
   }
@@ -122,9 +154,9 @@ final class EventLoop implements Executor {
     return sizeBytes <= scratch.length ? scratch : new byte[sizeBytes];
   }
 
-  /** Sets the source of the round trip, in microseconds, that paces the turns. */
-  void setRoundTripSource(IntSupplier source) {
-    roundTripSource = source;
+  /** Makes the loop obey a {@link TurnLimiter} unless it polls. */
+  void limitTurnRate() {
+    turnLimiter = new TurnLimiter(System.nanoTime());
   }
 
   /** Sets whether the loop polls for {@link #POLL_NANOS} before it sleeps. */
@@ -156,17 +188,27 @@ final class EventLoop implements Executor {
       } else {
         awaitInput();
       }
-      long startNanos = System.nanoTime();
       if (isStopping) {
         return;
       }
+      recordTurnStart();
       hasWork = turnFinisher.getAsBoolean();
       flushQueue.flushChannels();
-      if (!hasWork) {
+      hasWork |= workAfterOutput.getAsBoolean();
+      isInTurn = false;
+      long endNanos = System.nanoTime();
+      busyNanos.addAndGet(endNanos - turnStartNanos);
+      if (turnLimiter != null && !isPolling) {
         // A parked loop watches no socket, so senders do not pay for waking it.
-        long intervalNanos = Batching.computeTurnIntervalNanos(roundTripSource.getAsInt());
-        LockSupport.parkNanos(startNanos + intervalNanos - System.nanoTime());
+        LockSupport.parkNanos(turnLimiter.computeNextStartNanos(turnStartNanos) - endNanos);
       }
+    }
+  }
+
+  private void recordTurnStart() {
+    if (!isInTurn) {
+      isInTurn = true;
+      turnStartNanos = System.nanoTime();
     }
   }
 

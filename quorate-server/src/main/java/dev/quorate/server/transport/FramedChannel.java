@@ -119,13 +119,25 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Moves the channel, which must have sent nothing yet, and resumes it after {@code onMoved}. */
-  void moveToLoop(EventLoop target, Runnable onMoved) {
-    setReadingPaused(true);
-    loop.removeChannel(this);
+  /**
+   * Leaves the event loop. Unless the channel closes, {@code onLeft} runs as a later task of it.
+   */
+  void leaveLoop(Runnable onLeft) {
     EventLoop source = loop;
-    // The task queue orders the hand-over after the events that deregistration itself has queued.
-    channel.deregister().addListener(_ -> source.execute(() -> handOver(target, onMoved)));
+    source.removeChannel(this);
+    // The task queue orders this after the events that deregistration itself has queued.
+    channel.deregister().addListener(_ -> source.execute(() -> runUnlessClosed(onLeft)));
+  }
+
+  /** Continues after {@link #leaveLoop}, on the thread of {@code target}. */
+  void joinLoop(EventLoop target, Runnable onJoined) {
+    loop = target;
+    target.addChannel(this);
+    // On the loop's own thread a registration completes at once, or closes the channel.
+    var _ = target.getNettyLoop().register(channel);
+    // Deregistration has ended any wait for the socket to accept more output.
+    channel.flush();
+    runUnlessClosed(onJoined);
   }
 
   void sendFrame(MessageLite message) {
@@ -230,27 +242,12 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void handOver(EventLoop target, Runnable onMoved) {
-    if (!channel.isOpen()) {
+  private void runUnlessClosed(Runnable action) {
+    if (channel.isOpen()) {
+      action.run();
+    } else {
       releaseResources();
-      return;
     }
-    loop = target;
-    target
-        .getNettyLoop()
-        .register(channel)
-        .addListener(
-            registration ->
-                target.runGuarded(
-                    () -> {
-                      if (registration.isSuccess()) {
-                        target.addChannel(this);
-                        onMoved.run();
-                        setReadingPaused(false);
-                      } else {
-                        releaseResources();
-                      }
-                    }));
   }
 
   private void deliverFrames() {

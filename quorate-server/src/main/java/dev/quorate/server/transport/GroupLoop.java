@@ -1,57 +1,52 @@
 package dev.quorate.server.transport;
 
-import dev.quorate.protocol.Batching;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.DataDirectory;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopRuntime;
 import dev.quorate.server.core.PeerMessage;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link LoopCore} on a real event loop, with real connections to its peers. */
+/**
+ * Runs a {@link LoopCore} on one {@link LoopThread} at a time. Its tasks and its clients' channels
+ * move with it.
+ */
 final class GroupLoop implements LoopRuntime {
   /** Each batch is one turn of another loop, so this is seconds of backlog under load. */
   private static final int MAX_MAILBOX_BATCH_COUNT = 8_192;
 
   private final NodeContext context;
   private final int loopIndex;
-  private final EventLoop eventLoop;
-  private final IntFunction<GroupLoop> loopsByIndex;
+  private final List<GroupLoop> allLoops;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger mailboxBatchCount = new AtomicInteger();
-  private final Int2ObjectMap<PeerLink> links = new Int2ObjectOpenHashMap<>();
-
-  /** Snapshots have connections of their own, so that heartbeats never queue behind them. */
-  private final Int2ObjectMap<PeerLink> bulkLinks = new Int2ObjectOpenHashMap<>();
-
-  /** The connections that peers have opened and that {@link #links} have yet to adopt. */
-  private final Int2ObjectMap<PeerConnection> acceptedConnections = new Int2ObjectOpenHashMap<>();
-
+  private final Set<FramedChannel> clientChannels = ConcurrentHashMap.newKeySet();
+  private volatile LoopThread thread;
+  private volatile LoopThread assignedThread;
   private @Nullable LoopCore core;
-  private int roundTripUs;
 
-  GroupLoop(
-      NodeContext context,
-      int loopIndex,
-      EventLoop eventLoop,
-      IntFunction<GroupLoop> loopsByIndex) {
+  GroupLoop(NodeContext context, int loopIndex, LoopThread thread, List<GroupLoop> allLoops) {
     this.context = context;
     this.loopIndex = loopIndex;
-    this.eventLoop = eventLoop;
-    this.loopsByIndex = loopsByIndex;
+    this.thread = thread;
+    this.assignedThread = thread;
+    this.allLoops = allLoops;
   }
 
-  /** Opens the loop's groups. It must be the loop's first task. */
+  /** Opens the loop's groups. It must be the first task of its first thread. */
   void openCore(DataDirectory dataDirectory) {
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-    LoopCore opened =
+    core =
         new LoopCore(
             context.config(),
             dataDirectory,
@@ -60,37 +55,69 @@ final class GroupLoop implements LoopRuntime {
             loopIndex,
             this,
             random);
-    core = opened;
-    eventLoop.setTurnFinisher(opened::finishTurn);
-    eventLoop.setRoundTripSource(this::getRoundTripUs);
-    eventLoop.scheduleRepeatedly(this::tick, LoopCore.TICK_INTERVAL_MS);
+    thread.addLoop(this);
   }
 
-  /** Returns the core, which only this loop may use. */
+  /** Returns the core, which only this loop's tasks and its current thread may use. */
   LoopCore getCore() {
     return Objects.requireNonNull(core, "The loop has not opened its core");
   }
 
-  EventLoop getEventLoop() {
-    return eventLoop;
+  /**
+   * Takes a channel that has left its event loop, and then runs {@code onJoined} unless it is
+   * closed.
+   */
+  void addClientChannel(FramedChannel channel, Runnable onJoined) {
+    execute(
+        () -> {
+          channel.joinLoop(thread.getEventLoop(), onJoined);
+          clientChannels.add(channel);
+          channel.getChannel().closeFuture().addListener(_ -> clientChannels.remove(channel));
+        });
   }
 
-  /** Returns the listener for a peer's channel. Two nodes share the one that the lower id opens. */
-  PeerConnection acceptPeer(FramedChannel channel, int peerNodeId) {
-    return new PeerConnection(
-        channel,
-        getCore(),
-        peerNodeId,
-        connection -> {
-          if (peerNodeId < context.config().nodeId()) {
-            acceptedConnections.put(peerNodeId, connection);
-          }
-        });
+  /** Makes the loop move to {@code target} after a later turn. Any thread may call it. */
+  void assignThread(LoopThread target) {
+    assignedThread = target;
+  }
+
+  boolean isMoveDue() {
+    return !assignedThread.equals(thread);
+  }
+
+  /** Leaves the current thread, which calls it between two turns. */
+  void moveToAssignedThread() {
+    LoopThread target = assignedThread;
+    thread.removeLoop(this);
+    List<FramedChannel> movingChannels = new ArrayList<>();
+    clientChannels.forEach(channel -> channel.leaveLoop(() -> movingChannels.add(channel)));
+    thread.getEventLoop().runQueuedTasks();
+    target
+        .getEventLoop()
+        .execute(
+            () -> {
+              thread = target;
+              target.addLoop(this);
+              movingChannels.forEach(channel -> channel.joinLoop(target.getEventLoop(), () -> {}));
+            });
+  }
+
+  /** Runs the queued tasks and {@link LoopCore#finishTurn}, and returns whether work remains. */
+  boolean finishTurn() {
+    while (tasks.poll() instanceof Runnable task) {
+      task.run();
+    }
+    return getCore().finishTurn();
+  }
+
+  boolean hasTasks() {
+    return !tasks.isEmpty();
   }
 
   @Override
   public void execute(Runnable task) {
-    eventLoop.execute(task);
+    tasks.add(task);
+    thread.getEventLoop().requestTurn();
   }
 
   @Override
@@ -100,69 +127,44 @@ final class GroupLoop implements LoopRuntime {
 
   @Override
   public void sendToNode(NodeEndpoint node, PeerMessage message) {
-    Int2ObjectMap<PeerLink> linksByNodeId = message.isBulk() ? bulkLinks : links;
-    PeerLink link = linksByNodeId.get(node.id());
-    if (link == null || !link.getPeer().equals(node)) {
-      Runnable disconnectionHandler =
-          message.isBulk() ? () -> {} : () -> getCore().handlePeerDisconnected(node.id());
-      link = new PeerLink(context, eventLoop, getCore(), loopIndex, node, disconnectionHandler);
-      linksByNodeId.put(node.id(), link);
-    }
-    if (!message.isBulk()
-        && acceptedConnections.remove(node.id()) instanceof PeerConnection accepted
-        && accepted.isOpen()) {
-      link.adoptConnection(accepted);
-    }
-    link.sendMessage(message);
+    thread.getPeers().sendMessage(node, message);
   }
 
   @Override
   public void flushPeerMessages() {
-    eventLoop.flushPeerChannels();
+    thread.getEventLoop().flushPeerChannels();
+  }
+
+  @Override
+  public int getSchedulingDelayUs() {
+    return context.schedulingDelay().getDelayUs();
   }
 
   @Override
   public int getRoundTripUs() {
-    return roundTripUs;
+    return thread.getRoundTripUs();
   }
 
   @Override
   public boolean isLinkFailing(int nodeId) {
-    PeerLink link = links.get(nodeId);
-    return link != null && link.isFailing();
+    return thread.getPeers().isLinkFailing(nodeId);
   }
 
   @Override
   public void sendToLoop(int targetLoopIndex, List<PeerMessage> messages) {
-    GroupLoop target = loopsByIndex.apply(targetLoopIndex);
-    if (target.mailboxBatchCount.get() < MAX_MAILBOX_BATCH_COUNT) {
-      target.mailboxBatchCount.incrementAndGet();
-      target.execute(() -> target.handleMailboxBatch(messages));
-    }
+    allLoops.get(targetLoopIndex).postMessages(messages);
   }
 
-  private void handleMailboxBatch(List<PeerMessage> messages) {
-    mailboxBatchCount.decrementAndGet();
-    messages.forEach(getCore()::handleMessage);
-  }
-
-  private void tick() {
-    roundTripUs =
-        links.values().stream()
-            .filter(link -> !link.isFailing())
-            .mapToInt(PeerLink::getRoundTripUs)
-            .filter(linkUs -> linkUs > 0)
-            .min()
-            .orElse(0);
-    // On a slower network the added packets would cost the lock's holder more than the waits do.
-    boolean shouldPoll =
-        Batching.computeTurnIntervalNanos(roundTripUs) < EventLoop.POLL_NANOS
-            && getCore().listGroups().stream()
-                .anyMatch(group -> group.getCoordinator().isAnyLockContended());
-    eventLoop.setPolling(shouldPoll);
-    if (shouldPoll) {
-      roundTripUs = 0;
+  /** Queues {@code messages}, unless this loop has fallen far behind. Any thread may call it. */
+  void postMessages(List<PeerMessage> messages) {
+    if (mailboxBatchCount.get() < MAX_MAILBOX_BATCH_COUNT) {
+      mailboxBatchCount.incrementAndGet();
+      tasks.add(
+          () -> {
+            mailboxBatchCount.decrementAndGet();
+            messages.forEach(getCore()::handleMessage);
+          });
+      thread.getEventLoop().requestTurn();
     }
-    getCore().tick();
   }
 }

@@ -15,4 +15,5 @@ record NodeContext(
     HeapLayout heap,
     LoopLayout layout,
     SocketProvider sockets,
+    SchedulingDelayMeter schedulingDelay,
     Executor backgroundExecutor) {}

@@ -31,7 +31,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
   private final InetSocketAddress listenAddress;
   private final @Nullable ReloadingCredentials credentials;
   private final List<EventLoop> acceptorLoops = new ArrayList<>();
-  private final List<GroupLoop> groupLoops = new ArrayList<>();
+  private final LoopThreads loopThreads;
   private volatile boolean isStarting = true;
   private volatile @Nullable HistoryRecorder history;
 
@@ -66,24 +66,22 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             new HeapLayout(config, Runtime.getRuntime().maxMemory()),
             new LoopLayout(groupCount, loopCount),
             sockets,
+            new SchedulingDelayMeter(),
             background);
 
     for (int index = 0; index < acceptorCount; index++) {
       acceptorLoops.add(new EventLoop(threadPrefix + "acceptor-" + index, failureHandler));
     }
     acceptorLoops.forEach(EventLoop::start);
-    for (int index = 0; index < loopCount; index++) {
-      EventLoop loop = new EventLoop(threadPrefix + "loop-" + index, failureHandler);
-      groupLoops.add(new GroupLoop(context, index, loop, groupLoops::get));
-    }
+    loopThreads =
+        new LoopThreads(
+            context, index -> new EventLoop(threadPrefix + "loop-" + index, failureHandler));
   }
 
   /** Opens the groups of {@code dataDirectory}, which start to load their state. */
   public void openGroups(DataDirectory dataDirectory) {
     context.sockets().setRevocationSource(dataDirectory::listRevokedSerialNumbers);
-    // Every loop has its first task queued before any loop can send it another.
-    groupLoops.forEach(loop -> loop.execute(() -> loop.openCore(dataDirectory)));
-    groupLoops.forEach(loop -> loop.getEventLoop().start());
+    loopThreads.start(dataDirectory);
   }
 
   /** Starts to accept connections. Call it after {@link #openGroups}. */
@@ -99,6 +97,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             () -> Optional.ofNullable(credentials).map(ReloadingCredentials::getCurrent));
     HistoryRecorder recorder = new HistoryRecorder(node);
     history = recorder;
+    context.backgroundExecutor().execute(context.schedulingDelay());
     AdminService adminService =
         new AdminService(
             context.config(),
@@ -108,13 +107,22 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
             context.backgroundExecutor());
     HttpGateway http =
         new HttpGateway(new HttpRoutes(node, recorder), context.backgroundExecutor());
-    new Acceptor(context, acceptorLoops, groupLoops, adminService, http).bind(listenAddress);
+    new Acceptor(context, acceptorLoops, loopThreads, adminService, http).bind(listenAddress);
+    loopThreads.startFollowingLoad();
     ReloadingCredentials reloading = credentials;
     if (reloading != null) {
       Runnable reload = () -> context.backgroundExecutor().execute(reloading::reloadFiles);
       EventLoop loop = acceptorLoops.getFirst();
       loop.execute(() -> loop.scheduleRepeatedly(reload, TLS_RELOAD_INTERVAL_MS));
     }
+  }
+
+  /**
+   * Spreads the loops over the first {@code threadCount} threads, until the next adjustment to the
+   * load.
+   */
+  public void setThreadCount(int threadCount) {
+    loopThreads.setThreadCount(threadCount);
   }
 
   @Override
@@ -124,7 +132,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
 
   @Override
   public <T> CompletableFuture<T> callOnLoop(int loopIndex, Function<LoopCore, T> function) {
-    GroupLoop loop = groupLoops.get(loopIndex);
+    GroupLoop loop = loopThreads.getLoops().get(loopIndex);
     CompletableFuture<T> result = new CompletableFuture<>();
     loop.execute(() -> result.complete(function.apply(loop.getCore())));
     return result;
@@ -137,8 +145,9 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     if (history instanceof HistoryRecorder recorder) {
       recorder.close();
     }
+    context.schedulingDelay().stop();
     acceptorLoops.forEach(EventLoop::stop);
-    groupLoops.forEach(loop -> loop.getEventLoop().stop());
+    loopThreads.stop();
   }
 
   private static InetSocketAddress resolveListenAddress(NodeConfig config) throws IOException {

@@ -1,6 +1,6 @@
 package dev.quorate.server.transport;
 
-import dev.quorate.server.core.LoopCore;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
 import io.netty.channel.WriteBufferWaterMark;
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class PeerConnection implements FrameListener {
   /** Precedes TCP's third retransmission, after which it would stay silent for nearly 2 s. */
-  private static final long RESPONSE_TIMEOUT_MS = 1_000;
+  private static final long RESPONSE_TIMEOUT_MS = Timeouts.OUTAGE_MS;
 
   /**
    * The peer acknowledges at each of its timeout checks, so this is two missed acknowledgements.
@@ -36,7 +36,7 @@ final class PeerConnection implements FrameListener {
   private static final int PING_ANSWER_BYTES = Byte.BYTES + Long.BYTES;
 
   private final FramedChannel channel;
-  private final LoopCore core;
+  private final PeerLinks.Listener listener;
   private final int peerNodeId;
   private final Consumer<PeerConnection> firstMessageHandler;
   private final RoundTripEstimator roundTrip = new RoundTripEstimator();
@@ -52,11 +52,11 @@ final class PeerConnection implements FrameListener {
   /** {@code firstMessageHandler} does not run for a connection that carries only bulk messages. */
   PeerConnection(
       FramedChannel channel,
-      LoopCore core,
+      PeerLinks.Listener listener,
       int peerNodeId,
       Consumer<PeerConnection> firstMessageHandler) {
     this.channel = channel;
-    this.core = core;
+    this.listener = listener;
     this.peerNodeId = peerNodeId;
     this.firstMessageHandler = firstMessageHandler;
     handledReadCount = channel.getReadCount();
@@ -136,7 +136,7 @@ final class PeerConnection implements FrameListener {
       recordInput();
       isAcknowledgementDue = true;
     }
-    if (core.isNodeRemoved(peerNodeId)) {
+    if (listener.isNodeRemoved(peerNodeId)) {
       channel.close("node " + peerNodeId + " was removed from the cluster");
     } else if (waitingSinceMs < nowMs - RESPONSE_TIMEOUT_MS) {
       channel.close("no response for " + RESPONSE_TIMEOUT_MS + " ms");
@@ -163,6 +163,6 @@ final class PeerConnection implements FrameListener {
       hasReceivedMessage = true;
       firstMessageHandler.accept(this);
     }
-    core.handleMessage(message);
+    listener.handleMessage(message);
   }
 }

@@ -2,10 +2,10 @@ package dev.quorate.server.transport;
 
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.config.NodeEndpoint;
-import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
 import dev.quorate.server.security.Identity;
@@ -23,22 +23,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One loop's way to send to one peer. It connects when there is something to send, unless it was
+ * One thread's way to send to one peer. It connects when there is something to send, unless it was
  * given a connection that the peer opened.
  */
 final class PeerLink implements FrameListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
-  private static final long HANDSHAKE_TIMEOUT_MS = 2_000;
+  private static final long HANDSHAKE_TIMEOUT_MS = Timeouts.HANDSHAKE_MS;
 
-  private static final long RECONNECT_DELAY_MS = 50;
-  private static final long REFUSED_RECONNECT_DELAY_MS = 1_000;
+  private static final long RECONNECT_DELAY_MS = Timeouts.RETRY_MS;
+  private static final long REFUSED_RECONNECT_DELAY_MS = Timeouts.OUTAGE_MS;
   private static final int MAX_QUEUED_BYTES = 1 << 20;
   private static final long NO_HANDSHAKE = Long.MAX_VALUE;
 
   private final NodeContext context;
   private final EventLoop loop;
-  private final LoopCore core;
-  private final int loopIndex;
+  private final PeerLinks.Listener listener;
+  private final int threadIndex;
   private final NodeEndpoint peer;
   private final Runnable disconnectionHandler;
   private final List<PeerMessage> queuedMessages = new ArrayList<>();
@@ -59,14 +59,14 @@ final class PeerLink implements FrameListener {
   PeerLink(
       NodeContext context,
       EventLoop loop,
-      LoopCore core,
-      int loopIndex,
+      PeerLinks.Listener listener,
+      int threadIndex,
       NodeEndpoint peer,
       Runnable disconnectionHandler) {
     this.context = context;
     this.loop = loop;
-    this.core = core;
-    this.loopIndex = loopIndex;
+    this.listener = listener;
+    this.threadIndex = threadIndex;
     this.peer = peer;
     this.disconnectionHandler = disconnectionHandler;
   }
@@ -124,7 +124,7 @@ final class PeerLink implements FrameListener {
     FramedChannel opened = Objects.requireNonNull(channel);
     reconnectDelayMs = REFUSED_RECONNECT_DELAY_MS;
     verifyWelcome(Welcome.parseFrom(frame), opened.readIdentity());
-    PeerConnection established = new PeerConnection(opened, core, peer.id(), _ -> {});
+    PeerConnection established = new PeerConnection(opened, listener, peer.id(), _ -> {});
     opened.setListener(established);
     useConnection(established);
   }
@@ -215,7 +215,7 @@ final class PeerLink implements FrameListener {
         .setPurpose(Hello.Purpose.PEER)
         .setClusterId(context.config().cluster().id())
         .setNodeId(context.config().nodeId())
-        .setEventLoopIndex(loopIndex)
+        .setEventLoopIndex(threadIndex)
         .build();
   }
 
@@ -237,8 +237,8 @@ final class PeerLink implements FrameListener {
 
   private void handleFailure(String reason) {
     hasConnectionFailed = true;
-    // Every loop has a link to the peer, and one report is enough.
-    if (loopIndex == 0 && !reason.equals(reportedFailure)) {
+    // Every thread has a link to the peer, and one report is enough.
+    if (threadIndex == 0 && !reason.equals(reportedFailure)) {
       reportedFailure = reason;
       LOGGER.info("No connection to node {} at {}: {}", peer.id(), peer.address(), reason);
     }

@@ -65,9 +65,28 @@ class ReplicaPlanTest {
     assertThat(drainFirstNode(planned, nodeIds, zones)).isEqualTo(planned);
   }
 
+  @Property(seed = "3", tries = 50)
+  void growingToSixNodesGivesEachAReplicaOfABusyGroup(
+      @ForAll @IntRange(min = 2, max = 6) int busyGroupCount, @ForAll Random random) {
+    List<Integer> busyGroupIds =
+        random.ints(0, 12).distinct().limit(busyGroupCount).boxed().toList();
+    List<Long> loads =
+        IntStream.range(0, 12).mapToObj(id -> busyGroupIds.contains(id) ? 10L : 1L).toList();
+    List<Integer> nodeIds = List.of(1, 2, 3, 4, 5, 6);
+    ReplicaPlan plan =
+        new ReplicaPlan(
+            Collections.nCopies(12, List.of(1, 2, 3)), loads, nodeIds, REPLICA_COUNT, NO_ZONES);
+
+    plan.balanceReplicas();
+
+    assertThat(busyGroupIds).flatMap(plan::getMembers).containsAll(nodeIds);
+  }
+
   private static List<List<Integer>> drainFirstNode(
       List<List<Integer>> members, List<Integer> nodeIds, Zones zones) throws AdminException {
-    ReplicaPlan plan = new ReplicaPlan(members, nodeIds, REPLICA_COUNT, zones);
+    ReplicaPlan plan =
+        new ReplicaPlan(
+            members, Collections.nCopies(members.size(), 1L), nodeIds, REPLICA_COUNT, zones);
     plan.drainNode(1, 0);
     plan.restoreReplicaCount();
     plan.balanceReplicas();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -51,6 +52,30 @@ class MessageRouterTest {
     sentMessageCount = 0;
     runGossipRound();
     assertThat(sentMessageCount).isEqualTo(nodeCount);
+  }
+
+  @Example
+  void deferrableMessageLeavesWithTheNextMessageToItsNodeOrAtATick() {
+    random = new Random(1);
+    startNodes(3);
+    nodes
+        .get(1)
+        .router
+        .announceRoute(RouteRecord.newBuilder().setTerm(1).setLeaderNodeId(2).build());
+    deliverMessages();
+    MessageRouter router = nodes.getFirst().router;
+    PeerMessage other = new PeerMessage.ToLeader(1, 1, new byte[0]);
+    sentMessageCount = 0;
+
+    router.sendDeferrableToLeader(0, new byte[0]);
+    router.sendToNode(3, other);
+    assertThat(sentMessageCount).isEqualTo(1);
+    router.sendToNode(2, other);
+    assertThat(sentMessageCount).isEqualTo(3);
+
+    router.sendDeferrableToLeader(0, new byte[0]);
+    router.sendAllDeferredMessages();
+    assertThat(sentMessageCount).isEqualTo(4);
   }
 
   private void startNodes(int nodeCount) {
@@ -109,6 +134,11 @@ class MessageRouterTest {
 
     @Override
     public void flushPeerMessages() {}
+
+    @Override
+    public int getSchedulingDelayUs() {
+      return 0;
+    }
 
     @Override
     public int getRoundTripUs() {

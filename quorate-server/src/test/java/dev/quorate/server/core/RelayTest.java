@@ -58,6 +58,11 @@ class RelayTest {
     }
 
     @Override
+    public int getSchedulingDelayUs() {
+      return 0;
+    }
+
+    @Override
     public int getRoundTripUs() {
       return 0;
     }

@@ -11,6 +11,7 @@ import dev.quorate.coordinator.format.Delivery;
 import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.coordinator.home.EnlistmentResult;
 import dev.quorate.protocol.CongestionMeter;
+import dev.quorate.protocol.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,10 +30,10 @@ public final class GroupChannel {
   /** A transaction meets this wait for an event loop about twenty times. */
   public static final int MAX_TARGET_DELAY_MS = 40;
 
-  private static final int MAX_IN_FLIGHT_COUNT = 8;
+  private static final int MAX_IN_FLIGHT_COUNT = RecentDeliveries.CAPACITY;
   private static final int MAX_COMMANDS_PER_DELIVERY = 1_024;
   private static final int MAX_QUEUED_DELIVERY_COUNT = 256;
-  private static final long RETRANSMIT_TIMEOUT_MS = 250;
+  private static final long RETRANSMIT_TIMEOUT_MS = Timeouts.SILENCE_MS;
 
   private final int sourceGroupId;
   private final long term;
@@ -52,6 +53,7 @@ public final class GroupChannel {
   private long retransmitMs;
   private long targetTerm;
   private boolean isActive;
+  private boolean isMessageUrgent;
 
   public enum VoteResult {
     LOGGED,
@@ -104,6 +106,11 @@ public final class GroupChannel {
 
   /** Returns the message of this turn, for content that is sent once and may be lost. */
   public GroupMessage.Builder getMessage() {
+    isMessageUrgent = true;
+    return getDeferrableMessage();
+  }
+
+  private GroupMessage.Builder getDeferrableMessage() {
     if (message == null) {
       message = GroupMessage.newBuilder().setSourceGroupId(sourceGroupId).setSourceTerm(term);
       activate();
@@ -153,7 +160,9 @@ public final class GroupChannel {
 
   public void sendAcknowledgement(Delivery delivery, Acknowledgement acknowledgement) {
     receivedDeliveries.recordReceipt(delivery, acknowledgement);
-    getMessage().addAcknowledgements(acknowledgement);
+    // No request waits for the acknowledgement of a vote or an outcome.
+    (delivery.getEnlistments().isEmpty() ? getDeferrableMessage() : getMessage())
+        .addAcknowledgements(acknowledgement);
   }
 
   public void handleAcknowledgement(Acknowledgement acknowledgement, long nowMs) {
@@ -197,9 +206,14 @@ public final class GroupChannel {
                 .setRequestCount(branchMeter.getSampleCount())
                 .setLevel((float) branchMeter.takeLevel()));
       }
-      runtime.sendToGroup(
-          targetGroupId, message.setTargetDelayMs(targetDelayMs).build().toByteArray());
+      byte[] encoded = message.setTargetDelayMs(targetDelayMs).build().toByteArray();
+      if (isMessageUrgent) {
+        runtime.sendToGroup(targetGroupId, encoded);
+      } else {
+        runtime.sendDeferrableToGroup(targetGroupId, encoded);
+      }
       message = null;
+      isMessageUrgent = false;
     }
     isActive = !inFlight.isEmpty();
     return !isActive;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last deliveries from one group that this leader has appended, and its answers to them. */
 final class RecentDeliveries {
-  private static final int CAPACITY = 32;
+  static final int CAPACITY = 32;
 
   private final @Nullable Receipt[] receipts = new Receipt[CAPACITY];
 

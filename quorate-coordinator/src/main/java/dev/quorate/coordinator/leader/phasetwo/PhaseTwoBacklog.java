@@ -8,6 +8,7 @@ import dev.quorate.coordinator.leader.context.AlertLog;
 import dev.quorate.coordinator.resource.LongQueue;
 import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.BranchReference;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
@@ -26,7 +27,7 @@ import java.util.List;
  * confirms hold locks, so they go first and at once. Deletions wait to form large batches.
  */
 final class PhaseTwoBacklog {
-  private static final long CLEANUP_INTERVAL_MS = 100;
+  private static final long CLEANUP_INTERVAL_MS = Timeouts.SILENCE_MS;
 
   /** Keeps a result within one log entry. Further conflicts are parked without a description. */
   private static final int MAX_DESCRIBED_CONFLICT_COUNT = 64;

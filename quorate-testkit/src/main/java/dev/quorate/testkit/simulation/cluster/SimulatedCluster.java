@@ -25,7 +25,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -42,6 +44,7 @@ public final class SimulatedCluster implements Connector {
   private final LimitChoice limitChoice;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedConnection> connections = new ArrayList<>();
+  private final Map<Integer, Integer> schedulingDelaysUs = new HashMap<>();
   private int lastConnectionId;
 
   /** The size of a cluster when it is founded. */
@@ -133,6 +136,14 @@ public final class SimulatedCluster implements Connector {
   /** Returns the groups in which some member is down or not yet a voter, or that have no leader. */
   public List<Integer> listDegradedGroupIds() {
     return IntStream.range(0, getGroupCount()).filter(this::isDegraded).boxed().toList();
+  }
+
+  void setSchedulingDelayUs(int nodeId, int delayUs) {
+    schedulingDelaysUs.put(nodeId, delayUs);
+  }
+
+  int getSchedulingDelayUs(int nodeId) {
+    return schedulingDelaysUs.getOrDefault(nodeId, 0);
   }
 
   Scheduler getScheduler() {

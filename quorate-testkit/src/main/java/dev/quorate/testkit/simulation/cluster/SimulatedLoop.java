@@ -90,6 +90,11 @@ final class SimulatedLoop implements LoopRuntime {
   }
 
   @Override
+  public int getSchedulingDelayUs() {
+    return cluster.getSchedulingDelayUs(process.getHostId());
+  }
+
+  @Override
   public int getRoundTripUs() {
     return roundTripUs;
   }
@@ -145,6 +150,9 @@ final class SimulatedLoop implements LoopRuntime {
     flushPeerMessages();
     clientWrites.forEach(this::writeWhenComputed);
     clientWrites.clear();
+    if (getCore().applyFollowerEntries()) {
+      openTurn();
+    }
     afterTurn.run();
   }
 }

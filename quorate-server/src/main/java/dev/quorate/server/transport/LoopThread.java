@@ -1,0 +1,144 @@
+package dev.quorate.server.transport;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.PeerMessage;
+import dev.quorate.server.wire.Directory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * A thread that runs any number of {@link GroupLoop}s. They share its turns, and so one write to
+ * each peer per turn.
+ */
+final class LoopThread implements PeerLinks.Listener {
+  private final NodeContext context;
+  private final EventLoop eventLoop;
+  private final List<GroupLoop> allLoops;
+  private final List<GroupLoop> loops = new ArrayList<>();
+  private final PeerLinks peers;
+  private IntPredicate removedNodes = _ -> false;
+  private int roundTripUs;
+  private boolean isTickScheduled;
+
+  LoopThread(NodeContext context, int threadIndex, EventLoop eventLoop, List<GroupLoop> allLoops) {
+    this.context = context;
+    this.eventLoop = eventLoop;
+    this.allLoops = allLoops;
+    peers = new PeerLinks(context, eventLoop, threadIndex, this);
+    eventLoop.setTurnFinisher(this::finishTurn);
+    eventLoop.setWorkAfterOutput(this::applyFollowerEntries);
+    eventLoop.limitTurnRate();
+  }
+
+  void start(DataDirectory dataDirectory) {
+    removedNodes = dataDirectory::isNodeRemoved;
+    eventLoop.start();
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  PeerLinks getPeers() {
+    return peers;
+  }
+
+  int getRoundTripUs() {
+    return roundTripUs;
+  }
+
+  void addLoop(GroupLoop loop) {
+    loops.add(loop);
+    scheduleTick();
+  }
+
+  void removeLoop(GroupLoop loop) {
+    loops.remove(loop);
+  }
+
+  /** Keeps an idle thread connected, so that a loop which moves to it waits for no handshake. */
+  void sendKeepAlives(List<NodeEndpoint> nodes) {
+    PeerMessage empty =
+        new PeerMessage.Gossip(context.config().nodeId(), Directory.getDefaultInstance());
+    eventLoop.execute(() -> nodes.forEach(node -> peers.sendMessage(node, empty)));
+  }
+
+  @Override
+  public void handleMessage(PeerMessage message) {
+    GroupLoop recipient = allLoops.get(context.layout().findRecipientIndex(message));
+    if (loops.contains(recipient)) {
+      recipient.getCore().handleMessage(message);
+    } else {
+      recipient.postMessages(List.of(message));
+    }
+  }
+
+  @Override
+  public void handlePeerDisconnected(int nodeId) {
+    loops.forEach(loop -> loop.getCore().handlePeerDisconnected(nodeId));
+  }
+
+  @Override
+  public boolean isNodeRemoved(int nodeId) {
+    return removedNodes.test(nodeId);
+  }
+
+  /** Moves the loops that were assigned to other threads. It must not run within a task. */
+  private void releaseLoops() {
+    for (int index = loops.size() - 1; index >= 0; index--) {
+      if (loops.get(index).isMoveDue()) {
+        loops.get(index).moveToAssignedThread();
+      }
+    }
+  }
+
+  private boolean finishTurn() {
+    releaseLoops();
+    boolean hasWork = false;
+    for (GroupLoop loop : loops) {
+      hasWork |= loop.finishTurn();
+    }
+    // The answers to messages between these loops share this turn's writes.
+    for (GroupLoop loop : loops) {
+      hasWork |= loop.hasTasks() && loop.finishTurn();
+    }
+    return hasWork;
+  }
+
+  private boolean applyFollowerEntries() {
+    boolean hasWork = false;
+    for (GroupLoop loop : loops) {
+      hasWork |= loop.getCore().applyFollowerEntries() || loop.hasTasks();
+    }
+    return hasWork;
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && !loops.isEmpty()) {
+      isTickScheduled = true;
+      eventLoop.scheduleOnce(this::tick, LoopCore.TICK_INTERVAL_MS);
+    }
+  }
+
+  private void tick() {
+    roundTripUs = peers.findShortestRoundTripUs();
+    // On a slower network the added packets would cost the lock's holder more than the waits do.
+    boolean shouldPoll =
+        MICROSECONDS.toNanos(roundTripUs) < TurnLimiter.INTERVAL_NANOS
+            && loops.stream()
+                .flatMap(loop -> loop.getCore().listGroups().stream())
+                .anyMatch(group -> group.getCoordinator().isAnyLockContended());
+    eventLoop.setPolling(shouldPoll);
+    if (shouldPoll) {
+      roundTripUs = 0;
+    }
+    loops.forEach(loop -> loop.getCore().tick());
+    isTickScheduled = false;
+    scheduleTick();
+  }
+}

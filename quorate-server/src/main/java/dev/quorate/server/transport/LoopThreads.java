@@ -1,0 +1,84 @@
+package dev.quorate.server.transport;
+
+import dev.quorate.protocol.Timeouts;
+import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.core.DataDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** A node's {@link GroupLoop}s, as many {@link LoopThread}s, and the assignment between them. */
+final class LoopThreads {
+  private final List<GroupLoop> loops = new ArrayList<>();
+  private final List<LoopThread> threads = new ArrayList<>();
+  private final ThreadCountPolicy policy;
+  private final long[] sampledBusyNanos;
+  private long sampleNanos = System.nanoTime();
+
+  LoopThreads(NodeContext context, IntFunction<EventLoop> eventLoopFactory) {
+    int loopCount = context.layout().loopCount();
+    for (int index = 0; index < loopCount; index++) {
+      threads.add(new LoopThread(context, index, eventLoopFactory.apply(index), loops));
+      loops.add(new GroupLoop(context, index, threads.getLast(), loops));
+    }
+    policy = new ThreadCountPolicy(loopCount);
+    sampledBusyNanos = new long[loopCount];
+  }
+
+  List<GroupLoop> getLoops() {
+    return loops;
+  }
+
+  List<LoopThread> getThreads() {
+    return threads;
+  }
+
+  /** Opens each loop on a thread of its own. */
+  void start(DataDirectory dataDirectory) {
+    for (int index = 0; index < threads.size(); index++) {
+      GroupLoop loop = loops.get(index);
+      threads.get(index).getEventLoop().execute(() -> loop.openCore(dataDirectory));
+      threads.get(index).start(dataDirectory);
+    }
+  }
+
+  void startFollowingLoad() {
+    EventLoop first = threads.getFirst().getEventLoop();
+    first.execute(
+        () -> {
+          first.scheduleRepeatedly(this::adjustThreadCount, ThreadCountPolicy.INTERVAL_MS);
+          first.scheduleRepeatedly(this::sendKeepAlives, Timeouts.OUTAGE_MS);
+        });
+  }
+
+  void setThreadCount(int threadCount) {
+    for (int index = 0; index < loops.size(); index++) {
+      loops
+          .get(index)
+          .assignThread(
+              threads.get(ThreadCountPolicy.computeThreadIndex(index, loops.size(), threadCount)));
+    }
+  }
+
+  void stop() {
+    threads.forEach(thread -> thread.getEventLoop().stop());
+  }
+
+  private void adjustThreadCount() {
+    long intervalNanos = System.nanoTime() - sampleNanos;
+    sampleNanos += intervalNanos;
+    double[] utilizations = new double[threads.size()];
+    for (int index = 0; index < utilizations.length; index++) {
+      long busyNanos = threads.get(index).getEventLoop().getBusyNanos();
+      utilizations[index] = (double) (busyNanos - sampledBusyNanos[index]) / intervalNanos;
+      sampledBusyNanos[index] = busyNanos;
+    }
+    setThreadCount(policy.updateThreadCount(utilizations));
+  }
+
+  /** The first thread always runs a loop, so it knows the peers that the others will need. */
+  private void sendKeepAlives() {
+    List<NodeEndpoint> peers = threads.getFirst().getPeers().listHealthyPeers();
+    threads.stream().skip(1).forEach(thread -> thread.sendKeepAlives(peers));
+  }
+}

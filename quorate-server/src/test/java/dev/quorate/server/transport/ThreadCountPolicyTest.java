@@ -1,0 +1,54 @@
+package dev.quorate.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ThreadCountPolicyTest {
+  private static final int LOOP_COUNT = 4;
+
+  private final ThreadCountPolicy policy = new ThreadCountPolicy(LOOP_COUNT);
+  private int threadCount = LOOP_COUNT;
+
+  @Test
+  void loopsShareThreadsSlowlyAndSeparateQuickly() {
+    assertThat(runFor(2_000, 0.1, 0.1, 0.1, 0.1)).isEqualTo(4);
+    assertThat(runFor(8_000, 0.1, 0.1, 0.1, 0.1)).isEqualTo(1);
+    assertThat(runFor(500, 0.35, 0.35, 0.35, 0.35)).isEqualTo(4);
+    assertThat(runFor(60_000, 0.35, 0.35, 0.35, 0.35)).isEqualTo(2);
+  }
+
+  @Test
+  void oneBusyIntervalAddsNoThread() {
+    runFor(10_000, 0.1, 0.1, 0.1, 0.1);
+
+    assertThat(runFor(100, 1, 1, 1, 1)).isEqualTo(1);
+  }
+
+  @Test
+  void busyLoopKeepsAThreadOfItsOwn() {
+    assertThat(runFor(60_000, 0.2, 0.2, 0.2, 0.95)).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void sharedThreadIsJudgedByItsOwnUtilization() {
+    runFor(10_000, 0.35, 0.35, 0.35, 0.35);
+    for (int count = 0; count < 100 && threadCount > 1; count++) {
+      runFor(100, 0.24, 0.24, 0.24, 0.24);
+    }
+
+    assertThat(runFor(1_000, 0.18, 0.18, 0.18, 0.18)).isEqualTo(1);
+  }
+
+  private int runFor(int durationMs, double... loopDemands) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += ThreadCountPolicy.INTERVAL_MS) {
+      double[] utilizations = new double[LOOP_COUNT];
+      for (int index = 0; index < LOOP_COUNT; index++) {
+        int threadIndex = ThreadCountPolicy.computeThreadIndex(index, LOOP_COUNT, threadCount);
+        utilizations[threadIndex] = Math.min(1, utilizations[threadIndex] + loopDemands[index]);
+      }
+      threadCount = policy.updateThreadCount(utilizations);
+    }
+    return threadCount;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.quorate.testkit.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.testkit.simulation.invariant.History;
+import dev.quorate.testkit.simulation.runtime.Network;
+import dev.quorate.testkit.simulation.runtime.Scheduler;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LeaderBalanceTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          scheduler,
+          new Network(scheduler, 4, 100_000),
+          new History(scheduler, null),
+          new SimulatedCluster.Size(3, 3, 6, 2),
+          LimitChoice.DEFAULTS);
+
+  @BeforeEach
+  void startCluster() {
+    cluster.startFoundingNodes();
+    scheduler.runFor(11_000);
+  }
+
+  @Test
+  void leadershipLeavesASlowNodeUntilItHasRecovered() {
+    cluster.setSchedulingDelayUs(1, 2_000);
+    scheduler.runFor(9_000);
+    assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+    scheduler.runFor(3_000);
+    assertThat(listLeaderIds()).containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
+
+    cluster.setSchedulingDelayUs(1, 100);
+    scheduler.runFor(12_000);
+    assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+  }
+
+  @Test
+  void slowMajorityKeepsItsLeaders() {
+    cluster.setSchedulingDelayUs(1, 6_000);
+    cluster.setSchedulingDelayUs(2, 2_000);
+    scheduler.runFor(12_000);
+
+    assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
+  }
+
+  private List<Integer> listLeaderIds() {
+    return IntStream.range(0, cluster.getGroupCount())
+        .mapToObj(groupId -> cluster.findLeader(groupId).orElseThrow().getId())
+        .toList();
+  }
+}
