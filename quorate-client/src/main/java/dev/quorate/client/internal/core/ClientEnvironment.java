@@ -25,6 +25,12 @@ public interface ClientEnvironment extends Executor {
 
   void schedule(long delayNanos, Runnable task);
 
+  /** Like {@link #schedule}. The result tries to cancel the timer, which saves a wake-up. */
+  default Runnable scheduleCancellable(long delayNanos, Runnable task) {
+    schedule(delayNanos, task);
+    return () -> {};
+  }
+
   /** Starts to connect, and sends {@code hello} once connected. Called on the event loop. */
   Connection connect(ServerAddress address, Hello hello, Connection.Listener listener);
 }

@@ -225,9 +225,10 @@ final class Dispatcher {
     if (isClosed) {
       return;
     }
-    environment.schedule(TICK_INTERVAL_NANOS, this::tick);
     long nowNanos = environment.getTimeNanos();
-    queueDelay.recordTick(nowNanos, nowNanos + TICK_INTERVAL_NANOS);
+    long delayNanos = TICK_INTERVAL_NANOS - nowNanos % TICK_INTERVAL_NANOS;
+    environment.schedule(delayNanos, this::tick);
+    queueDelay.recordTick(nowNanos, nowNanos + delayNanos);
     // Rerouting can add sessions, so an iterator would fail.
     for (int index = 0; index < sessions.size(); index++) {
       GroupSession session = sessions.get(index);

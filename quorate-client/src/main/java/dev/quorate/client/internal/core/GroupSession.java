@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unanswered calls to one group. It batches them into frames as its {@link FramePacer} allows,
@@ -59,7 +60,7 @@ final class GroupSession implements LeaderTracker.Listener {
   private long earliestDeadlineNanos = Call.NO_TIMEOUT;
   private FramePacer pacer;
   private List<Long> urgentTransactionIds = List.of();
-  private long holdTimerNanos = Call.NO_TIMEOUT;
+  private @Nullable Runnable holdTimerCanceller;
   private long lastUseNanos;
   private long leaderQueueDelayMs;
   private boolean isFlushScheduled;
@@ -287,6 +288,10 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private void sendFrame(long nowNanos) {
     pacer.recordSend(nowNanos);
+    if (holdTimerCanceller != null) {
+      holdTimerCanceller.run();
+      holdTimerCanceller = null;
+    }
     int queueDelayMs = queueDelay.getDelayMs(nowNanos);
     branchWindow.recordQueueDelay(queueDelayMs + leaderQueueDelayMs, frame.getRequestCount());
     tracker.send(frame.takeContent(queueDelayMs));
@@ -315,16 +320,14 @@ final class GroupSession implements LeaderTracker.Listener {
   }
 
   private void scheduleHoldTimer(long dueNanos, long nowNanos) {
-    if (dueNanos < holdTimerNanos) {
-      holdTimerNanos = dueNanos;
-      environment.schedule(
-          dueNanos - nowNanos,
-          () -> {
-            if (holdTimerNanos == dueNanos) {
-              holdTimerNanos = Call.NO_TIMEOUT;
-              scheduleFlush();
-            }
-          });
+    if (holdTimerCanceller == null) {
+      holdTimerCanceller =
+          environment.scheduleCancellable(
+              dueNanos - nowNanos,
+              () -> {
+                holdTimerCanceller = null;
+                scheduleFlush();
+              });
     }
   }
 }

@@ -21,7 +21,9 @@ import org.slf4j.LoggerFactory;
 final class NettyEnvironment implements ClientEnvironment {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyEnvironment.class);
 
-  private final long originNanos = System.nanoTime();
+  /** Shared, so that the clients of one loop tick in one wake-up. */
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
   private final EventLoop eventLoop;
   private final Bootstrap bootstrap;
   private final Executor resolver;
@@ -40,7 +42,7 @@ final class NettyEnvironment implements ClientEnvironment {
 
   @Override
   public long getTimeNanos() {
-    return System.nanoTime() - originNanos;
+    return System.nanoTime() - ORIGIN_NANOS;
   }
 
   @Override
@@ -69,10 +71,17 @@ final class NettyEnvironment implements ClientEnvironment {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
+    scheduleCancellable(delayNanos, task);
+  }
+
+  @Override
+  public Runnable scheduleCancellable(long delayNanos, Runnable task) {
     try {
-      var unused = eventLoop.schedule(() -> runTimer(task), delayNanos, TimeUnit.NANOSECONDS);
+      var timer = eventLoop.schedule(() -> runTimer(task), delayNanos, TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
     } catch (RejectedExecutionException e) {
       LOGGER.debug("Dropped a timer that arrived after the client's event loop stopped", e);
+      return () -> {};
     }
   }
 
