@@ -179,7 +179,7 @@ public final class BenchCommand extends ProcessSubcommand {
             new RunSpec(source, participants, new SqlSettings(settings, databaseSync)),
             saturates,
             selectPlacement(workload),
-            new HostTuning(serviceProcessCount, loadThreadCount, jvmOptions),
+            new HostTuning(serviceProcessCount, loadThreadCount, saturates, jvmOptions),
             outputDirectory));
   }
 

@@ -6,15 +6,18 @@ import java.util.List;
  * How the processes of one machine use it. Machines may differ in these.
  *
  * @param serviceProcessCount processes for the instances that are not fault targets; 0 means one
- * @param loadThreadCount event loops of the load process; 0 derives it from the processor count
+ * @param loadThreadCount event loops of the load process; 0 derives it from the processor count and
+ *     the rate
+ * @param saturates whether the run offers more than the workload's rates
  * @param jvmOptions added to the options of every child process
  */
-public record HostTuning(int serviceProcessCount, int loadThreadCount, List<String> jvmOptions) {
-  public static final HostTuning DEFAULTS = new HostTuning(0, 0, List.of());
+public record HostTuning(
+    int serviceProcessCount, int loadThreadCount, boolean saturates, List<String> jvmOptions) {
+  public static final HostTuning DEFAULTS = new HostTuning(0, 0, false, List.of());
 
   /** For short runs at low rates, in which the optimizing compiler costs more than it gains. */
   public static final HostTuning LIGHT_LOAD =
-      new HostTuning(1, 1, List.of("-XX:TieredStopAtLevel=1"));
+      new HostTuning(1, 1, false, List.of("-XX:TieredStopAtLevel=1"));
 
   public HostTuning {
     if (serviceProcessCount < 0 || loadThreadCount < 0) {
@@ -33,21 +36,9 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
     return Math.clamp(Math.min(countProcessors() / 8, instanceCount / 16), 1, 4);
   }
 
-  /** Likewise if they run the branches too. See journal/service-event-loops.md. */
-  int computeDatabaseLoopCount(int databaseCount) {
-    return Math.clamp(countProcessors() * 15 / 32 / computeServiceProcessCount(), 1, databaseCount);
-  }
-
   /** Few, busy carriers of virtual threads sleep less. See journal/sqlite-stand-in.md. */
   int computeCarrierThreadCount() {
     return Math.max(4, countProcessors() * 3 / 4 / computeServiceProcessCount());
-  }
-
-  /** With memory participants, the load process also does the work of all services. */
-  int computeLoadThreadCount(boolean runsParticipants) {
-    return loadThreadCount > 0
-        ? loadThreadCount
-        : Math.max(1, runsParticipants ? countProcessors() * 3 / 8 : countProcessors() / 16);
   }
 
   /** The coordinators of a machine share its processors, or 9/16 of them beside SQL databases. */
@@ -61,8 +52,8 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
    * a young generation that lasts about a second, in huge pages that are touched before the load
    * starts. See journal/load-process-cpu.md.
    */
-  List<String> listMemoryLoadHeapOptions() {
-    int threadCount = Math.min(computeLoadThreadCount(true), countProcessors());
+  static List<String> listMemoryLoadHeapOptions(int loopCount) {
+    int threadCount = Math.min(loopCount, countProcessors());
     return List.of(
         "-Xms" + (256 + 512 * threadCount) + "m",
         "-XX:NewSize=" + 128 * threadCount + "m",
@@ -72,7 +63,7 @@ public record HostTuning(int serviceProcessCount, int loadThreadCount, List<Stri
         "-XX:+UseTransparentHugePages");
   }
 
-  private static int countProcessors() {
+  static int countProcessors() {
     return Runtime.getRuntime().availableProcessors();
   }
 }

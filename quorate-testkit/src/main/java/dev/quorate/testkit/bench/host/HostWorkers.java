@@ -136,19 +136,18 @@ final class HostWorkers {
   private void startLoadProcess(long clockOffsetUs) {
     HostPlan plan = context.plan();
     if (plan.hasLoadWorker()) {
+      int loopCount = new WorkerLoops(context).computeLoadLoopCount();
       ManagedProcess<LoadProcessControl> process =
           context.createWorkerProcess(
               "load",
               LoadMain.class,
               LoadProcessControl.class,
               clockOffsetUs,
-              usesMemory ? context.tuning().listMemoryLoadHeapOptions() : List.of());
+              usesMemory ? HostTuning.listMemoryLoadHeapOptions(loopCount) : List.of());
       process
           .startProcess()
           .startWorker(
-              context.createWorkerSpec(context.tuning().computeLoadThreadCount(usesMemory)),
-              plan.loadWorkerIndex(),
-              plan.loadWorkerCount());
+              context.createWorkerSpec(loopCount), plan.loadWorkerIndex(), plan.loadWorkerCount());
       loadProcess = process;
     }
   }

@@ -126,7 +126,7 @@ final class ServiceProcess {
             .map(index -> context.catalog().getInstance(index).database())
             .distinct()
             .count();
-    return context.tuning().computeDatabaseLoopCount((int) databaseCount);
+    return new WorkerLoops(context).computeDatabaseLoopCount((int) databaseCount);
   }
 
   /** Instances share a process if the same process-wide faults hit them at the same times. */

@@ -1,0 +1,57 @@
+package dev.quorate.testkit.bench.host;
+
+import dev.quorate.testkit.bench.worker.ParticipantKind;
+import dev.quorate.testkit.workload.Phase;
+import dev.quorate.testkit.workload.Workload;
+
+/**
+ * Sizes the event loops of the service and load processes. A loop that is mostly idle pays a
+ * wake-up for each request, which slows every process of its machine. See
+ * journal/checkout-accounting.md.
+ */
+record WorkerLoops(HostContext context) {
+  // About half of the transactions per second that saturate a loop.
+  private static final int SQLITE_RATE_PER_LOOP = 1_000;
+  private static final int MEMORY_RATE_PER_LOOP = 7_000;
+
+  /** Returns the loops of a service process that also run its SQLite branches. */
+  int computeDatabaseLoopCount(int databaseCount) {
+    int loopCount =
+        context.plan().nodeIds().isEmpty() && !context.plan().hasLoadWorker()
+            ? HostTuning.countProcessors() * 3 / 4
+            : limitByRate(HostTuning.countProcessors() * 15 / 32, SQLITE_RATE_PER_LOOP);
+    return Math.clamp(loopCount / context.tuning().computeServiceProcessCount(), 1, databaseCount);
+  }
+
+  /** With memory participants, the load process also does the work of all services. */
+  int computeLoadLoopCount() {
+    if (context.tuning().loadThreadCount() > 0) {
+      return context.tuning().loadThreadCount();
+    }
+    int processorCount = HostTuning.countProcessors();
+    boolean runsNodes = !context.plan().nodeIds().isEmpty();
+    int loopCount;
+    if (context.spec().participants() == ParticipantKind.MEMORY) {
+      loopCount =
+          runsNodes
+              ? limitByRate(processorCount * 3 / 8, MEMORY_RATE_PER_LOOP)
+              : processorCount / 2;
+    } else {
+      loopCount =
+          processorCount / (runsNodes || !context.plan().databaseIndexes().isEmpty() ? 16 : 4);
+    }
+    return Math.max(1, loopCount);
+  }
+
+  /** A search and the recovery from a fault need all loops, and a cold start needs half. */
+  private int limitByRate(int maxLoopCount, int ratePerLoop) {
+    Workload workload = context.catalog().getWorkload();
+    if (context.tuning().saturates() || !workload.faults().isEmpty()) {
+      return maxLoopCount;
+    }
+    double peakRatePerS =
+        workload.phases().stream().mapToDouble(Phase::getRatePerS).max().orElse(0);
+    return Math.clamp(
+        Math.round(peakRatePerS / ratePerLoop), Math.ceilDiv(maxLoopCount, 2), maxLoopCount);
+  }
+}
