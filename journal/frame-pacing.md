@@ -34,17 +34,19 @@ At 10,000/s the best wait is none, and at 40,000/s a whole response time, at alm
 
 ## The rule
 
-A frame leaves with the last reply that is due within a limit, or at once. The limit is the queueing delay times the requests per frame, so a sparse connection hardly waits and a
-dense one ends at one frame in flight. Its only constant is TCP's smoothing gain.
+A frame leaves with the last reply that is due within a limit, or at once. The limit is twice the queueing delay times the requests per frame, so a sparse connection hardly waits and a
+dense one ends at one frame in flight. The factor comes from the calculation above, and the smoothing gain is TCP's.
 
-| Limit times | SQLite, 10,000/s: p50, p99 | `memory`, 40,000/s: p50, p99; client segments/s | Separate machines, 40,000/s: p50, p99 |
+| Factor | SQLite, 10,000/s: p50, p99 | `memory`, 40,000/s: p50, p99; client segments/s | Separate machines, 40,000/s: p50, p99 |
 |---|---|---|---|
 | 0 | 54, 236 | | 256 to 299 (an earlier run, against 178 to 188) |
 | 0.2 | | | 171, 260 |
 | 0.3 | | | 152, 226 |
 | 0.5 | 56, 213 | 64, 107; 365,000 | |
-| **1** | **50, 78** | 64, 110; 259,000 | **134, 194** |
+| 1 | 50, 78 | 64, 110; 259,000 | 134, 194 |
 | 3 | | 61 to 65, 96; 160,000 | |
+
+In a later run the factors 1 and **2** gave 53, 94 and 52, 79 with SQLite, and 54, 87 and 53, 83 with `memory`, at 304,000 and 236,000 segments/s.
 
 My first version released the frame at *every* reply. A unit test showed that a stream of single-request frames then clocks itself for ever: 90 frames where I expected 10.
 
@@ -61,3 +63,17 @@ the p50 there was 193 and 206 ms against 178 and 188. Allowing 32 deliveries in 
 
 Turns without a pause saturate the link with peer segments (108,000/s, p50 172 against 80) unless a node has one loop (18,000/s, 60 against 64). One loop cannot carry
 40,000/s on an 8-core machine: 460 ms against 170.
+
+I also made a reply cancel the frame's timer, and the clients of one loop tick together, and expected a third fewer wake-ups to show. The services' CPU stayed at 8 cores
+and the p50 within the noise. Both are kept, because they only remove work.
+
+## Checks
+
+Each of 13 mutations fails `FramePacingTest`, `BatchingTest` or `SilentConnectionTest`. One survived at first, and got `requestDoesNotWaitForADistantReply`.
+
+| Rule | Mutations |
+|---|---|
+| Pacing | Count distance as queueing; ignore the frame's size; ignore `max_batch_delay_us`; never wait; wait for any reply |
+| Replies | A commit that awaits a vote holds its frame; a vote's reply gets a frame; a closing client does not ping |
+| [Urgent transactions](urgent-transactions.md) | The client ignores the list; it lacks the next holder; it never expires |
+| Peer connections | None is shared; a silent one is kept |

@@ -8,9 +8,10 @@ import java.util.Queue;
  * leaves with the last reply that is due within its <em>hold limit</em>, or at once if none is. So
  * it also carries the votes of the branches that those replies granted.
  *
- * <p>The limit is the queueing delay that the requests of one frame meet together, where that delay
- * is the part of the response time above the shortest one. So distance alone holds nothing back,
- * and a busy connection on a congested path has one frame in flight. See journal/frame-pacing.md.
+ * <p>The limit is twice the queueing delay that the requests of one frame meet together, where that
+ * delay is the part of the response time above the shortest one. So distance alone holds nothing
+ * back, and a busy connection on a congested path has one frame in flight. See
+ * journal/frame-pacing.md.
  */
 final class FramePacer {
   /** The gain of TCP's smoothed round-trip time. */
@@ -39,7 +40,8 @@ final class FramePacer {
   long computeReleaseNanos(long nowNanos) {
     openNanos = Math.min(openNanos, nowNanos);
     SentFrame oldest = unansweredFrames.peek();
-    double limitNanos = requestsPerFrame * queueDelayNanos;
+    // A request waits for half of the limit on average.
+    double limitNanos = 2 * requestsPerFrame * queueDelayNanos;
     if (isUrgent
         || oldest == null
         || minResponseNanos + queueDelayNanos - (openNanos - oldest.sendNanos()) > limitNanos) {

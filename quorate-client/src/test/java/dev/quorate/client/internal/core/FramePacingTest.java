@@ -3,10 +3,15 @@ package dev.quorate.client.internal.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.client.Branch;
+import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +38,18 @@ class FramePacingTest {
 
     cluster.oneWayDelayNanos = 200_000;
     assertThat(measureFrameSizes()).containsOnly(1);
+  }
+
+  @Test
+  void requestDoesNotWaitForADistantReply() {
+    cluster.oneWayDelayNanos = MILLISECONDS.toNanos(10);
+    GlobalTransaction transaction = beginTransaction();
+    addQueueDelay(21);
+    for (int count = 0; count < 50; count++) {
+      beginTransaction();
+    }
+
+    assertThat(measureCommitBehindAFrameMs(transaction)).isEqualTo(21);
   }
 
   @Test
@@ -77,6 +94,25 @@ class FramePacingTest {
   void pathThatIsSlowerThanMaxBatchDelayStillGetsBatches() {
     addQueueDelay(80);
     assertThat(measureFrameSizes()).hasSizeBetween(4, 6);
+  }
+
+  @Test
+  void closingClientPingsForTheRepliesToItsVotes() {
+    GlobalTransaction transaction = beginTransaction();
+    Branch branch =
+        client
+            .openResource(new ResourceName("stock"), batch -> new CompletableFuture<>())
+            .openBranch(transaction.getContext());
+    cluster.runUntilDone(branch.acquireAsync(List.of(), List.of())).join();
+    Arrays.stream(cluster.scripts).forEach(script -> script.voteStatus = null);
+    branch.vote(BranchVote.PREPARED);
+    cluster.leaderFrames.clear();
+    cluster.runFor(150);
+    assertThat(cluster.leaderFrames).doesNotContain(RequestBatch.getDefaultInstance());
+
+    client.startClose();
+    cluster.runFor(1);
+    assertThat(cluster.leaderFrames).contains(RequestBatch.getDefaultInstance());
   }
 
   private long measureCommitBehindAFrameMs(GlobalTransaction transaction) {
