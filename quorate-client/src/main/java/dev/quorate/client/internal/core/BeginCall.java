@@ -20,7 +20,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
 
   private final int timeoutMs;
   private int currentGroupId = ANY_GROUP;
-  private boolean isDelayed;
+  private boolean isSent;
 
   BeginCall(Dispatcher dispatcher, int timeoutMs) {
     super(
@@ -69,10 +69,10 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   @Override
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     BeginThrottle throttle = dispatcher.getBeginThrottle();
-    if (!isDelayed && nowNanos > getStartNanos()) {
-      isDelayed = true;
-      throttle.recordDelayedBegin();
+    if (!isSent && nowNanos > getStartNanos()) {
+      throttle.recordDelayedBegin(TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos()));
     }
+    isSent = true;
     frame.addRequest(
         RequestBatch.BEGINS_FIELD_NUMBER,
         BeginRequest.newBuilder()

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
 import dev.quorate.protocol.AdmissionWindow;
+import dev.quorate.protocol.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class BeginThrottle {
   private long overloadEndMs = Long.MIN_VALUE;
   private String refusalMessage = "";
   private boolean isRateAccepted;
+  private boolean isOutageEnding;
   private double backlogCount;
 
   /** Counts a new begin, or returns the group's latest refusal instead. */
@@ -45,9 +47,13 @@ final class BeginThrottle {
     return null;
   }
 
-  /** Records a begin that had to wait for a leader. */
-  synchronized void recordDelayedBegin() {
-    if (isRateAccepted) {
+  /**
+   * Records a begin that waited {@code waitMs} for a leader; the oldest comes first. Shorter waits
+   * than a failover are no outage, because an overloaded leader is often suspected for a moment.
+   */
+  synchronized void recordDelayedBegin(long waitMs) {
+    isOutageEnding |= waitMs >= Timeouts.FAILOVER_MS;
+    if (isOutageEnding && isRateAccepted) {
       backlogCount++;
     }
   }
@@ -59,6 +65,7 @@ final class BeginThrottle {
   synchronized void recordSuccess(long nowNanos) {
     inFlightCount--;
     successCount++;
+    isOutageEnding = false;
     isRateAccepted = NANOSECONDS.toMillis(nowNanos) >= overloadEndMs;
   }
 

@@ -56,7 +56,7 @@ class RoutingTest extends ClientFixture {
   @Test
   void beginsThatAnOutageDelayedAreReportedAsADecayingBacklog() {
     beginTransaction();
-    delayBeginsByACrash(1_000);
+    delayBegins(1_000, /* outageMs= */ 600);
 
     assertThat(readReportedBacklog()).isBetween(950, 1_000);
     cluster.runFor(10_000);
@@ -70,7 +70,7 @@ class RoutingTest extends ClientFixture {
     assertThat(getFailure(client.beginAsync(TIMEOUT)).getCode()).isEqualTo(ErrorCode.OVERLOADED);
     cluster.scripts[0].beginStatus = Status.OK;
     cluster.runFor(2_000);
-    delayBeginsByACrash(1_000);
+    delayBegins(1_000, /* outageMs= */ 600);
 
     assertThat(readReportedBacklog()).isZero();
   }
@@ -86,9 +86,22 @@ class RoutingTest extends ClientFixture {
     assertThat(getFailure(begin).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
-  private void delayBeginsByACrash(int beginCount) {
-    cluster.crashNode(1);
-    getResult(CompletableFuture.allOf(startBegins(beginCount).toArray(CompletableFuture[]::new)));
+  @Test
+  void shortSuspicionLeavesNoBacklog() {
+    beginTransaction();
+    delayBegins(1_000, /* outageMs= */ 300);
+
+    assertThat(readReportedBacklog()).isZero();
+  }
+
+  private void delayBegins(int beginCount, int outageMs) {
+    IntStream.rangeClosed(1, 3).forEach(cluster::pauseNode);
+    cluster.listOpenConnections().forEach(cluster::reset);
+    cluster.runFor(1);
+    var begins = startBegins(beginCount).toArray(CompletableFuture[]::new);
+    cluster.runFor(outageMs);
+    cluster.resumeNodes();
+    getResult(CompletableFuture.allOf(begins));
   }
 
   private int readReportedBacklog() {
