@@ -70,7 +70,8 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   void addTo(RequestFrame frame, long requestId, long nowNanos) {
     BeginThrottle throttle = dispatcher.getBeginThrottle();
     if (!isSent && nowNanos > getStartNanos()) {
-      throttle.recordDelayedBegin(TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos()));
+      throttle.recordDelayedBegin(
+          TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos()), nowNanos);
     }
     isSent = true;
     frame.addRequest(

@@ -35,9 +35,7 @@ final class BeginThrottle {
   /** Counts a new begin, or returns the group's latest refusal instead. */
   synchronized @Nullable QuorateException tryStartBegin(long nowNanos) {
     long nowMs = NANOSECONDS.toMillis(nowNanos);
-    if (nowMs / AdmissionWindow.INTERVAL_MS > intervalIndex) {
-      advanceToInterval(nowMs / AdmissionWindow.INTERVAL_MS);
-    }
+    advanceInterval(nowMs);
     // A window at most doubles in an interval, so it could not admit more begins than these.
     if (nowMs < overloadEndMs
         && inFlightCount >= AdmissionWindow.MIN_LIMIT + 2 * previousSuccessCount + backlogCount) {
@@ -51,7 +49,8 @@ final class BeginThrottle {
    * Records a begin that waited {@code waitMs} for a leader; the oldest comes first. Shorter waits
    * than a failover are no outage, because an overloaded leader is often suspected for a moment.
    */
-  synchronized void recordDelayedBegin(long waitMs) {
+  synchronized void recordDelayedBegin(long waitMs, long nowNanos) {
+    advanceInterval(NANOSECONDS.toMillis(nowNanos));
     isOutageEnding |= waitMs >= Timeouts.FAILOVER_MS;
     if (isOutageEnding && isRateAccepted) {
       backlogCount++;
@@ -78,7 +77,11 @@ final class BeginThrottle {
     }
   }
 
-  private void advanceToInterval(long nextIndex) {
+  private void advanceInterval(long nowMs) {
+    long nextIndex = nowMs / AdmissionWindow.INTERVAL_MS;
+    if (nextIndex <= intervalIndex) {
+      return;
+    }
     long elapsedMs = (nextIndex - intervalIndex) * AdmissionWindow.INTERVAL_MS;
     backlogCount *= StrictMath.exp(-elapsedMs / BACKLOG_LIFETIME_MS);
     intervalIndex = nextIndex;

@@ -21,7 +21,12 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
   private final CongestionMeter meter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
   private final AdmissionWindow<AcquireCall<?>> window;
   private long nowNanos;
-  private double previousLevel;
+
+  /**
+   * A delay counts for as long again, and diminishes meanwhile. An overloaded loop alternates
+   * between long turns and idle moments, in which the window would otherwise grow.
+   */
+  private long delayEndMs;
 
   BranchWindow(GroupSession session, long nowNanos) {
     this.session = session;
@@ -38,7 +43,9 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
     serveCalls(timeNanos);
   }
 
-  void recordQueueDelay(long delayMs, int requestCount) {
+  void recordQueueDelay(long delayMs, int requestCount, long timeNanos) {
+    long endMs = NANOSECONDS.toMillis(timeNanos) + Math.min(delayMs, AdmissionWindow.HISTORY_MS);
+    delayEndMs = Math.max(delayEndMs, endMs);
     meter.recordDelay(delayMs, requestCount);
   }
 
@@ -51,12 +58,11 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
     return window.removeRequests();
   }
 
-  /** An interval without a frame says nothing: a long turn is often followed by one. */
   @Override
   public double takeCongestionLevel() {
-    double inheritedLevel = meter.getSampleCount() == 0 ? previousLevel : 0;
-    previousLevel = meter.takeLevel();
-    return Math.max(inheritedLevel, previousLevel);
+    double meanLevel = meter.takeLevel();
+    meter.recordDelay(delayEndMs - NANOSECONDS.toMillis(nowNanos), 1);
+    return Math.max(meanLevel, meter.takeLevel());
   }
 
   @Override

@@ -293,7 +293,8 @@ final class GroupSession implements LeaderTracker.Listener {
       holdTimerCanceller = null;
     }
     int queueDelayMs = queueDelay.getDelayMs(nowNanos);
-    branchWindow.recordQueueDelay(queueDelayMs + leaderQueueDelayMs, frame.getRequestCount());
+    branchWindow.recordQueueDelay(
+        queueDelayMs + leaderQueueDelayMs, frame.getRequestCount(), nowNanos);
     tracker.send(frame.takeContent(queueDelayMs));
   }
 
