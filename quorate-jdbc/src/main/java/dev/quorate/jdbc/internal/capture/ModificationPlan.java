@@ -154,8 +154,10 @@ final class ModificationPlan implements Plan.Write {
       return table.lockRows(session, keys);
     }
     List<Tuple> images = selector.lockRows(session, parameters);
-    if (table.selectKeys(images).stream().anyMatch(Tuple::containsNull)) {
-      throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
+    for (Tuple image : images) {
+      if (table.getKey().selectValues(image).containsNull()) {
+        throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
+      }
     }
     return images;
   }
@@ -175,9 +177,12 @@ final class ModificationPlan implements Plan.Write {
         sql.appendFragment("(", selection.predicate(), parameters).appendText(") AND ");
       }
       sql.appendText(
-          table
-              .getKey()
-              .formatPredicate(dialect, selector.getQualifier(), table.getKey(), images.size()));
+          images.size() == 1 && !selection.isJoin()
+              ? table.getKeyPredicate()
+              : table
+                  .getKey()
+                  .formatPredicate(
+                      dialect, selector.getQualifier(), table.getKey(), images.size()));
       images.forEach(image -> table.getKey().bindValues(sql, table.getKey().selectValues(image)));
     }
     sql.appendFragment(" ", selection.orderClause(), parameters);

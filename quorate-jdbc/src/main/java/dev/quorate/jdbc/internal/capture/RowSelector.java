@@ -236,11 +236,7 @@ final class RowSelector {
     int firstIndex = rows.getMetaData().getColumnCount() - key.size() + 1;
     Set<Tuple> keys = new LinkedHashSet<>();
     while (rows.next()) {
-      @Nullable Object[] values = new Object[key.size()];
-      for (int position = 0; position < values.length; position++) {
-        values[position] = key.getColumn(position).codec().readValue(rows, firstIndex + position);
-      }
-      keys.add(new Tuple(values));
+      keys.add(key.readValues(rows, firstIndex));
     }
     return List.copyOf(keys);
   }

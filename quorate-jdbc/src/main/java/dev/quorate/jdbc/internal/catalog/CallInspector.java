@@ -41,6 +41,7 @@ public final class CallInspector {
 
   private final Dialect dialect;
   private final Declarations declarations;
+  private final ImplicitCallMatcher matcher;
   private final Set<Spelling> tableSpellings = ConcurrentHashMap.newKeySet();
 
   /** The names that reach no unsafe writer, and whether they reach a safe one. */
@@ -51,6 +52,7 @@ public final class CallInspector {
   CallInspector(Dialect dialect, Declarations declarations) {
     this.dialect = dialect;
     this.declarations = declarations;
+    matcher = new ImplicitCallMatcher(dialect);
   }
 
   /**
@@ -80,7 +82,7 @@ public final class CallInspector {
     return condition == null
         ? null
         : describeUnsafeCall(
-            selectCalls(condition.getImplicitCalls(), sql, List.of()), declarations);
+            matcher.selectCalls(condition.getImplicitCalls(), sql, List.of()), declarations);
   }
 
   /**
@@ -176,7 +178,7 @@ public final class CallInspector {
     return construct != null
         ? construct
         : describeUnsafeCall(
-            selectCalls(getStoredCode().getImplicitCalls(), sql, relations), declarations);
+            matcher.selectCalls(getStoredCode().getImplicitCalls(), sql, relations), declarations);
   }
 
   static String describeCall(String name, String location) {
@@ -214,24 +216,7 @@ public final class CallInspector {
   }
 
   private List<ImplicitCall> listImplicitCalls(UsedNames names) {
-    return selectCalls(getStoredCode().getImplicitCalls(), names.sql(), names.relations());
-  }
-
-  private List<ImplicitCall> selectCalls(
-      List<ImplicitCall> calls, String sql, List<RelationName> relations) {
-    if (calls.isEmpty()) {
-      return calls;
-    }
-    Set<ImplicitCall.Cause> reads = new HashSet<>();
-    relations.forEach(
-        name -> reads.add(new ImplicitCall.Read(dialect.foldIdentifier(name.name()))));
-    return calls.stream()
-        .filter(
-            call ->
-                call.cause() instanceof ImplicitCall.Text text
-                    ? text.pattern().matcher(sql).find()
-                    : reads.contains(call.cause()))
-        .toList();
+    return matcher.selectCalls(getStoredCode().getImplicitCalls(), names.sql(), names.relations());
   }
 
   private static List<Spelling> listRelations(UsedNames names) {

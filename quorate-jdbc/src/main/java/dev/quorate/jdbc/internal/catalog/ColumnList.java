@@ -3,11 +3,16 @@ package dev.quorate.jdbc.internal.catalog;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Some columns of a table, in a fixed order. */
 public final class ColumnList {
@@ -58,6 +63,32 @@ public final class ColumnList {
   /** Returns the values of these columns in a row image. */
   public Tuple selectValues(Tuple image) {
     return image.selectValues(indexes);
+  }
+
+  /** Returns the select list whose result {@link #readRows} reads. */
+  String formatSelection() {
+    StringJoiner selections = new StringJoiner(", ");
+    for (int position = 0; position < indexes.length; position++) {
+      selections.add(getColumn(position).codec().formatSelection(getColumnSql(position)));
+    }
+    return selections.toString();
+  }
+
+  List<Tuple> readRows(ResultSet result) throws SQLException {
+    List<Tuple> rows = new ArrayList<>();
+    while (result.next()) {
+      rows.add(readValues(result, 1));
+    }
+    return rows;
+  }
+
+  /** Reads these columns from the current row, in which the first has {@code firstIndex}. */
+  public Tuple readValues(ResultSet row, int firstIndex) throws SQLException {
+    @Nullable Object[] values = new Object[indexes.length];
+    for (int position = 0; position < values.length; position++) {
+      values[position] = getColumn(position).codec().readValue(row, firstIndex + position);
+    }
+    return new Tuple(values);
   }
 
   /** Binds the leading values of {@code tuple}, one for each of these columns. */

@@ -28,6 +28,11 @@ public final class LockSet {
 
   public void addAll(LockSet other) {
     marks.addAll(other.marks);
+    addKeys(other);
+  }
+
+  /** Like {@link #addAll}, without the marks. */
+  public void addKeys(LockSet other) {
     other.writeKeys.forEach(this::addWriteKey);
     other.reservationKeys.forEach(this::addReservationKey);
   }

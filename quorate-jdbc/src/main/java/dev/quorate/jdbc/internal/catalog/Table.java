@@ -42,6 +42,7 @@ public final class Table {
   private final String sqlName;
   private final ColumnList key;
   private final ColumnList storedColumns;
+  private final ColumnList updateTimeColumns;
   private final List<ForeignKey> childKeys;
   private final int[] indexedColumns;
   private final String keyPredicate;
@@ -68,6 +69,11 @@ public final class Table {
     key = createColumnList(policy.keyColumns());
     markFormat = new MarkFormat(this);
     storedColumns = createKeyedColumnList(IntStream.range(0, metadata.columns().size()));
+    updateTimeColumns =
+        createKeyedColumnList(
+            storedColumns
+                .streamIndexes()
+                .filter(index -> getColumn(index).hasTrait(Trait.AUTO_UPDATED)));
     childKeys =
         metadata.foreignKeys().stream()
             .filter(foreignKey -> foreignKey.parentTable().equals(metadata.name()))
@@ -80,7 +86,7 @@ public final class Table {
                     version != null && version.indexedColumns().contains(getColumn(index).name()))
             .toArray();
     keyPredicate = key.formatPredicate(dialect, "", key, 1);
-    singleRowQuery = formatImageQuery(key, key, 1) + dialect.getLockingClause(null);
+    singleRowQuery = getImageQueryPrefix() + keyPredicate + dialect.getLockingClause(null);
   }
 
   public TableName getName() {
@@ -154,6 +160,11 @@ public final class Table {
   /** Returns the key, followed by every other column that undo can write. */
   public ColumnList getStoredColumns() {
     return storedColumns;
+  }
+
+  /** Returns the key, followed by the columns that the database sets in each update. */
+  public ColumnList getUpdateTimeColumns() {
+    return updateTimeColumns;
   }
 
   /** Returns the foreign keys that reference this table. */
@@ -323,15 +334,44 @@ public final class Table {
       String lockingClause)
       throws SQLException {
     List<Tuple> images = new ArrayList<>();
+    for (SqlBuilder query :
+        composeQueries(getImageQueryPrefix(), columns, sourceColumns, tuples, lockingClause)) {
+      images.addAll(session.executeSelect(query, imageFormat::readImages));
+    }
+    return images;
+  }
+
+  /** Like {@link #lockRows}, but returns only the values of {@code selected}. */
+  public List<Tuple> lockValues(Session session, ColumnList selected, List<Tuple> keys)
+      throws SQLException {
+    String prefix = "SELECT " + selected.formatSelection() + " FROM " + sqlName + " WHERE ";
+    List<Tuple> rows = new ArrayList<>(keys.size());
+    for (SqlBuilder query :
+        composeQueries(prefix, key, key, keys, dialect.getLockingClause(null))) {
+      rows.addAll(session.executeSelect(query, selected::readRows));
+    }
+    return rows;
+  }
+
+  private List<SqlBuilder> composeQueries(
+      String prefix,
+      ColumnList columns,
+      ColumnList sourceColumns,
+      List<Tuple> tuples,
+      String lockingClause) {
+    List<SqlBuilder> queries = new ArrayList<>(1);
     for (int start = 0; start < tuples.size(); start += MAX_TUPLES_PER_QUERY) {
       List<Tuple> chunk =
           tuples.subList(start, Math.min(tuples.size(), start + MAX_TUPLES_PER_QUERY));
       SqlBuilder query =
-          new SqlBuilder(formatImageQuery(columns, sourceColumns, chunk.size()) + lockingClause);
+          new SqlBuilder(
+              prefix
+                  + columns.formatPredicate(dialect, "", sourceColumns, chunk.size())
+                  + lockingClause);
       chunk.forEach(tuple -> sourceColumns.bindValues(query, tuple));
-      images.addAll(session.executeSelect(query, imageFormat::readImages));
+      queries.add(query);
     }
-    return images;
+    return queries;
   }
 
   @Override
@@ -345,9 +385,5 @@ public final class Table {
         .findFirst()
         .orElseThrow(
             () -> new IllegalArgumentException(table.name() + " has no column named " + name));
-  }
-
-  private String formatImageQuery(ColumnList columns, ColumnList sourceColumns, int tupleCount) {
-    return getImageQueryPrefix() + columns.formatPredicate(dialect, "", sourceColumns, tupleCount);
   }
 }

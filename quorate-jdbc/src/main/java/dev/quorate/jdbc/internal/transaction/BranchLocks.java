@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
@@ -117,11 +118,12 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   /** Notes whether {@code insert} may supply the value of an auto-increment column. */
   void recordInsert(Insert insert, Table table) {
-    if (insert.columns().isEmpty()
-        || insert.columns().stream()
-            .mapToInt(table::findColumn)
-            .anyMatch(
-                index -> index >= 0 && table.getColumn(index).hasTrait(Trait.AUTO_INCREMENT))) {
+    boolean maySupplyKey = insert.columns().isEmpty();
+    for (Identifier name : insert.columns()) {
+      int index = table.findColumn(name);
+      maySupplyKey |= index >= 0 && table.getColumn(index).hasTrait(Trait.AUTO_INCREMENT);
+    }
+    if (maySupplyKey) {
       assignedKeyTables.add(table.getName());
     }
   }

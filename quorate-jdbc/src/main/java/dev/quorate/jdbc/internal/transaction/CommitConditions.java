@@ -51,7 +51,7 @@ final class CommitConditions {
 
   /** Adds what a step has locked and marked in the open database transaction. */
   void addLocks(LockSet needed) {
-    unconfirmedLocks.addAll(needed.withoutMarks());
+    unconfirmedLocks.addKeys(needed);
     unconfirmedMarks.addAll(needed.getMarks());
   }
 

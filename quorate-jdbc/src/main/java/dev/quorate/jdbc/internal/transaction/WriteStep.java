@@ -47,7 +47,15 @@ public final class WriteStep implements Step {
       Set<LockKey> writeKeys, Set<LockKey> reservationKeys, List<Change> changes) {}
 
   /** Consecutive executions of one statement. */
-  private record Group(String sql, List<Parameters> entries) {}
+  private static final class Group {
+    final String sql;
+    final List<Parameters> entries = new ArrayList<>(1);
+    @Nullable PlannedStatement planned;
+
+    Group(String sql) {
+      this.sql = sql;
+    }
+  }
 
   private final Participant participant;
   private final SessionHolder holder;
@@ -77,7 +85,7 @@ public final class WriteStep implements Step {
     this.namespace = holder.getNamespace();
     for (Command command : commands) {
       if (groups.isEmpty() || !groups.get(groups.size() - 1).sql.equals(command.sql)) {
-        groups.add(new Group(command.sql, new ArrayList<>(1)));
+        groups.add(new Group(command.sql));
       }
       groups.get(groups.size() - 1).entries.add(command.parameters);
     }
@@ -353,7 +361,11 @@ public final class WriteStep implements Step {
   }
 
   private PlannedStatement planGroup(Capture capture, Group group) throws SQLException {
-    return participant.planner().planStatement(capture, capture.getSchema(), namespace, group.sql);
+    if (group.planned == null || !group.planned.schema().equals(capture.getSchema())) {
+      group.planned =
+          participant.planner().planStatement(capture, capture.getSchema(), namespace, group.sql);
+    }
+    return group.planned;
   }
 
   private static Plan.Write getPlan(Capture capture, PlannedStatement planned) throws SQLException {

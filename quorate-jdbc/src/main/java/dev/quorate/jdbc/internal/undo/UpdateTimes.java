@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.undo;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -16,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +45,18 @@ final class UpdateTimes {
       Table table = entry.getKey();
       Map<Tuple, WrittenRow> rows = entry.getValue();
       rows.values().removeIf(row -> listUnreadPositions(row).isEmpty());
-      for (Tuple image : table.lockRows(session, List.copyOf(rows.keySet()))) {
-        WrittenRow row = requireNonNull(rows.get(table.getKey().selectValues(image)));
+      if (rows.isEmpty()) {
+        continue;
+      }
+      ColumnList columns = table.getUpdateTimeColumns();
+      int[] keyPositions = IntStream.range(0, table.getKey().size()).toArray();
+      for (Tuple values : table.lockValues(session, columns, List.copyOf(rows.keySet()))) {
+        WrittenRow row = requireNonNull(rows.get(values.selectValues(keyPositions)));
         RowChange change = row.change();
         @Nullable Object[] after = requireNonNull(change.after()).copyValues();
         for (int position : listUnreadPositions(row)) {
-          after[position] = image.getValue(findColumn(row, position));
+          after[position] =
+              values.getValue(columns.getNames().indexOf(change.layout().columns().get(position)));
         }
         corrections.put(change, new RowChange(change.layout(), change.before(), new Tuple(after)));
       }

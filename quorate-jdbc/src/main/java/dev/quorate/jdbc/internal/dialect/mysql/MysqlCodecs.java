@@ -32,8 +32,10 @@ final class MysqlCodecs {
 
   private final SqlTemplate weight;
   private final ValueCodec weightCodec;
+  private final long maxPacketBytes;
 
   MysqlCodecs(ServerSettings settings) {
+    maxPacketBytes = settings.maxPacketBytes();
     // Padding is removed by its weight, which several characters have. MariaDB pads each level.
     weight =
         new SqlTemplate(settings.isMariadb() ? "WEIGHT_STRING({} LEVEL 1)" : "WEIGHT_STRING({})");
@@ -113,10 +115,15 @@ final class MysqlCodecs {
     // PAD_CHAR_TO_FULL_LENGTH would make a CHAR depend on the session.
     String text =
         "CONVERT(" + (type.name().equals("char") ? "RTRIM({})" : "{}") + " USING utf8mb4)";
+    // The server parses each function of each image query, and this cast cannot lose anything.
+    boolean isShortUtf8 =
+        type.name().equals("varchar") && isUtf8(type) && 4 * type.maxLength() < maxPacketBytes;
     return new MysqlTextCodec(
         new SqlTemplate(
-            "IF({} IS NULL, NULL, COALESCE(%s, %s))"
-                .formatted(formatRestorableBytes(type, text), UNRESTORABLE_SQL)),
+            isShortUtf8
+                ? "CAST({} AS BINARY)"
+                : "IF({} IS NULL, NULL, COALESCE(%s, %s))"
+                    .formatted(formatRestorableBytes(type, text), UNRESTORABLE_SQL)),
         type.formatTextConversion(UTF8_PARAMETER),
         isKeyColumn && !isComparedByBytes ? ParameterConverter.NONE : createStringConverter(type),
         "a %s value that is invalid, exceeds max_allowed_packet or has no exact Unicode form"
