@@ -51,6 +51,14 @@ public interface TccStore {
   /** Returns the records of a transaction by ascending sequence number. */
   List<BranchRecord> readRecords(long transactionId);
 
+  /** Returns the highest sequence number among a transaction's records, or 0. */
+  default int readLastSequenceNumber(long transactionId) {
+    return readRecords(transactionId).stream()
+        .mapToInt(BranchRecord::sequenceNumber)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns up to {@code limit} records whose repeat time and lease expiry have both passed. */
   List<BranchRecord> readDueRecords(long nowMs, int limit);
 

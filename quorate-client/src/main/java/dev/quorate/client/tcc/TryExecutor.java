@@ -58,11 +58,7 @@ final class TryExecutor {
     String requestJson = action.encodeRequest(request);
     long deadline = store.computeDeadline();
     branch.acquire(List.of(), List.of());
-    int lastSequenceNumber =
-        store.readRecords(branch.getTransactionId()).stream()
-            .mapToInt(BranchRecord::sequenceNumber)
-            .max()
-            .orElse(0);
+    int lastSequenceNumber = store.readLastSequenceNumber(branch.getTransactionId());
     BranchRecord record =
         new BranchRecord(
             branch.getTransactionId(),

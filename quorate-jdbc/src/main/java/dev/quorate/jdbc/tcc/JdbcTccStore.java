@@ -208,6 +208,15 @@ public final class JdbcTccStore implements TccStore {
   }
 
   @Override
+  public int readLastSequenceNumber(long transactionId) {
+    return queryRows(
+            "SELECT MAX(sequence_number) FROM quorate_tcc_branch WHERE resource_name = ? AND transaction_id = ?",
+            List.of(name, transactionId),
+            row -> row.getInt(1))
+        .get(0);
+  }
+
+  @Override
   public List<BranchRecord> readDueRecords(long nowMs, int limit) {
     return queryRows(
         SELECT_SQL + "repeat_time_ms <= ? AND lease_expiry_ms <= ? ORDER BY repeat_time_ms LIMIT ?",
