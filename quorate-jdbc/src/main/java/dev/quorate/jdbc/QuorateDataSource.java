@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.reads.ReadAnalyzer;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.ContendedRows;
+import dev.quorate.jdbc.internal.transaction.HotRows;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.PoolQueue;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -101,6 +102,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               setup.guard(),
               new PoolQueue(setup.sessions()::openSession),
               new ContendedRows(),
+              new HotRows(),
               catalog,
               new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
               new Planner(dialect, catalog),

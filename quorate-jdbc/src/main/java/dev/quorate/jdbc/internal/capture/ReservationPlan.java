@@ -5,13 +5,17 @@ import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
 import dev.quorate.jdbc.internal.catalog.CreditMarks;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.Operand.Delta;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Equality;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Counters;
@@ -21,6 +25,7 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +34,19 @@ import org.jspecify.annotations.Nullable;
  * spends an amount that may be undone. Any other execution takes the write lock.
  */
 final class ReservationPlan implements Plan.Write {
-  private record Reservation(Tuple image, Tuple key, LockKey lockKey, List<Amount> amounts) {}
+  record Reservation(Tuple image, Tuple key, LockKey lockKey, List<Amount> amounts) {}
 
   private final Modification statement;
   private final RowSelector selector;
   private final Table table;
   private final ReservationShape shape;
   private final boolean needsExactCounters;
+  private final boolean selectsOneRow;
+  private final boolean isCombinable;
   private final ModificationPlan exclusivePlan;
+
+  /** Whether the last transaction that wrote first by this statement committed right after it. */
+  volatile boolean wasLastStatement = true;
 
   private ReservationPlan(Modification original, RowSelector selector) throws SQLException {
     this.selector = selector;
@@ -48,6 +58,13 @@ final class ReservationPlan implements Plan.Write {
         (shape.selectsByCounter() && !shape.namesUniqueKey())
             || !shape.hasOnlyLowerBoundGuards()
             || !original.returningList().isEmpty();
+    selectsOneRow =
+        table.hasKey() && shape.namesUniqueKey() && WriteExecutor.returnsFinalRows(table);
+    isCombinable =
+        selectsOneRow
+            && !needsExactCounters
+            && shape.hasStablePredicate()
+            && !Versions.isSecondaryTable(table);
     exclusivePlan = createExclusivePlan(statement, selector);
   }
 
@@ -90,6 +107,11 @@ final class ReservationPlan implements Plan.Write {
     Reservation reservation = null;
     if (amounts != null
         && !(needsExactCounters && capture.getPendingCredits().applyCredits(table))) {
+      WriteResult result =
+          keyImages == null ? tryDebitByUniqueKey(capture, amounts, parameters, keyRequest) : null;
+      if (result != null) {
+        return result;
+      }
       List<Tuple> images =
           keyImages != null ? keyImages : selector.lockRows(capture.getSession(), parameters);
       reservation = createReservation(capture, images, amounts);
@@ -111,6 +133,94 @@ final class ReservationPlan implements Plan.Write {
       recordAmounts(capture, key, reservation.amounts);
     }
     return new WriteResult(keys.size(), null);
+  }
+
+  /** Returns null unless another branch's transaction could run this execution. */
+  @Nullable Debit findDebit(Parameters parameters) throws SQLException {
+    List<Amount> amounts = isCombinable ? shape.evaluateAmounts(parameters) : null;
+    if (amounts == null || !isDebit(amounts)) {
+      return null;
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Equality equality : statement.selection().equalities()) {
+      for (Operand operand : equality.values()) {
+        values.add(parameters.evaluateOperand(operand));
+      }
+    }
+    return values.contains(Parameters.UNKNOWN_VALUE)
+        ? null
+        : new Debit(this, parameters, amounts, new Tuple(values.toArray()));
+  }
+
+  /** Like {@link #predictLocks}, and returns the reservation with the row's current values. */
+  @Nullable Reservation previewReservation(
+      Capture capture, Parameters parameters, List<Amount> amounts) throws SQLException {
+    Reservation previewed =
+        createReservation(
+            capture, selector.previewRows(capture.beginWritePreview(table), parameters), amounts);
+    if (previewed != null) {
+      addLocks(
+          capture,
+          Objects.requireNonNullElse(
+              createReservation(capture, computeKeyImages(parameters), amounts), previewed));
+    }
+    return previewed;
+  }
+
+  /** Returns the statement with its lower bounds. A {@code key} replaces its predicate. */
+  SqlBuilder composeDebit(Parameters parameters, List<Amount> amounts, @Nullable Tuple key)
+      throws SQLException {
+    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
+    if (key == null) {
+      sql.appendFragment(" WHERE (", statement.selection().predicate(), parameters).appendText(")");
+    } else {
+      table.getKey().bindValues(sql.appendText(" WHERE " + table.getKeyPredicate()), key);
+    }
+    for (Amount amount : amounts) {
+      BigDecimal lowerBound = amount.counter().lowerBound();
+      if (lowerBound != null && amount.value().signum() < 0) {
+        sql.appendText(" AND ")
+            .appendText(table.getImageFormat().getColumnSql(amount.counter().columnIndex()))
+            .appendText(" >= ?")
+            .addBinding(Counters.bindAmount(lowerBound.subtract(amount.value())));
+      }
+    }
+    return sql;
+  }
+
+  private static boolean isDebit(List<Amount> amounts) {
+    return amounts.stream().noneMatch(Amount::isCredit)
+        && amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
+  }
+
+  /** Saves a round trip under the row's database lock. Returns null if nothing was written. */
+  private @Nullable WriteResult tryDebitByUniqueKey(
+      Capture capture, List<Amount> amounts, Parameters parameters, KeyRequest keyRequest)
+      throws SQLException {
+    Dialect dialect = capture.getSession().getDialect();
+    if (!selectsOneRow || !isDebit(amounts) || !dialect.supportsReturning(WriteKind.UPDATE)) {
+      return null;
+    }
+    WriteExecutor.Outcome outcome =
+        WriteExecutor.executeWrite(
+            capture,
+            composeDebit(parameters, amounts, null),
+            table,
+            true,
+            WriteExecutor.getReturningList(dialect, statement.returningList(), keyRequest),
+            parameters);
+    capture.beginStatement();
+    for (Tuple image : outcome.images()) {
+      Tuple key = table.getKey().selectValues(image);
+      LockKey lockKey = table.getLockKeyFormat().createRowKey(image);
+      if (lockKey == null) {
+        throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
+      }
+      addLocks(capture, new Reservation(image, key, lockKey, amounts));
+      recordAmounts(capture, key, amounts);
+      capture.getPendingCredits().incrementSharedVersion(table, key);
+    }
+    return outcome.images().isEmpty() ? null : outcome.result();
   }
 
   private static ModificationPlan createExclusivePlan(Modification statement, RowSelector selector)
@@ -167,12 +277,13 @@ final class ReservationPlan implements Plan.Write {
 
   private void addLocks(Capture capture, Reservation reservation) {
     capture.getLocks().addReservationKey(reservation.lockKey);
-    table.getMarkFormat().addDebitMarks(reservation.image, capture.getLocks());
+    Tuple image = shape.selectStableValues(reservation.image);
+    table.getMarkFormat().addDebitMarks(image, capture.getLocks());
     if (reservation.amounts.stream().anyMatch(Amount::isCredit)) {
-      CreditMarks.addMarks(table, reservation.image, capture.getLocks());
+      CreditMarks.addMarks(table, image, capture.getLocks());
     }
     if (shape.addsToOtherColumn()) {
-      table.getMarkFormat().addAdditionMarks(reservation.image, capture.getLocks());
+      table.getMarkFormat().addAdditionMarks(image, capture.getLocks());
     }
   }
 
@@ -206,24 +317,11 @@ final class ReservationPlan implements Plan.Write {
       Parameters parameters,
       KeyRequest keyRequest)
       throws SQLException {
-    SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
-    if (namesKey) {
-      sql.appendFragment(" WHERE (", statement.selection().predicate(), parameters).appendText(")");
-    } else {
-      table
-          .getKey()
-          .bindValues(sql.appendText(" WHERE " + table.getKeyPredicate()), reservation.key);
-    }
+    SqlBuilder sql =
+        composeDebit(parameters, reservation.amounts, namesKey ? null : reservation.key);
     int debitedIndex = -1;
     for (Amount amount : reservation.amounts) {
-      BigDecimal lowerBound = amount.counter().lowerBound();
-      if (lowerBound != null && amount.value().signum() < 0) {
-        debitedIndex = amount.counter().columnIndex();
-        sql.appendText(" AND ")
-            .appendText(table.getImageFormat().getColumnSql(debitedIndex))
-            .appendText(" >= ?")
-            .addBinding(Counters.bindAmount(lowerBound.subtract(amount.value())));
-      }
+      debitedIndex = amount.value().signum() < 0 ? amount.counter().columnIndex() : debitedIndex;
     }
     SqlFragment returningList =
         WriteExecutor.getReturningList(

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.TablePolicy;
+import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -50,6 +51,7 @@ final class ReservationShape {
   private final Modification statement;
   private final Table table;
   private final List<Counter> counters = new ArrayList<>();
+  private final Set<Integer> assignedColumns;
   private final boolean assignsReservableColumn;
   private boolean assignsOtherColumn;
   private @Nullable String exclusionReason;
@@ -59,6 +61,7 @@ final class ReservationShape {
     this.table = table;
     Map<Integer, Operand> values =
         new Assignments(table, statement.assignments(), statement.selection().isJoin()).getValues();
+    assignedColumns = values.keySet();
     assignsReservableColumn =
         !Collections.disjoint(values.keySet(), table.getPolicy().lowerBounds().keySet());
     for (Map.Entry<Integer, Operand> value : values.entrySet()) {
@@ -100,6 +103,33 @@ final class ReservationShape {
             .toList();
     return names.containsAll(table.getKey().getNames())
         || table.getMetadata().uniqueKeys().stream().anyMatch(names::containsAll);
+  }
+
+  /** Returns whether no debit can keep a row with enough stock from matching. */
+  boolean hasStablePredicate() {
+    return statement.selection().predicateNames().stream()
+        .mapToInt(table::findColumn)
+        .filter(index -> index >= 0)
+        .noneMatch(
+            index -> mayChangeColumn(index) && !table.getPolicy().lowerBounds().containsKey(index));
+  }
+
+  /** Returns {@code image} without the values that other reservations change. */
+  Tuple selectStableValues(Tuple image) {
+    @Nullable Object[] values = image.copyValues();
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      if (mayChangeColumn(index) && !table.getKey().contains(index)) {
+        values[index] = Parameters.UNKNOWN_VALUE;
+      }
+    }
+    return new Tuple(values);
+  }
+
+  private boolean mayChangeColumn(int index) {
+    return assignedColumns.contains(index)
+        || table.getPolicy().triggerColumns().contains(index)
+        || table.getColumn(index).hasTrait(Trait.GENERATED)
+        || table.getColumn(index).hasTrait(Trait.AUTO_UPDATED);
   }
 
   /** Returns whether a row that matches would also match after a credit, as with {@code n >= ?}. */

@@ -78,6 +78,16 @@ public final class LogicalConnection extends JdbcProxy {
     return holder.getIsolationLevel() <= Connection.TRANSACTION_READ_COMMITTED;
   }
 
+  /** Returns whether any connection of the pool would run the next write as this one does. */
+  boolean isInterchangeable() {
+    return !isReadOnly
+        && isReadCommitted()
+        && !holder.isSessionModified()
+        && !participant.hasSqlSetIsolation().get()
+        && getTransaction().isReadOnly()
+        && getTransaction().getLog().isRecording();
+  }
+
   LocalTransaction getTransaction() {
     if (transaction == null) {
       transaction = new LocalTransaction(participant, holder);
@@ -146,6 +156,7 @@ public final class LogicalConnection extends JdbcProxy {
   @Override
   Wrapper findDelegate() throws SQLException {
     checkOpen();
+    runPostponedDebit();
     holder.markSessionModified();
     return beginPhysicalUse();
   }
@@ -224,6 +235,7 @@ public final class LogicalConnection extends JdbcProxy {
               .releaseSavepoint(arguments.getRequired(0, SavepointStep.class));
       case "lockRows" -> lockRows(arguments.getRequired(0, Collection.class));
       case "setSchema", "setCatalog" -> {
+        runPostponedDebit();
         callDelegate(holder.getSession().getConnection(), method, arguments);
         holder.markSessionModified();
         if (transaction != null && holder.getSession().isInTransaction()) {
@@ -235,6 +247,7 @@ public final class LogicalConnection extends JdbcProxy {
   }
 
   private void applySetting(Method method, Arguments arguments) throws SQLException {
+    runPostponedDebit();
     String name = method.getName();
     holder.applySetting(
         arguments.size() > 1 ? name + arguments.getValue(0) : name,
@@ -243,6 +256,12 @@ public final class LogicalConnection extends JdbcProxy {
       isReadOnly = arguments.getRequired(0, Boolean.class);
     } else if (name.equals("setTransactionIsolation")) {
       holder.recordIsolationLevel(arguments.getInt(0));
+    }
+  }
+
+  private void runPostponedDebit() throws SQLException {
+    if (transaction != null) {
+      transaction.runPostponedDebit();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.Debit;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
@@ -17,6 +18,8 @@ import dev.quorate.jdbc.internal.sql.SessionUse;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.CallCheckingStep;
 import dev.quorate.jdbc.internal.transaction.ContextReads;
+import dev.quorate.jdbc.internal.transaction.HotDebit;
+import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.ReceivedColumns;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
@@ -190,7 +193,11 @@ record StatementRouter(
       step.markAutoCommit();
     }
     try {
-      runStep(step, usedNames);
+      if (!tryPostponeDebit(step, commands, usedNames)) {
+        runStep(step, usedNames);
+      } else if (step.getResults().isEmpty()) {
+        return new Execution(List.of(1L), null, null, null);
+      }
     } catch (SQLFeatureNotSupportedException refusal) {
       if (TransactionContext.getCurrent() != null || !step.isRefused()) {
         throw refusal;
@@ -208,6 +215,52 @@ record StatementRouter(
     return keyRequest.isRequested()
         ? new Execution(updateCounts, null, rows, null, step.getReceivedKeys())
         : new Execution(updateCounts, isBatch ? null : rows, null, null);
+  }
+
+  /** In autocommit mode, also commits a debit that it has postponed. */
+  private boolean tryPostponeDebit(
+      WriteStep step, List<Command> commands, List<UsedNames> usedNames) throws SQLException {
+    try {
+      Debit debit = commands.size() == 1 ? findDebit(commands.get(0)) : null;
+      if (debit == null
+          || !HotDebit.tryPostponeDebit(
+              connection.getParticipant(),
+              connection.getTransaction(),
+              debit,
+              step,
+              each -> addCallCheck(each, usedNames),
+              connection.isAutoCommit())) {
+        return false;
+      }
+    } catch (SQLException failure) {
+      throw connection.recordRefusal(failure);
+    }
+    if (connection.isAutoCommit()) {
+      connection.applyControl(TransactionControl.Kind.COMMIT);
+    }
+    return true;
+  }
+
+  private @Nullable Debit findDebit(Command command) throws SQLException {
+    Participant participant = connection.getParticipant();
+    if (!participant.catalog().hasReservableColumns()
+        || !participant.undoTable().canInsertRecords()
+        || TransactionContext.getCurrent() == null
+        || keyRequest.isRequested()
+        || options.getQueryTimeoutSeconds() > 0
+        || !connection.isInterchangeable()) {
+      return null;
+    }
+    SessionHolder holder = connection.getHolder();
+    PlannedStatement planned =
+        participant.planner().planStatement(holder, holder.getNamespace(), command.sql());
+    ReadPlan reads = planReads(command);
+    return reads.readsBeyondTarget()
+            || reads.usesStoredCode()
+            || reads.hasUncapturedWrites()
+            || planned.calls().sessionUse() != SessionUse.NONE
+        ? null
+        : Debit.findDebit(planned.plan(), command.parameters());
   }
 
   private DirectRunner createDirectRunner(
@@ -236,14 +289,17 @@ record StatementRouter(
   }
 
   void runStep(Step step, List<UsedNames> usedNames) throws SQLException {
-    connection.runStep(
-        usedNames.isEmpty()
-            ? step
-            : new CallCheckingStep(
-                connection.getTransaction(),
-                connection.getHolder(),
-                step,
-                usedNames,
-                options.getQueryTimeoutSeconds()));
+    connection.runStep(addCallCheck(step, usedNames));
+  }
+
+  private Step addCallCheck(Step step, List<UsedNames> usedNames) {
+    return usedNames.isEmpty()
+        ? step
+        : new CallCheckingStep(
+            connection.getTransaction(),
+            connection.getHolder(),
+            step,
+            usedNames,
+            options.getQueryTimeoutSeconds());
   }
 }

@@ -67,6 +67,18 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     return branch.getTransactionId();
   }
 
+  long getBranchId() {
+    return branch.getBranchId();
+  }
+
+  boolean holdsLocksOf(BranchLocks other) {
+    return CommitConditions.isEmpty(findMissingLocks(other.held));
+  }
+
+  UndoTable.Row createUndoRow(UndoRecord record) {
+    return new UndoTable.Row(getTransactionId(), getBranchId(), deadlineS, record);
+  }
+
   @Override
   public LockSet findMissingLocks(LockSet locks) {
     return locks.subtractLocks(held);

@@ -12,6 +12,7 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.session.WrittenTables;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.HotDebit.Outcome;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * inside a global transaction, and then ends with exactly one vote.
  */
 public final class LocalTransaction {
-  /** Each connection of the pool can have a stale plan, and fails once for it. */
-  private static final int MAX_STALE_PLAN_COUNT = 64;
 
   private final Participant participant;
   private final SessionHolder holder;
@@ -35,6 +34,7 @@ public final class LocalTransaction {
   private final ReadTracker reads;
   private @Nullable CommitConditions conditions;
   private @Nullable GlobalLocks locks;
+  private @Nullable HotDebit hotDebit;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
   private boolean mayHaveCommitted;
@@ -66,8 +66,25 @@ public final class LocalTransaction {
     return locks == null;
   }
 
+  /** Precedes every call that could observe a postponed debit, or change its effect. */
+  public void runPostponedDebit() throws SQLException {
+    if (hotDebit != null) {
+      hotDebit.prepareOtherCall(this, hasAttemptedWrite);
+    }
+  }
+
+  void setHotDebit(HotDebit debit) {
+    if (isEnded || hotDebit != null) {
+      debit.recordTransactionEnd();
+    } else {
+      hotDebit = debit;
+      hasAttemptedWrite |= debit.isPostponed();
+    }
+  }
+
   public void runStep(Step step, boolean precedesCommit) throws SQLException {
     checkUsable();
+    runPostponedDebit();
 
     StepRunner runner = null;
     try {
@@ -84,7 +101,7 @@ public final class LocalTransaction {
         runner = null;
       }
       if (step.getAccess() == Access.READ) {
-        runRead(step);
+        ReadRunner.runRead(step, holder, reads, this::createCapture);
       } else {
         if (step.getAccess() == Access.WRITE) {
           reads.recordWrite();
@@ -125,6 +142,7 @@ public final class LocalTransaction {
   /** Precedes DDL, which may commit implicitly and may be rolled back. */
   public void recordSchemaChange() throws SQLException {
     checkUsable();
+    runPostponedDebit();
     try {
       confirmConditions();
     } catch (SQLException failure) {
@@ -179,28 +197,53 @@ public final class LocalTransaction {
 
   /** Commits with the undo record and votes. The transaction has ended, even after a failure. */
   public void commit() throws SQLException {
+    Outcome debitOutcome = Outcome.NOT_APPLIED;
     try {
       checkUsable();
       confirmConditions();
+      if (hotDebit != null && hotDebit.isPostponed() && locks instanceof BranchLocks branch) {
+        debitOutcome = hotDebit.commitInGroup(this, branch, holder);
+        if (debitOutcome == Outcome.UNKNOWN) {
+          throw new SQLException(
+              "The commit of the combined debits has an unknown result", "08007");
+        }
+      }
       if (holder.findSession() != null) {
         prepareCommit();
         mayHaveCommitted = true;
         holder.getSession().commit();
       }
     } catch (SQLException | RuntimeException | Error failure) {
+      if (debitOutcome != Outcome.NOT_APPLIED) {
+        reportUnknownCommit();
+      }
       if (failure instanceof SQLException rejection && abortAfterUncapturedWrite(rejection)) {
         throw admittedStatements.explainUncapturedWrite(participant, holder, rejection);
       }
       boolean isRolledBack = failure instanceof SQLException rejection && isRejection(rejection);
-      if (mayHaveCommitted && !isRolledBack && locks != null) {
-        locks.reportUnknownCommit();
-        locks = null;
+      if (mayHaveCommitted && !isRolledBack) {
+        reportUnknownCommit();
       }
       abort(failure instanceof Exception exception ? exception : new SQLException(failure));
       throw failure;
     }
-    endTransaction(getCommitVote());
+    releaseFollowers(Outcome.COMMITTED);
+    endTransaction(debitOutcome == Outcome.COMMITTED ? BranchVote.PREPARED : getCommitVote());
     holder.recordTransactionEnd();
+  }
+
+  private void reportUnknownCommit() {
+    releaseFollowers(Outcome.UNKNOWN);
+    if (locks != null) {
+      locks.reportUnknownCommit();
+      locks = null;
+    }
+  }
+
+  private void releaseFollowers(Outcome outcome) {
+    if (hotDebit != null) {
+      hotDebit.releaseFollowers(outcome);
+    }
   }
 
   /** Rolls back. If the transaction is a branch that tried to write, the global one rolls back. */
@@ -244,6 +287,14 @@ public final class LocalTransaction {
    * requires one.
    */
   private void prepareCommit() throws SQLException {
+    try {
+      if (hotDebit != null) {
+        hotDebit.applyFollowers(holder.getSession());
+      }
+    } catch (SQLException failure) {
+      // Each follower then runs its own debit, and gets its own error.
+      replayTransaction(new StaleSchemaException(hotDebit.getTableName()));
+    }
     holder.getSession().getWriteCounter().scheduleVerification();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
@@ -279,34 +330,9 @@ public final class LocalTransaction {
     }
   }
 
-  /**
-   * Repeats a transaction's first statement if DDL has changed the result type of its prepared
-   * plan, as the driver does in autocommit mode.
-   */
-  private void runRead(Step step) throws SQLException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      Session session = holder.prepareSnapshot();
-      boolean isFirstStatement = !session.isInTransaction();
-      session.beginRead();
-      try {
-        step.execute(createCapture());
-        return;
-      } catch (SQLException failure) {
-        boolean isStalePlan =
-            "0A000".equals(failure.getSQLState())
-                && session.getDialect().classifyFailure(failure) == FailureKind.SCHEMA;
-        if (!isFirstStatement || !isStalePlan || attemptCount > MAX_STALE_PLAN_COUNT) {
-          throw failure;
-        }
-        holder.rollBackForRetry();
-      } finally {
-        reads.addRead(step);
-      }
-    }
-  }
-
   /** The application has not seen the step's result yet, so it may differ. */
   private void repeatOnlyStep() throws SQLException {
+    releaseFollowers(Outcome.NOT_APPLIED);
     holder.rollBackSession();
     if (locks instanceof BranchLocks branch) {
       branch.getUndoRecord().truncateStatements(0);
@@ -315,6 +341,7 @@ public final class LocalTransaction {
   }
 
   private void replayTransaction(StaleSchemaException cause) throws SQLException {
+    releaseFollowers(Outcome.NOT_APPLIED);
     try {
       new StepRunner(
               participant, holder, log, getConditions(null), new EmptyStep(Access.WRITE), true)
@@ -420,7 +447,7 @@ public final class LocalTransaction {
   }
 
   /** Ends the transaction at once, which frees its locks before the application reacts. */
-  private void abort(Exception cause) {
+  void abort(Exception cause) {
     if (!isEnded) {
       abortCause = cause;
       try {
@@ -435,6 +462,9 @@ public final class LocalTransaction {
 
   private void endTransaction(BranchVote vote) {
     isEnded = true;
+    if (hotDebit != null) {
+      hotDebit.recordTransactionEnd();
+    }
     log.discardSteps("it has ended");
     reads.endTransaction();
     if (hasChangedSchema) {

@@ -27,6 +27,7 @@ public record Participant(
     DatabaseGuard guard,
     PoolQueue poolQueue,
     ContendedRows contendedRows,
+    HotRows hotRows,
     Catalog catalog,
     CatalogReader outsideReader,
     Planner planner,

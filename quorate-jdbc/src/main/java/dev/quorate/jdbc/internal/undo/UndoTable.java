@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -17,7 +18,9 @@ import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,18 @@ public final class UndoTable {
 
   /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
   private static final int MAX_LIST_EXPONENT = 9;
+
+  private static final String POSTGRESQL_ROWS_SQL =
+      """
+       (transaction_id, branch_id, payload, sequence_number)
+      SELECT transaction_id, branch_id, payload, pg_current_wal_insert_lsn() - '0/0'
+      FROM unnest(?, ?, ?, ?) AS new_row (transaction_id, branch_id, deadline_s, payload)
+      WHERE date_part('epoch', clock_timestamp()) < deadline_s
+      ON CONFLICT DO NOTHING RETURNING branch_id\
+      """;
+
+  /** A branch's record, which the database refuses from {@code deadlineS} on. */
+  public record Row(long transactionId, long branchId, long deadlineS, UndoRecord record) {}
 
   private final Dialect dialect;
   private final String uncheckedInsertSql;
@@ -91,6 +106,40 @@ public final class UndoTable {
           ? new DeferredWriteException(failure)
           : failure;
     }
+  }
+
+  public boolean canInsertRecords() {
+    return dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
+        && dialect.canCommitWithUndo();
+  }
+
+  /** Returns the branch ids of those {@code rows} that neither a barrier nor the time excludes. */
+  public Set<Long> insertRecords(Session session, List<Row> rows) throws SQLException {
+    byte[][] payloads = new byte[rows.size()][];
+    for (int index = 0; index < payloads.length; index++) {
+      payloads[index] = UndoEncoding.encodeRecord(rows.get(index).record);
+    }
+    SqlBuilder insert = new SqlBuilder("INSERT INTO " + sqlName + POSTGRESQL_ROWS_SQL);
+    for (Object array :
+        List.of(
+            rows.stream().mapToLong(Row::transactionId).toArray(),
+            rows.stream().mapToLong(Row::branchId).toArray(),
+            rows.stream().mapToLong(Row::deadlineS).toArray(),
+            payloads)) {
+      insert.addBinding((statement, index) -> statement.setObject(index, array));
+    }
+    Set<Long> branchIds = new HashSet<>(session.executeQuery(insert, UndoTable::readIds));
+    if (branchIds.size() < rows.size()) {
+      session.getWriteCounter().recordUpsert();
+    }
+    return branchIds;
+  }
+
+  public void deleteRecord(Session session, long transactionId, long branchId) throws SQLException {
+    session.executeUpdate(
+        new SqlBuilder("DELETE FROM " + sqlName + " WHERE transaction_id = ? AND branch_id = ?")
+            .addLong(transactionId)
+            .addLong(branchId));
   }
 
   public void insertBarrier(Session session, long transactionId, long branchId)

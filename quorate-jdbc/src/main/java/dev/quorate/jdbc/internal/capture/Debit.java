@@ -1,0 +1,110 @@
+package dev.quorate.jdbc.internal.capture;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.jdbc.internal.capture.ReservationPlan.Reservation;
+import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.undo.Versions;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An execution of a statement that debits one row, which the database transaction of another
+ * execution on that row can apply. See journal/combined-debits.md.
+ */
+public final class Debit {
+  /** Concurrent debits are unlikely to exhaust a row that can serve this many. */
+  private static final BigDecimal MIN_REMAINING_DEBIT_COUNT = BigDecimal.valueOf(1_000);
+
+  /** Equal for the executions of one plan that select the same row. */
+  public record Target(Plan.Write plan, Tuple values) {}
+
+  private final ReservationPlan plan;
+  private final Parameters parameters;
+  private final List<Amount> amounts;
+  private final Target target;
+  private @Nullable Reservation reservation;
+
+  Debit(ReservationPlan plan, Parameters parameters, List<Amount> amounts, Tuple values) {
+    this.plan = plan;
+    this.parameters = parameters;
+    this.amounts = amounts;
+    target = new Target(plan, values);
+  }
+
+  public static @Nullable Debit findDebit(Plan plan, Parameters parameters) throws SQLException {
+    return plan instanceof ReservationPlan reserving ? reserving.findDebit(parameters) : null;
+  }
+
+  public Target getTarget() {
+    return target;
+  }
+
+  /** Returns whether the local commit is likely to follow the statement. */
+  public boolean expectsCommit() {
+    return plan.wasLastStatement;
+  }
+
+  public void recordSuccessor(boolean isCommit) {
+    plan.wasLastStatement = isCommit;
+  }
+
+  /** Reads the row without a database lock, and adds its reservation if it matches. */
+  public void predictLocks(Capture capture) throws SQLException {
+    reservation = plan.previewReservation(capture, parameters, amounts);
+  }
+
+  /** Returns whether {@link #predictLocks} has found a row that is far from its lower bounds. */
+  public boolean isLikelyToSucceed() {
+    for (Amount amount : amounts) {
+      BigDecimal lowerBound = amount.counter().lowerBound();
+      BigDecimal value =
+          reservation == null
+              ? null
+              : Counters.toDecimal(reservation.image().getValue(amount.counter().columnIndex()));
+      if (value == null
+          || (lowerBound != null
+              && value.add(amount.value().multiply(MIN_REMAINING_DEBIT_COUNT)).compareTo(lowerBound)
+                  < 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public SqlBuilder composeWrite() throws SQLException {
+    return plan.composeDebit(parameters, amounts, null);
+  }
+
+  /** Returns whether {@code record} has only debited the row that this one has previewed. */
+  public boolean hasSameRow(UndoRecord record) {
+    List<CounterChange> changes = record.listChanges(CounterChange.class);
+    Tuple key = requireNonNull(reservation).key();
+    return !changes.isEmpty() && changes.stream().allMatch(change -> change.key().equals(key));
+  }
+
+  public UndoRecord createUndoRecord() {
+    Tuple key = requireNonNull(reservation).key();
+    List<Change> changes = new ArrayList<>();
+    for (Amount amount : amounts) {
+      if (amount.value().signum() != 0) {
+        changes.add(new CounterChange(amount.counter().layout(), key, amount.value(), false));
+      }
+    }
+    Change version = Versions.createChange(plan.getTable(), key);
+    if (version != null) {
+      changes.add(version);
+    }
+    return new UndoRecord(List.of(changes));
+  }
+}

@@ -1,0 +1,258 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.Debit;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A debit that is the first write of its local transaction. On a contended row it is postponed to
+ * the commit, where the first of them leads a group: once it has the row's database lock, it
+ * applies the debits that arrived meanwhile in its own transaction. Whatever else happens, a debit
+ * runs as an ordinary step. See journal/combined-debits.md.
+ */
+public final class HotDebit {
+  /** A leader may wait for a lock that a follower holds, which no deadlock detector can see. */
+  private static final long GROUP_TIMEOUT_MS = 1_000;
+
+  /** What the leader's transaction has done with a follower's debit. */
+  enum Outcome {
+    NOT_APPLIED,
+    COMMITTED,
+    UNKNOWN
+  }
+
+  private record ReservationStep(Debit debit) implements Step {
+    @Override
+    public Access getAccess() {
+      return Access.DECLARATION;
+    }
+
+    @Override
+    public void predictLocks(Capture capture, boolean mayRead) throws SQLException {
+      debit.predictLocks(capture);
+    }
+
+    @Override
+    public void execute(Capture capture) {
+      // The reservation stays held through a replay.
+    }
+
+    @Override
+    public boolean replay(Capture capture) {
+      return true;
+    }
+  }
+
+  private final Participant participant;
+  private final Debit debit;
+  private final WriteStep write;
+  private final TransactionContext context = requireNonNull(TransactionContext.getCurrent());
+  private final boolean isContended;
+  private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+  private @Nullable Step postponedStep;
+  private @Nullable BranchLocks branch;
+  private @Nullable SessionHolder holder;
+  private HotRows.@Nullable Group group;
+  private List<HotDebit> followers = List.of();
+  private boolean hasReturnedCount;
+  private boolean hasSuccessor;
+
+  private HotDebit(Participant participant, Debit debit, WriteStep write) {
+    this.participant = participant;
+    this.debit = debit;
+    this.write = write;
+    isContended = participant.hotRows().addDebit(debit.getTarget());
+  }
+
+  /**
+   * Returns whether {@code transaction} has reserved the row, and will run {@code write} before its
+   * next step or with its commit. Unless that {@code precedesCommit}, the update count is 1.
+   *
+   * @param callChecker adds the checks of the statement's calls to a step
+   */
+  public static boolean tryPostponeDebit(
+      Participant participant,
+      LocalTransaction transaction,
+      Debit debit,
+      WriteStep write,
+      UnaryOperator<Step> callChecker,
+      boolean precedesCommit)
+      throws SQLException {
+    HotDebit hot = new HotDebit(participant, debit, write);
+    try {
+      if (hot.isContended && (precedesCommit || debit.expectsCommit())) {
+        transaction.runStep(callChecker.apply(new ReservationStep(debit)), false);
+        hot.postponedStep = debit.isLikelyToSucceed() ? callChecker.apply(write) : null;
+        hot.hasReturnedCount = !precedesCommit;
+      }
+    } finally {
+      transaction.setHotDebit(hot);
+    }
+    return hot.isPostponed();
+  }
+
+  TableName getTableName() {
+    return debit.getTarget().plan().getTable().getName();
+  }
+
+  boolean hasConnection() {
+    return requireNonNull(holder).findSession() != null;
+  }
+
+  boolean isPostponed() {
+    return postponedStep != null;
+  }
+
+  /** Precedes each step of the transaction, and each use of its physical connection. */
+  void prepareOtherCall(LocalTransaction transaction, boolean hasWritten) throws SQLException {
+    hasSuccessor |= hasWritten;
+    runPostponedStep(transaction, false);
+  }
+
+  /** Precedes the commit. Unless another transaction has taken the debit, it has then run. */
+  Outcome commitInGroup(
+      LocalTransaction transaction, BranchLocks ownBranch, SessionHolder ownHolder)
+      throws SQLException {
+    branch = ownBranch;
+    holder = ownHolder;
+    HotRows.Group joined = participant.hotRows().joinGroup(debit.getTarget(), this);
+    group = joined.leader.equals(this) ? joined : null;
+    Outcome result = group == null ? awaitOutcome(joined) : Outcome.NOT_APPLIED;
+    if (result == Outcome.NOT_APPLIED) {
+      runPostponedStep(transaction, true);
+    }
+    postponedStep = null;
+    hasSuccessor = false;
+    return result;
+  }
+
+  /** Follows the last confirmation of a leader's own debit, which holds the row's database lock. */
+  void applyFollowers(Session session) throws SQLException {
+    if (group == null) {
+      return;
+    }
+    BranchLocks ownBranch = requireNonNull(branch);
+    followers = participant.hotRows().takeFollowers(debit.getTarget(), group);
+    retainFollowers(
+        follower ->
+            follower.debit.hasSameRow(ownBranch.getUndoRecord())
+                && follower.getBranch().holdsLocksOf(ownBranch));
+    if (followers.isEmpty()) {
+      return;
+    }
+    Set<Long> insertedIds =
+        participant
+            .undoTable()
+            .insertRecords(
+                session,
+                followers.stream()
+                    .map(each -> each.getBranch().createUndoRow(each.debit.createUndoRecord()))
+                    .toList());
+    retainFollowers(follower -> insertedIds.contains(follower.getBranch().getBranchId()));
+    List<SqlBuilder> writes = new ArrayList<>();
+    for (HotDebit follower : followers) {
+      writes.add(follower.debit.composeWrite());
+    }
+    List<Integer> updateCounts =
+        writes.isEmpty() ? List.of() : session.executeBatch(writes, null).updateCounts();
+    Set<HotDebit> unmatched = new HashSet<>();
+    for (int index = 0; index < updateCounts.size(); index++) {
+      if (updateCounts.get(index) == 0) {
+        BranchLocks other = followers.get(index).getBranch();
+        participant
+            .undoTable()
+            .deleteRecord(session, other.getTransactionId(), other.getBranchId());
+        unmatched.add(followers.get(index));
+      } else if (updateCounts.get(index) != 1) {
+        throw new SQLException(
+            "A debit by a unique key has the update count " + updateCounts.get(index));
+      }
+    }
+    // Each has inserted its record, and has either updated the row or deleted that record.
+    session.getWriteCounter().addExpectedRows(2L * followers.size());
+    retainFollowers(follower -> !unmatched.contains(follower));
+  }
+
+  /** Must follow each end of the database transaction in which {@link #applyFollowers} ran. */
+  void releaseFollowers(Outcome result) {
+    followers.forEach(follower -> follower.outcome.complete(result));
+  }
+
+  void recordTransactionEnd() {
+    releaseFollowers(Outcome.NOT_APPLIED);
+    if (group != null) {
+      followers = participant.hotRows().takeFollowers(debit.getTarget(), group);
+      releaseFollowers(Outcome.NOT_APPLIED);
+    }
+    postponedStep = null;
+    debit.recordSuccessor(!hasSuccessor);
+    participant.hotRows().removeDebit(debit.getTarget());
+  }
+
+  private BranchLocks getBranch() {
+    return requireNonNull(branch);
+  }
+
+  private void retainFollowers(Predicate<HotDebit> isRetained) {
+    followers.removeIf(
+        follower -> !isRetained.test(follower) && follower.outcome.complete(Outcome.NOT_APPLIED));
+  }
+
+  /** Once the leader has taken the debit, only its outcome ends the wait. */
+  private Outcome awaitOutcome(HotRows.Group joined) {
+    try {
+      return outcome.get(GROUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException failure) {
+      if (failure instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      return participant.hotRows().leaveGroup(joined, this) ? Outcome.NOT_APPLIED : outcome.join();
+    }
+  }
+
+  private void runPostponedStep(LocalTransaction transaction, boolean precedesCommit)
+      throws SQLException {
+    Step step = postponedStep;
+    if (step == null) {
+      return;
+    }
+    postponedStep = null;
+    SQLException failure = null;
+    try (TransactionContext.Scope ignored =
+        context.equals(TransactionContext.getCurrent()) ? null : context.bind()) {
+      transaction.runStep(step, precedesCommit);
+      if (!hasReturnedCount || write.getResults().get(0).updateCount() == 1) {
+        return;
+      }
+    } catch (SQLException stepFailure) {
+      failure = stepFailure;
+    }
+    if (failure == null
+        || (hasReturnedCount
+            && FailedStep.dependsOnRows(failure, participant.sessions().getDialect()))) {
+      failure =
+          SqlErrors.createSerializationFailure(
+              "its debit of a contended row was postponed, and then had another result", failure);
+    }
+    transaction.abort(failure);
+    throw failure;
+  }
+}

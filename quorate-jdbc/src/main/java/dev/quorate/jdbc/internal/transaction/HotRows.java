@@ -1,0 +1,65 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.jdbc.internal.capture.Debit.Target;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The rows that local transactions of this process are debiting. Thread-safe. */
+public final class HotRows {
+  /** Bounds how long one transaction holds the row's database lock. */
+  private static final int MAX_FOLLOWER_COUNT = 256;
+
+  private final Map<Target, Integer> debitCounts = new HashMap<>();
+
+  /** The groups whose leader has not locked its row yet. */
+  private final Map<Target, Group> openGroups = new HashMap<>();
+
+  /** Returns whether the row has another debit. */
+  synchronized boolean addDebit(Target target) {
+    return debitCounts.merge(target, 1, Integer::sum) > 1;
+  }
+
+  synchronized void removeDebit(Target target) {
+    debitCounts.computeIfPresent(target, (same, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Makes {@code debit} a follower of the open group, or else the leader of a new one. */
+  synchronized Group joinGroup(Target target, HotDebit debit) {
+    Group group = openGroups.get(target);
+    // Followers must not hold the connections for which their leader waits.
+    if (group == null
+        || group.followers.size() == MAX_FOLLOWER_COUNT
+        || (debit.hasConnection() && !group.leader.hasConnection())) {
+      group = new Group(debit);
+      openGroups.put(target, group);
+    } else {
+      group.followers.add(debit);
+    }
+    return group;
+  }
+
+  /** Returns false if the leader has taken {@code follower}. */
+  synchronized boolean leaveGroup(Group group, HotDebit follower) {
+    return group.followers.remove(follower);
+  }
+
+  /** Closes {@code group}, so that the next debit leads another. */
+  synchronized List<HotDebit> takeFollowers(Target target, Group group) {
+    openGroups.remove(target, group);
+    List<HotDebit> followers = new ArrayList<>(group.followers);
+    group.followers.clear();
+    return followers;
+  }
+
+  /** Debits that commit in the database transaction of {@code leader}. */
+  static final class Group {
+    final HotDebit leader;
+    private final List<HotDebit> followers = new ArrayList<>();
+
+    private Group(HotDebit leader) {
+      this.leader = leader;
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.session.Session;
+import java.sql.SQLException;
+import java.util.function.Supplier;
+
+/** Runs a step that neither locks nor writes. */
+final class ReadRunner {
+  /** Each connection of the pool can have a stale plan, and fails once for it. */
+  private static final int MAX_STALE_PLAN_COUNT = 64;
+
+  private ReadRunner() {}
+
+  /**
+   * Repeats a transaction's first statement if DDL has changed the result type of its prepared
+   * plan, as the driver does in autocommit mode.
+   */
+  static void runRead(
+      Step step, SessionHolder holder, ReadTracker reads, Supplier<Capture> captureFactory)
+      throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Session session = holder.prepareSnapshot();
+      boolean isFirstStatement = !session.isInTransaction();
+      session.beginRead();
+      try {
+        step.execute(captureFactory.get());
+        return;
+      } catch (SQLException failure) {
+        boolean isStalePlan =
+            "0A000".equals(failure.getSQLState())
+                && session.getDialect().classifyFailure(failure) == FailureKind.SCHEMA;
+        if (!isFirstStatement || !isStalePlan || attemptCount > MAX_STALE_PLAN_COUNT) {
+          throw failure;
+        }
+        holder.rollBackForRetry();
+      } finally {
+        reads.addRead(step);
+      }
+    }
+  }
+}

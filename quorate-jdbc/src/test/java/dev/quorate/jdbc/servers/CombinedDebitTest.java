@@ -1,0 +1,278 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateException;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Concurrent debits of one PostgreSQL row share local commits, and keep their own outcomes. */
+final class CombinedDebitTest {
+  private static final int STOCK = 100_000;
+
+  private ScratchDatabase database;
+  private WrappedDatabase wrapped;
+
+  @BeforeEach
+  void createDatabase() throws Exception {
+    database = new ScratchDatabase(Engine.POSTGRESQL);
+    database.execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY, sku TEXT UNIQUE, quantity INT, sold SMALLINT, version INT)",
+        "INSERT INTO stock VALUES (1, 'cup', " + STOCK + ", 0, 0)");
+    wrapped =
+        new WrappedDatabase(
+            database,
+            pool -> {},
+            DataSourceOptions.builder()
+                .addReservableColumn("stock", "quantity", 0)
+                .addVersionColumn("stock", "version"));
+  }
+
+  @AfterEach
+  void dropDatabase() throws Exception {
+    wrapped.close();
+  }
+
+  @Test
+  void debitsShareACommitAndAreUndoneSeparately() throws Exception {
+    List<Buyer> buyers =
+        runGroup(List.of(new Buyer(2, 0), new Buyer(4, 0), new Buyer(8, 0)), () -> {});
+
+    buyers.forEach(buyer -> buyer.work.join());
+    assertThat(
+            database.queryRows(
+                "SELECT count(*), count(DISTINCT CAST(xmin AS text)) FROM quorate_undo"))
+        .containsExactly("5,2");
+    buyers.get(3).transaction.rollback();
+    commitOthers(buyers, 3);
+    assertSold(1 + 1 + 2 + 8);
+    assertThat(database.queryRows("SELECT version FROM stock")).containsExactly("6");
+  }
+
+  @Test
+  void followerWhoseGuardNoLongerHoldsFailsAlone() throws Exception {
+    List<Buyer> buyers = runGroup(List.of(new Buyer(2, STOCK), new Buyer(4, 0)), () -> {});
+
+    assertFailsAlone(buyers, "40001");
+  }
+
+  @Test
+  void followerWithABarrierFailsAlone() throws Exception {
+    Buyer late = new Buyer(2, 0);
+    List<Buyer> buyers =
+        runGroup(
+            List.of(late, new Buyer(4, 0)),
+            () -> {
+              late.transaction.rollback();
+              createWait().until(() -> !database.dumpTable("quorate_undo").isEmpty());
+            });
+
+    assertFailsAlone(buyers, "40000");
+  }
+
+  @Test
+  void followerThatRaisesAnErrorFailsAlone() throws Exception {
+    database.execute("UPDATE stock SET sold = 32700, quantity = quantity - 32700");
+    List<Buyer> buyers = runGroup(List.of(new Buyer(67, 0), new Buyer(4, 0)), () -> {});
+
+    commitOthers(buyers, 2);
+    assertThatThrownBy(buyers.get(2).work::join).rootCause().hasMessageContaining("out of range");
+    assertSold(32_700 + 1 + 1 + 4);
+  }
+
+  @Test
+  void lostConnectionInTheCommitRollsBackTheWholeGroup() throws Exception {
+    database.execute(
+        """
+        CREATE FUNCTION end_session() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN PERFORM pg_terminate_backend(pg_backend_pid()) FROM stock WHERE sold > 1; PERFORM pg_sleep(0.01); RETURN NULL; END'
+        """,
+        "CREATE CONSTRAINT TRIGGER end_session AFTER INSERT ON quorate_undo INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION end_session()");
+    List<Buyer> buyers = runGroup(List.of(new Buyer(2, 0)), () -> {});
+
+    assertThatThrownBy(buyers.get(2).work::join).cause().extracting("SQLState").isEqualTo("08007");
+    assertThatThrownBy(buyers.get(2).transaction::commit).isInstanceOf(QuorateException.class);
+    commitOthers(buyers.subList(0, 2), 1);
+    assertSold(1);
+  }
+
+  @Test
+  void laterQueryFollowsThePostponedDebitAndLocalRollbackFailsTheTransaction() throws Exception {
+    Buyer reader = new Buyer(2, 0);
+    reader.ending =
+        connection -> {
+          assertThat(
+                  Queries.queryString(
+                      connection,
+                      "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'"))
+              .isEqualTo("1");
+          connection.commit();
+        };
+    Buyer rolledBack = new Buyer(4, 0);
+    rolledBack.ending = Connection::rollback;
+    List<Buyer> buyers = runGroup(List.of(reader, rolledBack), () -> {});
+
+    assertThatThrownBy(rolledBack.transaction::commit).isInstanceOf(QuorateException.class);
+    commitOthers(buyers, 3);
+    assertSold(1 + 1 + 2);
+  }
+
+  @Test
+  void concurrentBuyersSellExactlyTheStock() throws Exception {
+    database.execute("UPDATE stock SET quantity = 1600");
+    AtomicInteger soldCount = new AtomicInteger();
+    List<CompletableFuture<Void>> buyers =
+        IntStream.range(0, 24)
+            .mapToObj(
+                seed ->
+                    CompletableFuture.runAsync(
+                        () -> buyUntilSoldOut(new Random(seed), soldCount),
+                        task -> new Thread(task).start()))
+            .toList();
+
+    buyers.forEach(CompletableFuture::join);
+    wrapped.waitUntilSettled();
+
+    assertThat(soldCount.get()).isBetween(1_400, 1_600);
+    assertThat(database.queryRows("SELECT 1600 - quantity FROM stock"))
+        .containsExactly(soldCount.toString());
+  }
+
+  private void buyUntilSoldOut(Random random, AtomicInteger soldCount) {
+    for (AtomicInteger updateCount = new AtomicInteger(1); updateCount.get() > 0; ) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      int amount = soldCount.get() < 700 ? 1 : 7;
+      wrapped
+          .runAsync(
+              transaction,
+              connection -> {
+                connection.setAutoCommit(random.nextBoolean());
+                if (random.nextInt(4) == 0) {
+                  Queries.queryString(connection, "SELECT sku FROM stock WHERE id = 1");
+                }
+                try (Statement statement = connection.createStatement()) {
+                  updateCount.set(
+                      statement.executeUpdate(
+                          "UPDATE stock SET quantity = quantity - %1$d WHERE id = 1 AND quantity >= %1$d"
+                              .formatted(amount)));
+                }
+                connection.setAutoCommit(true);
+              })
+          .join();
+      if (random.nextInt(10) == 0) {
+        transaction.rollback();
+      } else {
+        transaction.commit();
+        soldCount.addAndGet(amount * updateCount.get());
+      }
+    }
+  }
+
+  /**
+   * Returns a buyer that waits for the row, the next one as a leader, and its {@code followers}.
+   */
+  private List<Buyer> runGroup(List<Buyer> followers, Runnable whileRowIsLocked) throws Exception {
+    List<Buyer> buyers = new ArrayList<>(List.of(new Buyer(1, 0), new Buyer(1, 0)));
+    try (Connection holder = DriverManager.getConnection(database.getUrl())) {
+      holder.setAutoCommit(false);
+      Queries.executeSql(holder, "SELECT * FROM stock FOR UPDATE");
+      for (int index = 0; index < 2; index++) {
+        List<String> expectedCount = List.of(Integer.toString(index + 1));
+        buyers.get(index).startDebit();
+        createWait()
+            .until(
+                () ->
+                    database
+                        .queryRows(
+                            "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'stock'::regclass")
+                        .equals(expectedCount));
+      }
+      for (Buyer follower : followers) {
+        follower.startDebit();
+        createWait().until(follower::isWaitingOrDone);
+      }
+      whileRowIsLocked.run();
+    }
+    buyers.addAll(followers);
+    return buyers;
+  }
+
+  private void assertFailsAlone(List<Buyer> buyers, String expectedState) throws SQLException {
+    commitOthers(buyers, 2);
+    assertThatThrownBy(buyers.get(2).work::join)
+        .cause()
+        .extracting("SQLState")
+        .isEqualTo(expectedState);
+    assertSold(1 + 1 + 4);
+  }
+
+  private void commitOthers(List<Buyer> buyers, int excludedIndex) {
+    for (Buyer buyer : buyers) {
+      if (!buyer.equals(buyers.get(excludedIndex))) {
+        buyer.work.join();
+        buyer.transaction.commit();
+      }
+    }
+    wrapped.waitUntilSettled();
+  }
+
+  private void assertSold(int expectedCount) throws SQLException {
+    assertThat(database.queryRows("SELECT quantity, sold FROM stock"))
+        .containsExactly((STOCK - expectedCount) + "," + expectedCount);
+  }
+
+  private final class Buyer {
+    final GlobalTransaction transaction = wrapped.beginTransaction();
+    final int amount;
+    final int minQuantity;
+    WrappedDatabase.ConnectionAction ending = Connection::commit;
+    CompletableFuture<Void> work;
+    volatile Thread endingThread;
+
+    Buyer(int amount, int minQuantity) {
+      this.amount = amount;
+      this.minQuantity = minQuantity;
+    }
+
+    void startDebit() {
+      SqlWrite debit =
+          new SqlWrite(
+              "UPDATE stock SET quantity = quantity - ?, sold = sold + ? WHERE sku = 'cup' AND quantity >= ?",
+              List.of(List.of(amount, amount, minQuantity)),
+              false);
+      work =
+          wrapped.runAsync(
+              transaction,
+              connection -> {
+                connection.setAutoCommit(false);
+                assertThat(debit.execute(connection)).containsExactly(1);
+                endingThread = Thread.currentThread();
+                ending.runAction(connection);
+              });
+    }
+
+    boolean isWaitingOrDone() {
+      return work.isDone()
+          || (endingThread != null
+              && (endingThread.getState() == Thread.State.TIMED_WAITING
+                  || wrapped.getInstance().getPool().getHikariPoolMXBean().getActiveConnections()
+                      > 3));
+    }
+  }
+}
