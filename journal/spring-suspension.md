@@ -48,3 +48,5 @@ silently lost writes under open-in-view: a change of an entity that a `NOT_SUPPO
 The comparison needs Hibernate, and ends with the global transaction or the participant's response.
 
 `TransactionContext.join(null)` and a nested `QuorateClient.begin` know nothing of Spring, and hide only the global context.
+The data source covers them after all: it does see where a local transaction begins, at `setAutoCommit(false)`. One that begins and commits in a
+context, and wrote outside it, is refused. An open-in-view entity that a separate local transaction flushes there counts as that transaction's write.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
@@ -89,6 +90,23 @@ final class ConnectionContractTest extends EngineTest {
       wrapped.waitUntilSettled();
       assertThat(database.queryRows("SELECT sum(quantity) FROM stock")).containsExactly("60");
     }
+  }
+
+  @Test
+  void writeDuringSuspensionDoesNotEscapeGlobalTransaction() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+            executeSql(connection, UPDATE);
+          }
+          assertThatThrownBy(connection::commit).hasMessageContaining("was suspended");
+        });
+
+    assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
+    assertThat(database.queryRows("SELECT sum(quantity) FROM stock")).containsExactly("60");
   }
 
   @Test

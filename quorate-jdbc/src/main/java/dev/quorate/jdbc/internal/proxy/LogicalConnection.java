@@ -5,6 +5,7 @@ import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.DeclarationStep;
@@ -35,6 +36,10 @@ public final class LogicalConnection extends JdbcProxy {
   /** Whether BEGIN has suspended autocommit mode for one transaction. */
   private boolean resumesAutoCommit;
 
+  /** The global transaction in which the open local one began, if that is known. */
+  private @Nullable TransactionContext enclosingContext = TransactionContext.getCurrent();
+
+  private boolean hasWriteOutsideContext;
   private boolean isReadOnly;
   private int savepointCount;
   private volatile boolean isClosed;
@@ -104,6 +109,10 @@ public final class LogicalConnection extends JdbcProxy {
   }
 
   void runUncommittedStep(Step step, boolean precedesCommit) throws SQLException {
+    hasWriteOutsideContext |=
+        enclosingContext != null
+            && step.getAccess() == Step.Access.WRITE
+            && !isCurrent(enclosingContext);
     try {
       getTransaction().runStep(step, precedesCommit);
     } catch (SQLException | RuntimeException failure) {
@@ -301,6 +310,8 @@ public final class LogicalConnection extends JdbcProxy {
   private void setAutoCommit(boolean isEnabled) throws SQLException {
     if (isEnabled) {
       commit();
+    } else if (isAutoCommit) {
+      enclosingContext = TransactionContext.getCurrent();
     }
     isAutoCommit = isEnabled;
     resumesAutoCommit = false;
@@ -309,12 +320,26 @@ public final class LogicalConnection extends JdbcProxy {
   private @Nullable LocalTransaction detachTransaction() {
     LocalTransaction ending = transaction;
     transaction = null;
+    enclosingContext = null;
+    hasWriteOutsideContext = false;
     isAutoCommit |= resumesAutoCommit;
     resumesAutoCommit = false;
     return ending;
   }
 
+  private static boolean isCurrent(TransactionContext context) {
+    TransactionContext current = TransactionContext.getCurrent();
+    return current != null && current.getTransactionId() == context.getTransactionId();
+  }
+
   private void commit() throws SQLException {
+    // An ORM may have flushed the global transaction's changes while that was suspended.
+    if (hasWriteOutsideContext && enclosingContext != null && isCurrent(enclosingContext)) {
+      enclosingContext.markRollbackOnly();
+      rollback();
+      throw SqlErrors.createRefusal(
+          "a local transaction that wrote while its global transaction was suspended; use another local transaction for that write");
+    }
     LocalTransaction ending = detachTransaction();
     if (ending != null) {
       ending.commit();
