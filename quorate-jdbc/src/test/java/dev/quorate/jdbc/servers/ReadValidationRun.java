@@ -41,6 +41,9 @@ final class ReadValidationRun implements AutoCloseable {
   static final String ORACLE_DESCRIPTION = "differs from the oracle";
   private static final int MAX_SEARCH_COUNT = 20;
 
+  /** Further rounds, whose reader rolls back a write that an undecided one may have let match. */
+  private static final int SAVEPOINT_ROUND_COUNT = 8;
+
   private enum Mode {
     ONE_BRANCH,
     BRANCH_PER_STATEMENT,
@@ -89,7 +92,7 @@ final class ReadValidationRun implements AutoCloseable {
 
   /** Returns how many readers have committed in a round in which a writer rolled back. */
   int runRounds(int roundCount) throws SQLException {
-    for (int round = 0; round < roundCount; round++) {
+    for (int round = 0; round < roundCount + SAVEPOINT_ROUND_COUNT; round++) {
       if (round % 10 == 0) {
         generator.insertRows(oracle, wrapped.getDatabase());
       }
@@ -102,7 +105,11 @@ final class ReadValidationRun implements AutoCloseable {
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         runWriter(random.nextInt(3) == 0);
       }
-      runReader(round);
+      if (round < roundCount) {
+runRandomReader(round);
+} else {
+runSavepointReader(round);
+}
       while (!undecidedWriters.isEmpty()) {
         decideWriter();
       }
@@ -144,7 +151,15 @@ final class ReadValidationRun implements AutoCloseable {
     undecidedWriters.add(new Writer(transaction, commits));
   }
 
-  private void runReader(int round) throws SQLException {
+  private void runSavepointReader(int round) throws SQLException {
+    String table =
+        undoneWrites.isEmpty() ? "table_0" : undoneWrites.get(undoneWrites.size() - 1).sql().replaceFirst(".*?(table_\\d).*", "$1");
+    SqlCall write = findSensitiveCall(() -> generator.generateGuardedWrite(table));
+    discardedWrites.add(write);
+    runReader(Mode.ONE_BRANCH, List.of(write, SqlCall.of("INSERT INTO receipt VALUES (?)", round)));
+  }
+
+  private void runRandomReader(int round) throws SQLException {
     List<SqlCall> calls = new ArrayList<>();
     for (int count = random.nextInt(1, 5); count > 0; count--) {
       calls.add(
@@ -168,8 +183,12 @@ final class ReadValidationRun implements AutoCloseable {
         discardedWrites.add(call);
       }
     }
-    List<List<String>> results = new ArrayList<>();
-    boolean isCommitted = runTransaction(mode, calls, results);
+    runReader(mode, calls);
+}
+
+private void runReader(Mode mode, List<SqlCall> calls) throws SQLException {
+List<List<String>> results = new ArrayList<>();
+ boolean isCommitted = runTransaction(mode, calls, results);
     List<List<String>> expected = runOnOracle(calls.subList(0, results.size()), isCommitted);
     // The application may act on the result of a locking statement, even if it then fails. Only a
     // branch's last writes that found rows may be unconfirmed, and so be why it has failed.
@@ -215,7 +234,11 @@ final class ReadValidationRun implements AutoCloseable {
 
   /** Few random statements see a given write, so a third of the time this searches for one. */
   private SqlCall chooseCall(Supplier<SqlCall> candidates) throws SQLException {
-    for (int attempt = random.nextInt(3) == 0 ? 0 : MAX_SEARCH_COUNT;
+    return random.nextInt(3) == 0 ? findSensitiveCall(candidates) : candidates.get();
+}
+
+private SqlCall findSensitiveCall(Supplier<SqlCall> candidates) throws SQLException {
+for (int attempt = 0;
         attempt < MAX_SEARCH_COUNT;
         attempt++) {
       SqlCall call = candidates.get();

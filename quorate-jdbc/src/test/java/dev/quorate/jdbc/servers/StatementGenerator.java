@@ -130,6 +130,14 @@ final class StatementGenerator {
             });
   }
 
+  /** Generates an update by a unique key that also tests another column. */
+  SqlCall generateGuardedWrite(String table) {
+    return createCall(
+        () ->
+            "UPDATE %s SET amount = amount %% 3 + 1 WHERE %1$s.id = %s AND amount = %s"
+                .formatted(table, formatValue("id"), formatValue("amount")));
+  }
+
   /** Generates a write that changes every row that it matches. */
   SqlCall generateWrite() {
     int tableIndex = random.nextInt(TABLES.size());
