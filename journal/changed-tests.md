@@ -19,7 +19,7 @@ new test classes by their method names only. No existing workload, file of `blac
 | Test | Had become | Now |
 |---|---|---|
 | `RandomTransactionTest`, committed transactions | Every write had `quorate:unvalidated` | Only a scan has it: a range, or an equality on a column without an index. It would wait for the test's own thread |
-| `ReadValidationRun.runReader` | The trailing positive counts of a failed branch were not compared, and there were no savepoints | The counts of updates and deletes by an integer primary key are compared, unless the branch may already hold the row. A third of the writes of a multi-statement transaction are rolled back to a savepoint, and are always compared. Other trailing counts may precede their locks by design |
+| `ReadValidationRun.runReader` | The trailing positive counts of a failed branch were not compared, and there were no savepoints | The counts of updates and deletes by an integer primary key are compared, unless the branch may already hold the row. A third of the writes of a multi-statement transaction are rolled back to a savepoint, and are always compared. Those missed a mutation that defers locks despite a savepoint, so eight further rounds roll back a guarded write that sees an undecided one; three of the eight cases then fail. Other trailing counts may precede their locks by design |
 | `IndirectCallTest` | PostgreSQL's function updated one row instead of all | As released |
 | An isolation level that SQL sets (ad8eaf6) | No test | `IsolationBySqlTest`. Writing it showed that the next borrower also inherited READ UNCOMMITTED unnoticed, which is now reset |
 

@@ -106,10 +106,10 @@ final class ReadValidationRun implements AutoCloseable {
         runWriter(random.nextInt(3) == 0);
       }
       if (round < roundCount) {
-runRandomReader(round);
-} else {
-runSavepointReader(round);
-}
+        runRandomReader(round);
+      } else {
+        runSavepointReader(round);
+      }
       while (!undecidedWriters.isEmpty()) {
         decideWriter();
       }
@@ -153,7 +153,12 @@ runSavepointReader(round);
 
   private void runSavepointReader(int round) throws SQLException {
     String table =
-        undoneWrites.isEmpty() ? "table_0" : undoneWrites.get(undoneWrites.size() - 1).sql().replaceFirst(".*?(table_\\d).*", "$1");
+        undoneWrites.isEmpty()
+            ? "table_0"
+            : undoneWrites
+                .get(undoneWrites.size() - 1)
+                .sql()
+                .replaceFirst(".*?(table_\\d).*", "$1");
     SqlCall write = findSensitiveCall(() -> generator.generateGuardedWrite(table));
     discardedWrites.add(write);
     runReader(Mode.ONE_BRANCH, List.of(write, SqlCall.of("INSERT INTO receipt VALUES (?)", round)));
@@ -184,11 +189,11 @@ runSavepointReader(round);
       }
     }
     runReader(mode, calls);
-}
+  }
 
-private void runReader(Mode mode, List<SqlCall> calls) throws SQLException {
-List<List<String>> results = new ArrayList<>();
- boolean isCommitted = runTransaction(mode, calls, results);
+  private void runReader(Mode mode, List<SqlCall> calls) throws SQLException {
+    List<List<String>> results = new ArrayList<>();
+    boolean isCommitted = runTransaction(mode, calls, results);
     List<List<String>> expected = runOnOracle(calls.subList(0, results.size()), isCommitted);
     // The application may act on the result of a locking statement, even if it then fails. Only a
     // branch's last writes that found rows may be unconfirmed, and so be why it has failed.
@@ -235,12 +240,10 @@ List<List<String>> results = new ArrayList<>();
   /** Few random statements see a given write, so a third of the time this searches for one. */
   private SqlCall chooseCall(Supplier<SqlCall> candidates) throws SQLException {
     return random.nextInt(3) == 0 ? findSensitiveCall(candidates) : candidates.get();
-}
+  }
 
-private SqlCall findSensitiveCall(Supplier<SqlCall> candidates) throws SQLException {
-for (int attempt = 0;
-        attempt < MAX_SEARCH_COUNT;
-        attempt++) {
+  private SqlCall findSensitiveCall(Supplier<SqlCall> candidates) throws SQLException {
+    for (int attempt = 0; attempt < MAX_SEARCH_COUNT; attempt++) {
       SqlCall call = candidates.get();
       List<SqlCall> dirtyRun = Stream.concat(undoneWrites.stream(), Stream.of(call)).toList();
       if (!runOnOracle(dirtyRun, false)

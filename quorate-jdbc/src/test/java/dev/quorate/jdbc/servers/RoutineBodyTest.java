@@ -28,6 +28,15 @@ class RoutineBodyTest extends EngineTest {
   }
 
   @Test
+  void commentsAndErrorMessagesAreNoWrites() throws SQLException {
+    createFunction(
+        "get_factor",
+        "/* No update. */ IF 1 = 0 THEN %s 'cannot create order'; END IF; RETURN 2;"
+            .formatted(chooseSql("RAISE EXCEPTION", "SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT =")));
+    wrapped.assertUndone("stock", "UPDATE stock SET quantity = get_factor() WHERE id = 1");
+  }
+
+  @Test
   void functionThatWritesIsRefusedWhateverItDeclares() throws SQLException {
     createFunction(
         "raise_factor",

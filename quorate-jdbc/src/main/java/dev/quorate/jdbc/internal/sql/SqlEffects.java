@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,24 @@ public record SqlEffects(
         procedureNames,
         tokens.containsMatch(index -> runsDynamicSql(tokens, index)),
         tokens.containsMatch(index -> hasOtherEffect(tokens, index)));
+  }
+
+  /** Returns the PL/pgSQL or SQL {@code body} without its comments and the messages of RAISE. */
+  public static String removeProse(String body, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(body, syntax);
+      return IntStream.range(0, tokens.size())
+          .filter(
+              index ->
+                  !(tokens.hasType(index, Token.Type.STRING)
+                      && (tokens.isKeyword(index - 1, "RAISE")
+                          || tokens.isKeyword(index - 2, "RAISE"))))
+          .mapToObj(tokens::getToken)
+          .map(token -> body.substring(token.startOffset(), token.endOffset()))
+          .collect(Collectors.joining(" "));
+    } catch (SQLException malformed) {
+      return body;
+    }
   }
 
   /** Returns whether it may do more than read, apart from what it calls. */

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import dev.quorate.jdbc.internal.sql.SqlEffects;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -59,6 +61,12 @@ final class CallGraph {
               USES_SQL,
               PostgresqlBodies.ROUTINE_TEXT_SQL,
               IS_USER_DEFINED_SQL);
+
+  private static final SqlSyntax BODY_SYNTAX =
+      SqlSyntax.of(
+          SqlSyntax.Feature.ESCAPE_STRINGS,
+          SqlSyntax.Feature.DOLLAR_QUOTES,
+          SqlSyntax.Feature.NESTED_COMMENTS);
 
   private static final Pattern WRITE_KEYWORD =
       Pattern.compile(
@@ -138,12 +146,17 @@ final class CallGraph {
     String body = row.getString("body");
     boolean isDeclaredWriter = row.getBoolean("is_declared_writer");
     boolean takesRow = row.getBoolean("takes_row");
+    // With a backslash before a quote, a setting decides where a string ends.
+    String code =
+        body == null || body.contains("\\'")
+            ? String.valueOf(body)
+            : SqlEffects.removeProse(body, BODY_SYNTAX);
     boolean mayWrite =
         body == null
             || (row.getBoolean("has_parse_tree") && !recognizesParseTrees)
             || (isDeclaredWriter
-                ? body.isEmpty() || WRITE_KEYWORD.matcher(body).find()
-                : DYNAMIC_SQL_KEYWORD.matcher(body).find());
+                ? body.isEmpty() || WRITE_KEYWORD.matcher(code).find()
+                : DYNAMIC_SQL_KEYWORD.matcher(code).find());
     return new Routine(
         row.getString("oid"),
         row.getString("version"),
