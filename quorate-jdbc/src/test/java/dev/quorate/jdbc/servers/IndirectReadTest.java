@@ -4,11 +4,13 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.servers.UndecidedWriteTest.catchSqlFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -61,8 +63,36 @@ final class IndirectReadTest extends UndecidedWriteTest {
         };
     assertFailsAfterRename(Scope.LOCAL, createCopy(READ));
     assertFailsAfterRename(Scope.GLOBAL, createCopy(READ));
-    assertFailsAfterRename(Scope.GLOBAL, read);
+    assertFailsAfterRename(
+        Scope.GLOBAL,
+        connection -> {
+          connection.setAutoCommit(false);
+          read.runAction(connection);
+          connection.commit();
+        });
     assertFailsAfterRename(Scope.GLOBAL, rolledBackRead);
+  }
+
+  @Test
+  void autoCommitQueryOfViewThatReplacedTableIsRepeatedAndValidated() throws Exception {
+    startReader(Scope.GLOBAL, connection -> queryString(connection, READ)).join();
+    wrapped.waitUntilSettled();
+    database.execute(
+        "ALTER TABLE stock RENAME TO inventory", "CREATE VIEW stock AS SELECT * FROM inventory");
+    GlobalTransaction writer = beginWriter(WRITE.replace("stock", "inventory"));
+    GlobalTransaction reader = wrapped.beginTransaction();
+    CompletableFuture<String> result = new CompletableFuture<>();
+    CompletableFuture<Void> undo = result.thenRunAsync(writer::rollback);
+    assertThatThrownBy(
+            () -> {
+              wrapped.runInTransaction(
+                  reader, connection -> result.complete(queryString(connection, READ)));
+              reader.commit();
+            })
+        .hasStackTraceContaining("undone");
+    assertThat(result).isCompleted();
+    undo.join();
+    wrapped.rollBack(reader);
   }
 
   private void assertFailsAfterRename(Scope scope, ConnectionAction action) throws SQLException {

@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.ReadTracker;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
@@ -142,9 +143,23 @@ record DirectRunner(
         throw connection.recordRefusal(refusal);
       }
     }
-    router.runStep(
-        new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan)),
-        usedNames);
+    ReadTracker reads = connection.getTransaction().getReads();
+    if (connection.isAutoCommit()
+        && query.kind() != Direct.Kind.SESSION
+        && planned.calls().sessionUse() == SessionUse.NONE) {
+      reads.markRepeatable();
+    }
+    try {
+      router.runStep(
+          new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan)),
+          usedNames);
+    } catch (SQLException failure) {
+      if (!reads.needsRepeat()) {
+        throw failure;
+      }
+      step.closeCursor();
+      return router.executeCommands(commands, isBatch);
+    }
     return createExecution(step);
   }
 

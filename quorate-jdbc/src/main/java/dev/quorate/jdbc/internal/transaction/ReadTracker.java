@@ -39,6 +39,8 @@ public final class ReadTracker {
   private boolean hasFailure;
   private boolean hasUncommittedRead;
   private boolean isEnded;
+  private boolean isRepeatable;
+  private boolean hasReadReplacedTable;
 
   ReadTracker(Participant participant, SessionHolder holder) {
     this.participant = participant;
@@ -174,9 +176,20 @@ public final class ReadTracker {
     }
   }
 
+  /** Notes that the transaction is one query, whose result is returned only after the commit. */
+  public void markRepeatable() {
+    isRepeatable = true;
+  }
+
+  /** After a failed commit: whether the query is to be planned and run again. */
+  public boolean needsRepeat() {
+    return isRepeatable && hasReadReplacedTable;
+  }
+
   private SQLException failForReplacedTable() {
     participant.catalog().invalidateSchema();
-    if (contextReads != null) {
+    hasReadReplacedTable = true;
+    if (contextReads != null && !isRepeatable) {
       participant.resource().openBranch(contextReads.getContext()).vote(BranchVote.FAILED);
     }
     return SqlErrors.createSerializationFailure(
