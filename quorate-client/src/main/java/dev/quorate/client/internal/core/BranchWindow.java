@@ -30,6 +30,7 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
 
   BranchWindow(GroupSession session, long nowNanos) {
     this.session = session;
+    this.nowNanos = nowNanos;
     window = new AdmissionWindow<>(this, NANOSECONDS.toMillis(nowNanos));
   }
 
@@ -44,12 +45,14 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
   }
 
   void recordQueueDelay(long delayMs, int requestCount, long timeNanos) {
-    long endMs = NANOSECONDS.toMillis(timeNanos) + Math.min(delayMs, AdmissionWindow.HISTORY_MS);
-    delayEndMs = Math.max(delayEndMs, endMs);
+    extendDelay(delayMs, timeNanos);
     meter.recordDelay(delayMs, requestCount);
   }
 
   void serveCalls(long timeNanos) {
+    // Every tick calls this, so a longer gap is a long turn, in which no frame may have been sent.
+    extendDelay(
+        NANOSECONDS.toMillis(timeNanos - nowNanos) - Dispatcher.TICK_INTERVAL_MS, timeNanos);
     nowNanos = timeNanos;
     window.serveRequests(NANOSECONDS.toMillis(timeNanos));
   }
@@ -84,5 +87,10 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
                 + window.getLimit()
                 + " branches is full for "
                 + call.getResource().name()));
+  }
+
+  private void extendDelay(long delayMs, long timeNanos) {
+    long endMs = NANOSECONDS.toMillis(timeNanos) + Math.min(delayMs, AdmissionWindow.HISTORY_MS);
+    delayEndMs = Math.max(delayEndMs, endMs);
   }
 }

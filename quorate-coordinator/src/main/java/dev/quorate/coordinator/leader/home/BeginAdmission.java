@@ -76,11 +76,12 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
 
   /**
    * Returns the congestion that {@code batch} has met, in milliseconds. A client may be late by the
-   * latency of the log, because the replies of one write reach it together.
+   * latency of a slow log, because the replies of one write reach it together.
    */
   public long recordRequests(RequestBatch batch, long leaderDelayMs) {
     long clientDelayMs = Integer.toUnsignedLong(batch.getQueueDelayMs());
-    long delayMs = leaderDelayMs + Math.max(0, clientDelayMs - logLatencyMs);
+    long excusedMs = logLatencyMs > MAX_TARGET_DELAY_MS ? logLatencyMs : 0;
+    long delayMs = leaderDelayMs + Math.max(0, clientDelayMs - excusedMs);
     beginMeter.recordDelay(delayMs, batch.getBeginsCount());
     backlogs.recordLeaderDelay(leaderDelayMs);
     return delayMs;
