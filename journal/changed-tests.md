@@ -47,3 +47,4 @@ new test classes by their method names only. No existing workload, file of `blac
 | `LargeBranchTest` | A warm-up of 999 rows, so that neither compared run has a cached statement. The limit is the same, though its baseline is now higher |
 | `ConnectionContractTest` | The check of an unset parameter comes last |
 | Server and command-line tests | `isFullyReplicated` has the former body of `isHealthy` |
+| `restartedClusterDoesNotMoveLeadersWhileClientsReconnect` | Reversed with the [design](restart-time.md#from-the-first-begin-to-the-full-goodput): leaders must now be balanced within the same 5 s. Its author reviewed it |

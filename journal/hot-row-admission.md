@@ -47,7 +47,7 @@ under 0.02 ms to fill that with writers. Reservations behind a writer are not pr
 ## A twentieth was wrong
 
 The shares equal the former limits only at the client's default lock wait of 2 s. The JDBC wrapper's default is 10 s, and every run above used `memory` participants.
-With SQLite, standing queues therefore held 14 waiters. The limits of a standing queue are 100 ms and 1 s again.
+With SQLite, standing queues therefore held 14 waiters. The limit of a standing queue is 100 ms again.
 
 | Deadlock storm with SQLite, `--scale 0.03` on 8 cores, 1,000 contended transactions/s | Commit share | p50, p99 (ms) |
 |---|---|---|
@@ -57,6 +57,12 @@ With SQLite, standing queues therefore held 14 waiters. The limits of a standing
 
 The commit share of about 0.5, which had looked like a regression, is the capacity of 32 rows on that machine. At `--scale 0.1` the release had 0.46 and 0.71, and the new code 0.42 and 0.57, each
 on another machine. No begin took over 84 ms, and all unrelated checkouts committed. With `memory` the share is 0.99 in both.
+
+The short limit exposed a second fault. The wrapper first tries for its keys without waiting, which makes the branch a member. Its waiting request then had a higher priority than an equal one
+without that attempt, which lost its burst and was refused behind 13 waiters. A branch without keys no longer counts itself.
+
+The client's default lock wait is now 10 s too. With 2 s, a request for a row of an abandoned transaction failed before that one's timeout of 5 s. Few requests do, but they wait so long that they were 1% of the
+transactions in flight at any failover: `mixed_faults.toml` with `memory` committed 0.9904, 0.9913 and 0.9893 of those, against a bound of 0.99. With 10 s it committed all.
 
 ## Real runs
 

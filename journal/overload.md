@@ -106,8 +106,23 @@ being refused reports nothing, so a failover during a flash sale opens no window
 It decays with a time constant of 10 s, so there is no moment at which the protection returns all at once.
 
 **The first version made a restart at 40,000/s worse**: under 2,000 commits/s for 8 s after the nodes listened, against full recovery in 5 s without it. The runs also differed in their leaders (11 and 7 groups on one node).
-Work leaves the window after 1 s, so extra room is a minimum rate, and cold leaders cannot refuse branches as services do. The room now starts at 512 and follows the leader's own delay by the window's rule.
+The benchmark's begins wait 5 s for a leader, so its backlog was up to 200,000. Work leaves the window after 1 s, so extra room is a minimum rate, and cold leaders cannot refuse branches as services do. The room now starts at 512 and follows the leader's own delay by the window's rule.
 With that, a run with two minorities, five moving splits and two restarts of all nodes had no violation: begins within 1.29 s for the recorders and 1.56 s for the 400 clients, and refusals within 0.87 s.
+
+**It also made a plain overload collapse**, in 2 of 60 simulator trials with the nodes as the bottleneck. Clients suspected a slow leader for a moment, counted the begins that waited meanwhile, and opened
+its window. A backlog now counts only if a begin that was never sent has waited 500 ms.
+
+## Long turns of a client
+
+With one overloaded instance, the simulator found branch windows that grew from 512 to 6,900 while a turn of the client's loop took seconds. Such a loop alternates between a long turn and a few idle milliseconds. The idle
+interval doubled the window and restarted the three intervals that shrinking needs.
+
+| Step | Trials that fail |
+|---|---|
+| None | 1 of 12 |
+| Congestion counts by elapsed time; an interval without samples inherits the previous level | 3 of 201 |
+| Instead of inheriting, a frame's delay counts for as long again | 3 of 201: a long turn may send no frame |
+| The gap between two calls of the window counts too | 0 of 300 |
 
 ## A slow disk
 
@@ -121,6 +136,7 @@ The design claimed that its signal has no disk in it. A simulated service at 75%
 | The same with the mean latency of the interval's begins | 0 of 12 |
 
 The cost is a longer queue in a real overload. With the third row, on four 8-core machines, the step's p50 rose by 13 to 24%, and its goodput changed by -12 to +8%.
+With the fourth, the step's p99 was 1.66 s on 16 cores, and services refused up to 13% of the admitted transactions. So a client's delay is now excused only while the log takes over 40 ms.
 
 ## Known limits
 

@@ -75,3 +75,22 @@ a leader. Opening them at once would triple the handshakes just after a restart 
 
 A standby's Hello is old, and it carries the client's evidence against a lost log. So the client sends its current position before its first
 request. `independent-check.md` has the measured result.
+
+## Slow handshakes
+
+On a starved machine the search never ended. A probe without a Welcome got a parallel connection every second and was closed after three, for each group and replica. Once handshakes took over 3 s, none
+completed. A replica now has at most two per group, and the oldest may take 15 s.
+
+The test is 500 TLS clients, SQLite and three nodes on six cores, started cold at 3,000/s for 20 s and then 500/s for 30 s, on each of three machines.
+
+| | Connections opened | Commits |
+|---|---|---|
+| Before | 154,000 to 252,000 | Almost none, to the end |
+| After | 9,600 to 14,500 | The full rate after 19 to 29 s |
+
+A limit per node across all groups would bound the handshakes further. I did not build it, because two handshakes that a split interrupts would then block every group until TCP retransmits.
+
+## A new leader announces itself
+
+It answers the last ping of each standby connection again, and the client adopts any answer of a higher term. That needs no new message. In two alternating pairs of runs at 40,000/s with `memory`,
+`failover_p99_ms` was 667 and 778 with it, and 647 and 813 without: no gain is shown. The longest begin was 413 and 424 ms against 443 and 452, and the goodput after a restart of all nodes returned 0.5 to 1 s earlier.

@@ -51,6 +51,34 @@ seconds, the client's new shedder took that for overload and refused three quart
 only after 4 s failed in 1 of 16 runs, and let a real overload oscillate. A client now sheds nothing for 10 s after it loses a leader; the leaders
 still do. With that, 21 runs of 21 passed, each on a machine of its own, and the longest wait was 1.3 s. In a real overload, admission remains unfair to a caller that retries.
 
+## From the first begin to the full goodput
+
+At 40,000/s, 90% of the goodput took 5 s or more to return after a majority listened. I expected cold code to be the cause. But a cold start of everything, with balanced leaders and connected clients, reaches the full
+rate in 2 s, and cold nodes commit over 60,000/s.
+
+The runs are `mixed_faults.toml` cut to its power losses, with `memory`, on three coordinator and three load machines of 8 cores. Goodput is counted per second, so a time is the start of the first second that reaches 90%. It counts from the second node to listen or, in the last two rows and for the 3.4, from the third, which was up to 0.6 s later in the other runs.
+
+| Change | Seconds |
+|---|---|
+| None | 5.5 |
+| Room for the [backlog](overload.md#the-backlog-of-an-outage), without a limit | 7.2, over 10 |
+| The same with only the first compiler tier | Over 10 |
+| The backlog yields to the leader's delay; leaders are balanced after 250 ms; no rollback of a closed transaction. Not measured apart | 3.3, 3.4 |
+| Leaders are balanced at once, and the new batching | 2.5, 3.0 |
+| At most two handshakes per replica; the restart follows a failover | 3.2, 2.8 |
+| A new leader announces itself, and a begin gives up after half of its transaction's timeout | 2.2, 2.0 |
+
+**One node won most groups.** Election timers expire during the replay, so whichever link comes up first decides: 7 to 12 of the 12 groups, often all three of one loop, for the next 10 s. `reconnection.md` had
+introduced that delay because an early transfer was a second outage for clients. Since they keep their probes open it no longer is: with the third node a second late, no group's begins waited over 0.8 s.
+
+**Doomed work opened connections.** Each branch in flight fails after the restart, and its client then asked the transaction's home group for a rollback. That can connect 400 clients to 12 groups, and the acceptor threads were
+busy for over 10 s. A transaction that is closed needs no rollback, and other rollbacks now end with the transaction's deadline.
+
+**Doomed begins.** With a begin timeout of 5 s, the oldest begins were admitted first with a second left. One run at 10,000/s rolled back about 11,000 of them.
+
+I tried JDK 25's ahead-of-time cache once. Its creation failed on the test kit's relative class path, and I did not repeat it, because the bound was met without it.
+A warm-up before listening would move time out of this measure and lengthen the outage.
+
 ## Not done
 
 | Option | Why not |
