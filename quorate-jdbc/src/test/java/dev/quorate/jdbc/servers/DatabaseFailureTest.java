@@ -13,7 +13,9 @@ import dev.quorate.jdbc.QuorateDataSource;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.sql.SQLTransientConnectionException;
+import java.sql.Statement;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
@@ -101,6 +103,23 @@ final class DatabaseFailureTest {
     commitUpdate();
 
     assertThat(isPoolExhaustedOnce).isFalse();
+  }
+
+  @Test
+  void queryThatGetsNoConnectionFailsAsRollback() throws Exception {
+    commitUpdate();
+    refusesConnections.set(true);
+
+    try (Connection connection = dataSource.getConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      assertThatThrownBy(() -> statement.executeQuery("SELECT 1"))
+          .isInstanceOf(SQLTransactionRollbackException.class)
+          .hasMessageContaining("Connection refused")
+          .extracting("SQLState")
+          .isEqualTo("08001");
+    }
+    refusesConnections.set(false);
   }
 
   @Test

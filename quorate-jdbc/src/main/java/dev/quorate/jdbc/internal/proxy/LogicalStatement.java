@@ -15,6 +15,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransactionRollbackException;
+import java.sql.SQLTransientConnectionException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -111,7 +113,11 @@ final class LogicalStatement extends JdbcProxy {
     if (methodName.equals("execute")) {
       createRunner(proxy, keyRequest).recordReadOnlyCheck(command);
     }
-    execute(proxy, List.of(command), false, keyRequest);
+    try {
+      execute(proxy, List.of(command), false, keyRequest);
+    } catch (SQLException failure) {
+      throw methodName.equals("executeQuery") ? translateBorrowFailure(failure) : failure;
+    }
     long count = openResult(proxy);
     return switch (methodName) {
       case "execute" -> resultSet != null;
@@ -124,6 +130,22 @@ final class LogicalStatement extends JdbcProxy {
         yield resultSet;
       }
     };
+  }
+
+  /**
+   * A pool fails where a transaction begins, but the wrapper borrows at the first statement. There
+   * Hibernate's {@code find} would report a connection failure as a missing entity.
+   */
+  private SQLException translateBorrowFailure(SQLException failure) {
+    String state = failure.getSQLState();
+    boolean isConnectionFailure =
+        failure instanceof SQLTransientConnectionException
+            || (state != null && state.startsWith("08"));
+    return isConnectionFailure
+            && !connection.isAutoCommit()
+            && connection.getHolder().findSession() == null
+        ? new SQLTransactionRollbackException(failure.getMessage(), "08001", failure)
+        : failure;
   }
 
   private List<Long> executeBatch(Statement proxy) throws SQLException {
