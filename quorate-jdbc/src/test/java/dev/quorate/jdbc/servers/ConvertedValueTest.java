@@ -26,7 +26,8 @@ final class ConvertedValueTest extends UndecidedWriteTest {
               connection ->
                   executeUpdate(connection, "INSERT IGNORE INTO coupon VALUES (2, 'abcdef')"));
       writer.rollback();
-      if (engine == Engine.MYSQL) {
+      boolean isRefused = engine == Engine.MYSQL && scope == Scope.GLOBAL;
+      if (isRefused) {
         // Without RETURNING, the row with the truncated key cannot be captured.
         assertThat(catchSqlFailure(insert::join).getMessage()).contains("whose key the database");
       } else {
@@ -34,7 +35,7 @@ final class ConvertedValueTest extends UndecidedWriteTest {
       }
       wrapped.waitUntilSettled();
       assertThat(database.queryRows("SELECT id FROM coupon WHERE code = 'abc'"))
-          .isEqualTo(engine == Engine.MYSQL ? List.of() : List.of("2"));
+          .isEqualTo(isRefused ? List.of() : List.of("2"));
       database.execute("DELETE FROM coupon");
     }
   }

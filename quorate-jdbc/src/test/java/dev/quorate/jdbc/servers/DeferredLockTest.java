@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,5 +106,23 @@ final class DeferredLockTest extends UndecidedWriteTest {
         .ignoreException(CompletionException.class)
         .untilAsserted(() -> runAfterUndo(CREDIT, Scope.GLOBAL, action));
     assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void insertLeavesItsLocksToTheCommit() throws Exception {
+    database.execute("CREATE TABLE coupon (id INT PRIMARY KEY)", "INSERT INTO coupon VALUES (1)");
+    for (Scope scope : Scope.values()) {
+      GlobalTransaction writer = beginWriter("DELETE FROM coupon WHERE id = 1");
+      CompletableFuture<Integer> insertCount = new CompletableFuture<>();
+      ConnectionAction insert =
+          connection ->
+              insertCount.complete(executeUpdate(connection, "INSERT INTO coupon VALUES (1), (2)"));
+      CompletableFuture<Void> inserter = startWaiter(scope, inTransaction(insert));
+      assertThat(insertCount).isCompletedWithValue(2);
+      writer.rollback();
+      assertSerializationFailure(inserter::join);
+      wrapped.waitUntilSettled();
+      assertThat(database.queryRows("SELECT id FROM coupon")).containsExactly("1");
+    }
   }
 }

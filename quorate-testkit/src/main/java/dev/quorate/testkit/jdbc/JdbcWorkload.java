@@ -34,9 +34,10 @@ record JdbcWorkload(String name, Scope scope, int operationCount, Operation oper
             "Local insert",
             Scope.AUTOCOMMIT,
             200,
-            (client, random) -> client.executeUpdate(ENTRY, drawAccount(random), 5, "deposit")),
+            createInserts(1)),
         new JdbcWorkload("Local update", Scope.AUTOCOMMIT, 200, createUpdates(1)),
-        new JdbcWorkload("Local transaction of 10 updates", Scope.LOCAL, 60, createUpdates(10)),
+        new JdbcWorkload("Local transaction of 10 inserts", Scope.LOCAL, 60, createInserts(10)),
+new JdbcWorkload("Local transaction of 10 updates", Scope.LOCAL, 60, createUpdates(10)),
         new JdbcWorkload(
             "Local update of 10,000 rows", Scope.AUTOCOMMIT, 2, JdbcWorkload::updateRange),
         new JdbcWorkload("TPC-C New-Order", Scope.GLOBAL, 40, NewOrder::placeOrder),
@@ -60,6 +61,14 @@ record JdbcWorkload(String name, Scope scope, int operationCount, Operation oper
             "SELECT * FROM account WHERE id >= ? AND id < ? ORDER BY id",
             firstId,
             firstId + rowCount);
+      }
+    };
+  }
+
+  private static Operation createInserts(int statementCount) {
+    return (client, random) -> {
+      for (int index = 0; index < statementCount; index++) {
+        client.executeUpdate(ENTRY, drawAccount(random), random.nextInt(1, 100), "deposit");
       }
     };
   }

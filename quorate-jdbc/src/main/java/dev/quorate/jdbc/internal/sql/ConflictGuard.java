@@ -21,7 +21,7 @@ public final class ConflictGuard {
     for (int index = tokens.findKeyword(0, "UPDATE"); index < tokens.size(); ) {
       if (tokens.isKeyword(index - 1, "KEY")) {
         // The clause has no WHERE, so the guard goes into an assignment that changes nothing.
-        int equalsIndex = tokens.findIndex(index, candidate -> tokens.isSymbol(candidate, ":="));
+        int equalsIndex = tokens.findSymbol(index, ":=");
         String column =
             statement.table().labelSql()
                 + "."

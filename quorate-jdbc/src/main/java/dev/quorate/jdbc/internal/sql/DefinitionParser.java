@@ -58,7 +58,7 @@ public final class DefinitionParser {
   }
 
   private List<Tokens> getList() {
-    int listIndex = tokens.findIndex(0, index -> tokens.isSymbol(index, "("));
+    int listIndex = tokens.findSymbol(0, "(");
     return listIndex < tokens.size() ? tokens.getGroup(listIndex).splitList() : List.of();
   }
 }

@@ -39,7 +39,7 @@ final class ExpressionParser {
     } else if (isConstant(tokens)) {
       return new Operand.Expression(true);
     }
-    int signIndex = tokens.findIndex(0, index -> tokens.isSymbol(index, "+-"));
+    int signIndex = tokens.findSymbol(0, "+-");
     ColumnReference column = parseColumn(tokens.slice(0, signIndex));
     if (column != null && signIndex == tokens.size()) {
       return column;
@@ -54,7 +54,7 @@ final class ExpressionParser {
   static List<Assignment> parseAssignments(Tokens list) throws SQLException {
     List<Assignment> assignments = new ArrayList<>();
     for (Tokens assignment : list.splitList()) {
-      int equalsIndex = assignment.findIndex(0, index -> assignment.isSymbol(index, "="));
+      int equalsIndex = assignment.findSymbol(0, "=");
       Tokens left =
           assignment.slice(0, equalsIndex - (assignment.isSymbol(equalsIndex - 1, ":") ? 1 : 0));
       ColumnReference column = parseColumn(left);

@@ -94,7 +94,7 @@ final class InsertParser {
     } else if (body.isKeyword(0, "SET")) {
       List<Tokens> values = new ArrayList<>();
       for (Tokens assignment : source.splitList()) {
-        int equalsIndex = assignment.findIndex(0, index -> assignment.isSymbol(index, "="));
+        int equalsIndex = assignment.findSymbol(0, "=");
         columns.add(assignment.getIdentifier(equalsIndex - 1));
         values.add(assignment.sliceFrom(equalsIndex + 1));
       }

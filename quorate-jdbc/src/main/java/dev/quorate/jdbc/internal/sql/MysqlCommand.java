@@ -48,7 +48,7 @@ public record MysqlCommand(Kind kind, String name, SqlFragment operand) {
       }
       return new MysqlCommand(Kind.NESTED, "", new SqlFragment(text, List.of()));
     }
-    Tokens tokens = all.slice(0, all.findIndex(0, index -> all.isSymbol(index, ";")));
+    Tokens tokens = all.slice(0, all.findSymbol(0, ";"));
     if (tokens.isKeyword(0, "TRUNCATE")) {
       return parseTableCommand(Kind.TRUNCATE, tokens, tokens.isKeyword(1, "TABLE") ? 2 : 1);
     } else if (tokens.isKeyword(0, "EXECUTE") && tokens.isKeyword(1, "IMMEDIATE")) {

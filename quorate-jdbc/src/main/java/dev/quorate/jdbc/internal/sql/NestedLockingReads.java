@@ -8,8 +8,6 @@ import java.util.List;
 
 /** Finds the subqueries and the operands of set operations whose rows a query locks. */
 public final class NestedLockingReads {
-  private static final String[] SET_OPERATORS = {"UNION", "INTERSECT", "EXCEPT"};
-
   private final SqlSyntax syntax;
   private final boolean locksJoinedSubqueries;
   private final List<LockingRead> reads = new ArrayList<>();
@@ -29,15 +27,14 @@ public final class NestedLockingReads {
       String sql, SqlSyntax syntax, boolean locksJoinedSubqueries) throws SQLException {
     NestedLockingReads finder = new NestedLockingReads(syntax, locksJoinedSubqueries);
     Tokens tokens = Lexer.tokenize(sql, syntax);
-    finder.scanOperands(
-        tokens.slice(0, tokens.findIndex(0, index -> tokens.isSymbol(index, ";"))), false, true);
+    finder.scanOperands(tokens.slice(0, tokens.findSymbol(0, ";")), false, true);
     return finder.reads;
   }
 
   private void scanOperands(Tokens tokens, boolean inheritsClause, boolean isStatement)
       throws SQLException {
     for (int start = 0; start < tokens.size(); ) {
-      int end = tokens.findKeyword(start, SET_OPERATORS);
+      int end = tokens.findSetOperator(start);
       scanQuery(
           tokens.slice(start, end), inheritsClause, isStatement && end - start == tokens.size());
       start = end + (tokens.isKeyword(end + 1, "ALL", "DISTINCT") ? 2 : 1);

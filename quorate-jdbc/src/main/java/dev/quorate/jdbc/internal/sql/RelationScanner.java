@@ -35,7 +35,7 @@ final class RelationScanner {
    */
   private void scanGroup(Tokens tokens, boolean isSource, boolean isTarget) throws SQLException {
     for (int start = 0; start < tokens.size(); ) {
-      int end = tokens.findIndex(start, index -> tokens.isSymbol(index, ";"));
+      int end = tokens.findSymbol(start, ";");
       scanStatement(tokens.slice(start, end), isSource, isTarget);
       start = end + 1;
     }

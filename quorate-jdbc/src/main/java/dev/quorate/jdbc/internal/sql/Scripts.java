@@ -24,7 +24,7 @@ public final class Scripts {
     }
     List<SqlFragment> statements = new ArrayList<>();
     for (int start = 0; start < tokens.size(); ) {
-      int end = tokens.findIndex(start, index -> tokens.isSymbol(index, ";"));
+      int end = tokens.findSymbol(start, ";");
       Tokens statement = tokens.slice(start, end);
       if (isAnonymousBlock(statement)
           || (statement.isKeyword(0, "CREATE", "ALTER")

@@ -43,7 +43,7 @@ final class SelectionParser {
     int lockIndex = findLockingClause();
     if (findFrom(tokens, verbIndex) > lockIndex
         || lockIndex == tokens.size()
-        || tokens.findKeyword(verbIndex, "UNION", "INTERSECT", "EXCEPT") < tokens.size()) {
+        || tokens.findSetOperator(verbIndex) < tokens.size()) {
       Tokens none = tokens.slice(0, 0);
       return new LockingRead(
           removeLockingClauses(),

@@ -23,7 +23,7 @@ public final class StatementParser {
 
   public static ParsedStatement parseStatement(String sql, SqlSyntax syntax) throws SQLException {
     Tokens all = Lexer.tokenize(sql, syntax);
-    int end = all.findIndex(0, index -> all.isSymbol(index, ";"));
+    int end = all.findSymbol(0, ";");
     // The body of a trigger or a routine contains semicolons.
     boolean hasBody = all.isKeyword(0, "CREATE") && all.findKeyword(0, "BEGIN") < end;
     if (!hasBody && all.findIndex(end, index -> !all.isSymbol(index, ";")) < all.size()) {

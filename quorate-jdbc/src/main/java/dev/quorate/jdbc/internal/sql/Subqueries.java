@@ -13,8 +13,6 @@ import java.util.TreeMap;
  * reads, but a locking read's subquery reads the snapshot unless it has a clause of its own.
  */
 public final class Subqueries {
-  private static final String[] SET_OPERATORS = {"UNION", "INTERSECT", "EXCEPT"};
-
   private final String lockingClause;
   private final NavigableMap<Integer, String> insertionsByOffset = new TreeMap<>();
 
@@ -58,9 +56,9 @@ public final class Subqueries {
         visitGroup(tokens.getGroup(index));
       }
     }
-    boolean isSetOperation = tokens.findKeyword(0, SET_OPERATORS) < tokens.size();
+    boolean isSetOperation = tokens.findSetOperator(0) < tokens.size();
     for (int start = tokens.findKeyword(0, "SELECT", "TABLE"); start < tokens.size(); ) {
-      int end = tokens.findKeyword(start, SET_OPERATORS);
+      int end = tokens.findSetOperator(start);
       if (isSetOperation) {
         end = Math.min(end, tokens.findKeyword(start, "ORDER", "LIMIT"));
       }
@@ -70,13 +68,7 @@ public final class Subqueries {
   }
 
   private void lockQuery(Tokens query, boolean needsParentheses) {
-    int clauseIndex =
-        query.findIndex(
-            0,
-            index ->
-                query.isKeyword(index, "LOCK")
-                    || (query.isKeyword(index, "FOR")
-                        && query.isKeyword(index + 1, "UPDATE", "SHARE")));
+    int clauseIndex = query.findIndex(0, index -> SelectionParser.isLockingClause(query, index));
     if (clauseIndex < query.size() || query.findKeyword(0, "FROM", "TABLE") == query.size()) {
       return;
     }

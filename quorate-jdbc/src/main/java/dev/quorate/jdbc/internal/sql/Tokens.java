@@ -115,6 +115,16 @@ final class Tokens {
     return findIndex(fromIndex, index -> isKeyword(index, keywords));
   }
 
+  /** Like {@link #findKeyword}, for UNION, INTERSECT and EXCEPT. */
+  int findSetOperator(int fromIndex) {
+    return findKeyword(fromIndex, "UNION", "INTERSECT", "EXCEPT");
+  }
+
+  /** Like {@link #findIndex}, for one of the characters of {@code symbols}. */
+  int findSymbol(int fromIndex, String symbols) {
+    return findIndex(fromIndex, index -> isSymbol(index, symbols));
+  }
+
   /** Returns whether any index matches, at any depth. */
   boolean containsMatch(IntPredicate matcher) {
     for (int index = 0; index < size; index++) {
@@ -148,7 +158,7 @@ final class Tokens {
   List<Tokens> splitList() {
     List<Tokens> elements = new ArrayList<>();
     for (int start = 0; start < size; ) {
-      int end = findIndex(start, index -> isSymbol(index, ","));
+      int end = findSymbol(start, ",");
       elements.add(slice(start, end));
       start = end + 1;
     }

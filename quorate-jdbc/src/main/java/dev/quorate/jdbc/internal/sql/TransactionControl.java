@@ -71,7 +71,7 @@ public record TransactionControl(Kind kind, String modes) {
     } catch (SQLException malformed) {
       return null;
     }
-    int end = tokens.findIndex(0, index -> tokens.isSymbol(index, ";"));
+    int end = tokens.findSymbol(0, ";");
     if (tokens.findIndex(end, index -> !tokens.isSymbol(index, ";")) < tokens.size()) {
       return null;
     }

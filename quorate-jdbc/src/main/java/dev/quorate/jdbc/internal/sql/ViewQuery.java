@@ -44,13 +44,12 @@ public record ViewQuery(List<TableReference> sources, List<@Nullable ColumnRefer
     }
     List<@Nullable ColumnReference> columns = new ArrayList<>();
     for (Tokens item : selectList.splitList()) {
-      Tokens expression = item.slice(0, item.findKeyword(0, "AS"));
-      boolean hasSchema = expression.isSymbol(1, ".") && expression.isSymbol(3, ".");
+
       columns.add(
           item.isSymbol(item.size() - 1, "*")
               ? new ColumnReference(
                   item.size() < 3 ? null : item.getIdentifier(item.size() - 3), STAR)
-              : ConditionParser.parseColumn(expression.sliceFrom(hasSchema ? 2 : 0)));
+              : ConditionParser.parseColumn(item.slice(0, item.findKeyword(0, "AS"))));
     }
     return new ViewQuery(TableParser.parseSources(sources), columns);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.capture.Capture;
+import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
@@ -194,13 +195,11 @@ public final class WriteStep implements Step {
     TableMetadata table =
         getPlan(capture, planGroup(capture, groups.get(0))).getTable().getMetadata();
     session.getWrittenTables().ensureProbe(table);
-    if (capture.getBranch() != null) {
-      session.setQueryTimeout(queryTimeoutSeconds);
-      try {
-        session.getDefinitionLocks().beginWithProbe(table);
-      } finally {
-        session.setQueryTimeout(0);
-      }
+    session.setQueryTimeout(queryTimeoutSeconds);
+    try {
+      session.getDefinitionLocks().beginWithProbe(table);
+    } finally {
+      session.setQueryTimeout(0);
     }
   }
 
@@ -215,6 +214,14 @@ public final class WriteStep implements Step {
     } catch (SQLFeatureNotSupportedException refusal) {
       isRefused = true;
       throw refusal;
+    } catch (ConcurrentInsertException failure) {
+      // Outside a global transaction, the statement can run without a capture.
+      if (capture.getBranch() == null
+          && failure.getCause() instanceof SQLFeatureNotSupportedException refusal) {
+        isRefused = true;
+        throw refusal;
+      }
+      throw failure;
     }
   }
 
