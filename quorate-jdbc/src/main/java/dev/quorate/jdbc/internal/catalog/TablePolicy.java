@@ -187,7 +187,9 @@ public record TablePolicy(
 
   private static @Nullable String findKeylessProblem(
       TableMetadata table, Declarations declarations) {
-    if (!table.triggerNames().isEmpty()) {
+    if (isSequence(table) && table.columns().get(0).name().equalsIgnoreCase("next_val")) {
+      return "is a sequence of Hibernate, whose undo would issue ids twice";
+    } else if (!table.triggerNames().isEmpty()) {
       return "has triggers";
     } else if (table.foreignKeys().stream()
         .anyMatch(key -> key.parentTable().equals(table.name()))) {
