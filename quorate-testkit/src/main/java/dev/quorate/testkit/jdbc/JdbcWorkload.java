@@ -30,14 +30,10 @@ record JdbcWorkload(String name, Scope scope, int operationCount, Operation oper
     return List.of(
         new JdbcWorkload("Read of 1 row", Scope.AUTOCOMMIT, 3_000, createRead(1)),
         new JdbcWorkload("Read of 10,000 rows", Scope.LOCAL, 15, createRead(LARGE_ROW_COUNT)),
-        new JdbcWorkload(
-            "Local insert",
-            Scope.AUTOCOMMIT,
-            200,
-            createInserts(1)),
+        new JdbcWorkload("Local insert", Scope.AUTOCOMMIT, 200, createInserts(1)),
         new JdbcWorkload("Local update", Scope.AUTOCOMMIT, 200, createUpdates(1)),
         new JdbcWorkload("Local transaction of 10 inserts", Scope.LOCAL, 60, createInserts(10)),
-new JdbcWorkload("Local transaction of 10 updates", Scope.LOCAL, 60, createUpdates(10)),
+        new JdbcWorkload("Local transaction of 10 updates", Scope.LOCAL, 60, createUpdates(10)),
         new JdbcWorkload(
             "Local update of 10,000 rows", Scope.AUTOCOMMIT, 2, JdbcWorkload::updateRange),
         new JdbcWorkload("TPC-C New-Order", Scope.GLOBAL, 40, NewOrder::placeOrder),
@@ -47,6 +43,7 @@ new JdbcWorkload("Local transaction of 10 updates", Scope.LOCAL, 60, createUpdat
             "Batch of 10,000 inserts", Scope.GLOBAL, 1, createInsertBatch(LARGE_ROW_COUNT)),
         new JdbcWorkload(
             "Batch of 10,000 updates", Scope.GLOBAL, 1, createUpdateBatch(LARGE_ROW_COUNT)),
+        new JdbcWorkload("Batch of 10,000 upserts", Scope.GLOBAL, 1, JdbcWorkload::upsertRange),
         new JdbcWorkload(
             "Batches of 10,000 deletes and inserts", Scope.GLOBAL, 1, JdbcWorkload::replaceRange));
   }
@@ -103,6 +100,25 @@ new JdbcWorkload("Local transaction of 10 updates", Scope.LOCAL, 60, createUpdat
         "UPDATE account SET cents = cents + 1 WHERE id >= ? AND id < ?",
         firstId,
         firstId + LARGE_ROW_COUNT);
+  }
+
+  /** Every other row is new. */
+  private static void upsertRange(SqlClient client, Random random) throws SQLException {
+    int firstId = drawFirstId(random, LARGE_ROW_COUNT);
+    long firstNewId = random.nextLong(ACCOUNT_COUNT, Long.MAX_VALUE / 2);
+    client.executeBatch(
+        "INSERT INTO account VALUES (?, ?, ?, ?) ON "
+            + (client.isPostgresql()
+                ? "CONFLICT (id) DO UPDATE SET cents = excluded.cents"
+                : "DUPLICATE KEY UPDATE cents = VALUES(cents)"),
+        LARGE_ROW_COUNT,
+        index ->
+            new Object[] {
+              (index % 2 == 0 ? firstId : firstNewId) + index,
+              "owner " + index,
+              random.nextInt(1_000),
+              "imported"
+            });
   }
 
   private static void replaceRange(SqlClient client, Random random) throws SQLException {

@@ -21,6 +21,10 @@ final class SqlClient {
     return resultHash;
   }
 
+  boolean isPostgresql() throws SQLException {
+    return connection.getMetaData().getDatabaseProductName().equals("PostgreSQL");
+  }
+
   /** Reads every value, and returns the first column of the last row, which must be an integer. */
   long executeQuery(String sql, Object... values) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
