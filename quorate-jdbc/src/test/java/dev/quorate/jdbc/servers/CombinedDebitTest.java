@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
@@ -18,22 +19,33 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Concurrent debits of one PostgreSQL row share local commits, and keep their own outcomes. */
+/** Concurrent debits of one row share local commits, and keep their own outcomes. */
+@ParameterizedClass
+@MethodSource("listEngines")
 final class CombinedDebitTest {
   private static final int STOCK = 100_000;
 
+  @Parameter Engine engine;
   private ScratchDatabase database;
   private WrappedDatabase wrapped;
 
+  static Stream<Engine> listEngines() {
+    return Engine.listProducts().filter(engine -> engine != Engine.SQLITE);
+  }
+
   @BeforeEach
   void createDatabase() throws Exception {
-    database = new ScratchDatabase(Engine.POSTGRESQL);
+    database = new ScratchDatabase(engine);
     database.execute(
-        "CREATE TABLE stock (id INT PRIMARY KEY, sku TEXT UNIQUE, quantity INT, sold SMALLINT, version INT)",
+        "CREATE TABLE stock (id INT PRIMARY KEY, sku VARCHAR(9) UNIQUE, quantity INT, sold SMALLINT, version INT)",
         "INSERT INTO stock VALUES (1, 'cup', " + STOCK + ", 0, 0)");
     wrapped =
         new WrappedDatabase(
@@ -55,10 +67,12 @@ final class CombinedDebitTest {
         runGroup(List.of(new Buyer(2, 0), new Buyer(4, 0), new Buyer(8, 0)), () -> {});
 
     buyers.forEach(buyer -> buyer.work.join());
-    assertThat(
-            database.queryRows(
-                "SELECT count(*), count(DISTINCT CAST(xmin AS text)) FROM quorate_undo"))
-        .containsExactly("5,2");
+    if (engine == Engine.POSTGRESQL) {
+      assertThat(
+              database.queryRows(
+                  "SELECT count(*), count(DISTINCT CAST(xmin AS text)) FROM quorate_undo"))
+          .containsExactly("5,2");
+    }
     buyers.get(3).transaction.rollback();
     commitOthers(buyers, 3);
     assertSold(1 + 1 + 2 + 8);
@@ -92,12 +106,15 @@ final class CombinedDebitTest {
     List<Buyer> buyers = runGroup(List.of(new Buyer(67, 0), new Buyer(4, 0)), () -> {});
 
     commitOthers(buyers, 2);
-    assertThatThrownBy(buyers.get(2).work::join).rootCause().hasMessageContaining("out of range");
+    assertThatThrownBy(buyers.get(2).work::join)
+        .rootCause()
+        .hasMessageMatching("(?is).*out of range.*");
     assertSold(32_700 + 1 + 1 + 4);
   }
 
   @Test
   void lostConnectionInTheCommitRollsBackTheWholeGroup() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "needs a trigger that fires in the commit");
     database.execute(
         """
         CREATE FUNCTION end_session() RETURNS trigger LANGUAGE plpgsql AS
@@ -114,14 +131,14 @@ final class CombinedDebitTest {
 
   @Test
   void laterQueryFollowsThePostponedDebitAndLocalRollbackFailsTheTransaction() throws Exception {
-    Buyer reader = new Buyer(2, 0);
+    Buyer reader = new Buyer(20, 0);
     reader.ending =
         connection -> {
-          assertThat(
-                  Queries.queryString(
-                      connection,
-                      "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'"))
-              .isEqualTo("1");
+          if (engine.isMysqlFamily()) {
+            assertThat(Queries.queryString(connection, "SELECT ROW_COUNT()")).isEqualTo("1");
+          }
+          assertThat(Queries.queryString(connection, "SELECT sold FROM stock"))
+              .isIn("20", "21", "22");
           connection.commit();
         };
     Buyer rolledBack = new Buyer(4, 0);
@@ -130,7 +147,7 @@ final class CombinedDebitTest {
 
     assertThatThrownBy(rolledBack.transaction::commit).isInstanceOf(QuorateException.class);
     commitOthers(buyers, 3);
-    assertSold(1 + 1 + 2);
+    assertSold(1 + 1 + 20);
   }
 
   @Test
@@ -200,7 +217,9 @@ final class CombinedDebitTest {
                 () ->
                     database
                         .queryRows(
-                            "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'stock'::regclass")
+                            engine.isMysqlFamily()
+                                ? "SELECT count(*) FROM information_schema.processlist WHERE db = DATABASE() AND id <> CONNECTION_ID() AND info LIKE '%FOR UPDATE%'"
+                                : "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'stock'::regclass")
                         .equals(expectedCount));
       }
       for (Buyer follower : followers) {

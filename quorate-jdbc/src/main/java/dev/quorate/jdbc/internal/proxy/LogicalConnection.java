@@ -3,8 +3,10 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
@@ -42,6 +44,10 @@ public final class LogicalConnection extends JdbcProxy {
   private boolean hasWriteOutsideContext;
   private boolean isReadOnly;
   private int savepointCount;
+
+  /** The last statement's row count, if it has left no session to hold it. */
+  private @Nullable Long detachedRowCount;
+
   private volatile boolean isClosed;
 
   private LogicalConnection(Participant participant) {
@@ -85,12 +91,34 @@ public final class LogicalConnection extends JdbcProxy {
 
   /** Returns whether any connection of the pool would run the next write as this one does. */
   boolean isInterchangeable() {
+    Session session = holder.findSession();
     return !isReadOnly
-        && isReadCommitted()
+        && (isReadCommitted()
+            || (participant.sessions().getDialect().locksBeyondSnapshot()
+                && (session == null || !session.isInTransaction())))
         && !holder.isSessionModified()
         && !participant.hasSqlSetIsolation().get()
         && getTransaction().isReadOnly()
         && getTransaction().getLog().isRecording();
+  }
+
+  void recordRowCount(long rowCount) {
+    Session session = holder.findSession();
+    detachedRowCount = session == null ? rowCount : null;
+    if (session != null) {
+      session.getDiagnostics().recordRowCount(rowCount);
+    }
+  }
+
+  /** Precedes each statement, and returns it with the {@code ROW_COUNT()} that no session holds. */
+  String substituteDetachedRowCount(String sql) throws SQLException {
+    Long rowCount = detachedRowCount;
+    detachedRowCount = null;
+    Dialect dialect = participant.sessions().getDialect();
+    return rowCount == null || !dialect.hasDiagnosticsArea()
+        ? sql
+        : DiagnosticCalls.substituteValue(
+            sql, dialect.getSyntax(), DiagnosticCalls.ROW_COUNT, rowCount);
   }
 
   LocalTransaction getTransaction() {
@@ -214,10 +242,8 @@ public final class LogicalConnection extends JdbcProxy {
           yield callDelegate(holder.getSession().getConnection(), method, arguments);
         }
         handleCommand(method, arguments);
-        Session session = holder.findSession();
-        if (session != null
-            && (method.getName().equals("commit") || method.getName().equals("rollback"))) {
-          session.getDiagnostics().recordRowCount(0);
+        if (method.getName().equals("commit") || method.getName().equals("rollback")) {
+          recordRowCount(0);
         }
         yield null;
       }

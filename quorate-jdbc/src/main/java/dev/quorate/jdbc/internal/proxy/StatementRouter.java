@@ -25,6 +25,7 @@ import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.transaction.WriteStep;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import dev.quorate.jdbc.internal.undo.RecordBatch;
 import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -63,6 +64,10 @@ record StatementRouter(
   }
 
   Execution executeCommands(List<Command> commands, boolean isBatch) throws SQLException {
+    String firstSql = connection.substituteDetachedRowCount(commands.get(0).sql());
+    if (commands.size() == 1 && !firstSql.equals(commands.get(0).sql())) {
+      return executeCommands(List.of(new Command(firstSql, commands.get(0).parameters())), isBatch);
+    }
     ContextReads.awaitUndoOfThread(connection.getParticipant(), connection.getHolder());
     List<PlannedStatement> statements = new ArrayList<>(1);
     List<UsedNames> usedNames = new ArrayList<>(0);
@@ -187,15 +192,17 @@ record StatementRouter(
             commands,
             keyRequest,
             options.getQueryTimeoutSeconds());
-    if (connection.isAutoCommit()
-        && usedNames.isEmpty()
-        && connection.getTransaction().getLog().isRecording()) {
-      step.markAutoCommit();
-    }
+
     try {
       if (!tryPostponeDebit(step, commands, usedNames)) {
+        if (connection.isAutoCommit()
+            && usedNames.isEmpty()
+            && connection.getTransaction().getLog().isRecording()) {
+          step.markAutoCommit();
+        }
         runStep(step, usedNames);
       } else if (step.getResults().isEmpty()) {
+        connection.recordRowCount(1);
         return new Execution(List.of(1L), null, null, null);
       }
     } catch (SQLFeatureNotSupportedException refusal) {
@@ -244,7 +251,7 @@ record StatementRouter(
   private @Nullable Debit findDebit(Command command) throws SQLException {
     Participant participant = connection.getParticipant();
     if (!participant.catalog().hasReservableColumns()
-        || !participant.undoTable().canInsertRecords()
+        || !RecordBatch.isSupported(participant.sessions().getDialect())
         || TransactionContext.getCurrent() == null
         || keyRequest.isRequested()
         || options.getQueryTimeoutSeconds() > 0

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.Debit;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.undo.RecordBatch;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -159,20 +161,18 @@ public final class HotDebit {
       return;
     }
     Set<Long> insertedIds =
-        participant
-            .undoTable()
-            .insertRecords(
-                session,
-                followers.stream()
-                    .map(each -> each.getBranch().createUndoRow(each.debit.createUndoRecord()))
-                    .toList());
+        RecordBatch.insertRecords(
+            session,
+            participant.undoTable(),
+            followers.stream()
+                .map(each -> each.getBranch().createUndoRow(each.debit.createUndoRecord()))
+                .toList());
     retainFollowers(follower -> insertedIds.contains(follower.getBranch().getBranchId()));
     List<SqlBuilder> writes = new ArrayList<>();
     for (HotDebit follower : followers) {
       writes.add(follower.debit.composeWrite());
     }
-    List<Integer> updateCounts =
-        writes.isEmpty() ? List.of() : session.executeBatch(writes, null).updateCounts();
+    List<Integer> updateCounts = executeWrites(session, writes);
     Set<HotDebit> unmatched = new HashSet<>();
     for (int index = 0; index < updateCounts.size(); index++) {
       if (updateCounts.get(index) == 0) {
@@ -205,6 +205,20 @@ public final class HotDebit {
     postponedStep = null;
     debit.recordSuccessor(!hasSuccessor);
     participant.hotRows().removeDebit(debit.getTarget());
+  }
+
+  /** The drivers of MariaDB and MySQL may report no counts for a batch. */
+  private static List<Integer> executeWrites(Session session, List<SqlBuilder> writes)
+      throws SQLException {
+    if (!writes.isEmpty()
+        && session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
+      return session.executeBatch(writes, null).updateCounts();
+    }
+    List<Integer> updateCounts = new ArrayList<>();
+    for (SqlBuilder each : writes) {
+      updateCounts.add((int) session.executeUpdate(each));
+    }
+    return updateCounts;
   }
 
   private BranchLocks getBranch() {

@@ -1,0 +1,57 @@
+package dev.quorate.jdbc.internal.undo;
+
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.undo.UndoTable.Row;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Inserts the records of other branches into a transaction, which it leaves open. */
+public final class RecordBatch {
+  private RecordBatch() {}
+
+  public static boolean isSupported(Dialect dialect) {
+    return dialect.getSingleWriter().isEmpty() && dialect.canCommitWithUndo();
+  }
+
+  /** Returns the branch ids of those {@code rows} that neither a barrier nor the time excludes. */
+  public static Set<Long> insertRecords(Session session, UndoTable table, List<Row> rows)
+      throws SQLException {
+    if (table.canInsertRecords()) {
+      return table.insertRecords(session, rows);
+    }
+    Set<Long> branchIds = new HashSet<>();
+    for (Row row : rows) {
+      if (tryInsertRecord(session, row)) {
+        branchIds.add(row.branchId());
+      }
+    }
+    return branchIds;
+  }
+
+  /** On MariaDB and MySQL, a violated constraint rolls back only its statement. */
+  private static boolean tryInsertRecord(Session session, Row row) throws SQLException {
+    byte[] payload = UndoEncoding.encodeRecord(row.record());
+    try {
+      session.executeUpdate(
+          new SqlBuilder(session.getDialect().getInsertUndoSql(Checks.NONE, UndoCommit.NONE))
+              .addLong(row.transactionId())
+              .addLong(row.deadlineS())
+              .addLong(row.branchId())
+              .addBinding((statement, index) -> statement.setBytes(index, payload)));
+      return true;
+    } catch (SQLException failure) {
+      FailureKind kind = session.getDialect().classifyFailure(failure);
+      if (kind == FailureKind.DUPLICATE_KEY || kind == FailureKind.CONSTRAINT) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+}
