@@ -4,7 +4,6 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
-import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -26,14 +25,6 @@ final class Instance {
   record Conflict(
       String database, long transactionId, long startUs, long delayMs, String description) {}
 
-  private static final DataSourceOptions OPTIONS =
-      DataSourceOptions.builder()
-          .addReservableColumn("item", "quantity", 0)
-          .declareTriggersSafe("item")
-          .setLockWaitTimeout(Duration.ofSeconds(1))
-          .skipDurabilityCheck()
-          .build();
-
   private final History history;
   private final Duration batchDelay;
   private final QuorateClient client;
@@ -49,11 +40,19 @@ final class Instance {
     this.history = history;
     this.batchDelay = batchDelay;
     client = QuorateClient.connect(config);
-    for (Database database : databases) {
-      pools.add(database.openPool());
-      dataSources.add(
-          QuorateDataSource.wrap(
-              interceptBatches(database.name()), database.name(), pools.getLast(), OPTIONS));
+    try {
+      for (Database database : databases) {
+        pools.add(database.openPool());
+        dataSources.add(
+            QuorateDataSource.wrap(
+                interceptBatches(database.name()),
+                database.name(),
+                pools.getLast(),
+                database.getOptions()));
+      }
+    } catch (SQLException | RuntimeException e) {
+      killInstance();
+      throw e;
     }
   }
 

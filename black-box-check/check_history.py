@@ -50,32 +50,31 @@ def read_faults(path):
     return faults
 
 
-class Record:
-    """The history and the databases that one recorder left in a directory."""
+def read_events(directory):
+    events = defaultdict(list)
+    with open(directory / "history.jsonl") as history:
+        for event_type, event in map(json.loads, history):
+            events[event_type].append(event)
+    return events
 
-    def __init__(self, directory, faults):
-        self.name = directory.name
+
+def open_databases(directory):
+    return {path.stem: sqlite3.connect(path) for path in directory.glob("*.db")}
+
+
+class History:
+    """The events of one recorder by their type, and the faults during its run."""
+
+    def __init__(self, name, events, faults):
+        self.name = name
+        self.events = events
         self.faults = faults
-        self.events = defaultdict(list)
-        with open(directory / "history.jsonl") as history:
-            for event_type, event in map(json.loads, history):
-                self.events[event_type].append(event)
         (self.load,) = self.events["Load"]
         self.transactions = [t for t in self.events["Transaction"] if t["id"] is not None]
         self.outcomes = {e["transactionId"]: e["outcome"] for e in self.events["FinalOutcome"]}
-        self.databases = {path.stem: sqlite3.connect(path) for path in directory.glob("*.db")}
-        # Maps (database, item id, amount) to the time and the sign of each change by that amount.
-        self.changes = defaultdict(list)
-        query = "SELECT time_us, item_id, new_quantity - old_quantity FROM audit ORDER BY sequence_number"
-        for name, database in self.databases.items():
-            for time_us, item_id, delta in database.execute(query):
-                self.changes[name, item_id, abs(delta)].append((time_us, 1 if delta > 0 else -1))
 
     def is_committed(self, transaction):
         return self.outcomes.get(transaction["id"]) == "COMMITTED"
-
-    def get_changes(self, write):
-        return self.changes.get(get_write_key(write), [])
 
     def lacks_majority(self, start_us, end_us):
         """Returns whether this recorder could not reach a majority during part of the interval."""
@@ -84,6 +83,23 @@ class Record:
             for fault in self.faults
             if fault.kind == "no_majority" or fault.recorder_name == self.name
         )
+
+
+class Record(History):
+    """A history and its SQLite databases."""
+
+    def __init__(self, name, events, faults, databases):
+        super().__init__(name, events, faults)
+        self.databases = databases
+        # Maps (database, item id, amount) to the time and the sign of each change by that amount.
+        self.changes = defaultdict(list)
+        query = "SELECT time_us, item_id, new_quantity - old_quantity FROM audit ORDER BY sequence_number"
+        for name, database in self.databases.items():
+            for time_us, item_id, delta in database.execute(query):
+                self.changes[name, item_id, abs(delta)].append((time_us, 1 if delta > 0 else -1))
+
+    def get_changes(self, write):
+        return self.changes.get(get_write_key(write), [])
 
 
 def get_write_key(write):
@@ -399,15 +415,25 @@ def run_checks(checks, record):
     return violation_count
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_arguments(description):
+    """Returns the recorder's directory and the faults."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("directory", type=Path, help="the output directory of a recorder")
     parser.add_argument("faults", type=Path, help="the fault file")
     arguments = parser.parse_args()
-    record = Record(arguments.directory, read_faults(arguments.faults))
+    return arguments.directory, read_faults(arguments.faults)
+
+
+def exit_with_verdict(checks, record):
     if not any(map(record.is_committed, record.transactions)):
-        sys.exit(f"{arguments.directory} has no committed transaction")
-    sys.exit(1 if run_checks(CHECKS, record) else 0)
+        sys.exit(f"{record.name} has no committed transaction")
+    sys.exit(1 if run_checks(checks, record) else 0)
+
+
+def main():
+    directory, faults = parse_arguments(__doc__)
+    record = Record(directory.name, read_events(directory), faults, open_databases(directory))
+    exit_with_verdict(CHECKS, record)
 
 
 if __name__ == "__main__":
