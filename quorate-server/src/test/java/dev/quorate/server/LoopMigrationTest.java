@@ -2,6 +2,7 @@ package dev.quorate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.protocol.wire.Hello;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
@@ -25,11 +26,13 @@ class LoopMigrationTest {
 
   @TempDir Path directory;
   private final List<QuorateServer> nodes = new ArrayList<>();
+  private final ScheduledExecutorService mover = Executors.newSingleThreadScheduledExecutor();
+  private List<Address> addresses;
   private List<String> seeds;
 
   @BeforeEach
   void startNodes() throws Exception {
-    List<Address> addresses = EmbeddedCluster.findFreeAddresses(3);
+    addresses = EmbeddedCluster.findFreeAddresses(3);
     seeds = addresses.stream().map(Address::toString).toList();
     ClusterConfig cluster = ClusterConfig.create(addresses, LOOP_COUNT, 3);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
@@ -42,6 +45,7 @@ class LoopMigrationTest {
 
   @AfterEach
   void stopNodesAndRethrowTheirFailures() throws Exception {
+    mover.close();
     nodes.forEach(QuorateServer::abort);
     for (QuorateServer node : nodes) {
       node.awaitTermination();
@@ -49,18 +53,24 @@ class LoopMigrationTest {
   }
 
   @Test
-  void clientsConnectAndCommitWhileLoopsChangeThreads() {
-    Random random = new Random(1);
-    try (ScheduledExecutorService mover = Executors.newSingleThreadScheduledExecutor()) {
-      for (QuorateServer node : nodes) {
-        Runnable move =
-            () -> ((NodeRuntime) node.getLoops()).setThreadCount(1 + random.nextInt(LOOP_COUNT));
-        var _ = mover.scheduleWithFixedDelay(move, 0, 1, TimeUnit.MILLISECONDS);
-      }
-      for (int count = 0; count < 10; count++) {
-        try (CheckoutDriver driver = new CheckoutDriver(CheckoutDriver.configureClient(seeds))) {
-          driver.commitTransactions(5);
-          driver.assertAllSettledAsCommitted();
+  void transactionsCommitWhileLoopsChangeThreads() {
+    startMovingLoops();
+    try (CheckoutDriver driver = new CheckoutDriver(CheckoutDriver.configureClient(seeds))) {
+      driver.commitTransactions(50);
+      driver.assertAllSettledAsCommitted();
+    }
+  }
+
+  @Test
+  void connectionsOpenAndStayOpenWhileLoopsChangeThreads() throws Exception {
+    startMovingLoops();
+    for (int connectionCount = 0; connectionCount < 200; connectionCount++) {
+      try (RawConnection connection = RawConnection.open(addresses.getFirst())) {
+        connection.sendHello(
+            RawConnection.createHello(Hello.Purpose.CLIENT).setGroupId(LOOP_COUNT - 1));
+        for (int pingCount = 0; pingCount < 3; pingCount++) {
+          connection.sendFrame(new byte[0]);
+          assertThat(connection.readFrame()).isNotEmpty();
         }
       }
     }
@@ -79,6 +89,15 @@ class LoopMigrationTest {
                         new HashSet<>(runtime.callOnEveryLoop(_ -> Thread.currentThread()).get()))
                     .hasSize(threadCount);
               });
+    }
+  }
+
+  private void startMovingLoops() {
+    Random random = new Random(1);
+    for (QuorateServer node : nodes) {
+      Runnable move =
+          () -> ((NodeRuntime) node.getLoops()).setThreadCount(1 + random.nextInt(LOOP_COUNT));
+      var _ = mover.scheduleWithFixedDelay(move, 0, 1, TimeUnit.MILLISECONDS);
     }
   }
 }

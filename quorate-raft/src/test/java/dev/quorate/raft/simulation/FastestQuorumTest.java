@@ -2,6 +2,7 @@ package dev.quorate.raft.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.message.MessageBody.AppendRequest;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -87,17 +88,29 @@ class FastestQuorumTest {
 
     // Twice a second the entry can join a write of the hard state, and the leader then wins.
     assertThat(countRequestsInOneSecond(cluster, 2)).isBetween(90, 100);
+    assertThat(countRequestsInOneSecond(cluster, 3)).isBetween(90, 100);
   }
 
   @Property(seed = "8")
-  void entriesInFlightDoNotKeepTheSlowerFollowerSelected(@ForAll long seed) {
+  void entriesInFlightDoNotKeepADistantFollowerSelected(@ForAll long seed) {
     SimulatedCluster cluster = startGroup(seed);
-    cluster.getNode(3).setFsyncDelayMs(6, 6);
-    cluster.getNode(2).setFsyncDelayMs(0, 0);
-    cluster.startLoad(2, 10);
+    cluster.startLoad(1, 10);
+    cluster.runFor(100);
+    cluster
+        .getNetwork()
+        .setFilter(
+            message -> {
+              if (message.recipientNodeId() == 3) {
+                cluster
+                    .getScheduler()
+                    .schedule(7, () -> cluster.getNode(3).receiveMessage(message));
+              }
+              return message.recipientNodeId() != 3;
+            });
     cluster.runFor(200);
 
-    assertThat(countRequestsInOneSecond(cluster, 2)).isEqualTo(500);
+    ReplicaStatus status = cluster.getNode(1).getStatus();
+    assertThat(status.lastIndex() - status.commitIndex()).isLessThan(7);
   }
 
   /** Returns a group that has just selected nodes 1 and 3. */

@@ -9,10 +9,10 @@ import java.util.Map;
  * The scheduling delays that nodes last reported, which reveal a node that lacks processor time.
  */
 final class NodeDelays {
-  private static final int SLOW_FACTOR = 4;
+  private static final int SLOW_FACTOR = 2;
 
   /** A healthy node's delay varies by less than this. */
-  private static final int NOISE_US = 500;
+  private static final int NOISE_US = 250;
 
   private final Int2IntMap delaysUs = new Int2IntOpenHashMap();
 

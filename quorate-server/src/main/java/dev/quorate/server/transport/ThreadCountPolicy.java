@@ -10,11 +10,11 @@ import java.util.Arrays;
 final class ThreadCountPolicy {
   static final int INTERVAL_MS = 100;
 
-  private static final double TARGET_UTILIZATION = 0.75;
+  private static final double TARGET_UTILIZATION = 0.8;
   private static final double MAX_UTILIZATION = 0.85;
 
   /** The time that loops take on a shared thread, over their time on separate ones. */
-  private static final double SHARED_COST_RATIO = 0.75;
+  private static final double SHARED_COST_RATIO = 0.7;
 
   /** How long fewer threads must have been enough. */
   private static final int SHRINK_INTERVAL_COUNT = 30;

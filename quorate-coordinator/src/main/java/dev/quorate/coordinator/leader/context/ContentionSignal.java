@@ -27,7 +27,7 @@ public final class ContentionSignal {
   }
 
   /**
-   * Records a grant to one of the {@code waiterCount} requests that are queued in a resource.
+   * Records a grant to one of the {@code waiterCount} requests that are queued for one key.
    *
    * @param nextHolderId the first transaction that still waits for the same key, or 0
    */

@@ -186,14 +186,13 @@ public final class LockService {
       pending.refuse(Status.TRANSACTION_CLOSED);
       return;
     }
-    long nextHolderId = LockTable.NO_TRANSACTION;
     if (pending.hotKey != null) {
       pending.hotKey.recordGrant(context.nowMs);
-      nextHolderId =
+      long nextHolderId =
           resource.state.getLocks().getQueues().findFirstTransaction(pending.hotKey.hash);
+      context.contention.recordGrant(
+          waiter.getTransactionId(), nextHolderId, pending.hotKey.waiterCount);
     }
-    context.contention.recordGrant(
-        waiter.getTransactionId(), nextHolderId, resource.waiting.size());
     pending.setLockStatus(Status.OK);
   }
 
