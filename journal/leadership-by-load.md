@@ -1,4 +1,4 @@
-# Leadership by load: modelled, not built
+# Leadership by load, and away from a slow node
 
 **Problem.** In a trial with three databases, a cluster grew from three to six nodes. Nodes 4 to 6 then did all the work, and nodes 1 to 3
 idled. `LeaderBalancer` evens out the number of groups that each node leads, not their load, so the guess was that leadership should follow load.
@@ -25,24 +25,37 @@ and 0.61 of the leader's CPU time. The model uses 0.6; in parentheses is 0.25, w
 | 6 | 12 | 1.05 (1.14) | 1.28 (1.36) |
 | 6 | 120 | 1.01 (1.02) | 1.07 (1.10) |
 
-**Decision.** Leadership stays a function of the member lists. The gain is 1% for the main job, and each transfer is an election under load.
-If a deployment with about a dozen busy databases needs more, `quorate node rebalance` should weigh replicas by load: that gains most, and
-cannot oscillate, because an operator starts it.
+The gain is 1% for the main job, and each transfer is an election under load. So the first decision was to build nothing. Small deployments have few
+databases, however, and gain most, so both parts now exist, with limits that leave an even load alone.
 
-## Designs considered, neither implemented
+## By load
 
-**By load.** Each leader publishes its group's command rate in its `RouteRecord`, and changes that only after a large and lasting difference.
-The preferred leaders are a function of the members and those rates. A group's rate does not depend on its leader, except in an overload,
-so there is no feedback. Leaders publish a ramp at different times, so the function must ignore small imbalances, and it needs a floor against
-the noise of low rates.
+Each leader announces its group's bytes of commands per second, and changes that figure only by more than a quarter. A group's load does not depend on its leader, except in an overload,
+so there is no feedback. The preferred leaders start from even counts, and a group moves only if that relieves a node by a fifth. Leaders announce a ramp at different times, which the existing
+10 s of observation absorbs. Every group counts 50 kB/s more than it has, against the noise of low rates.
 
-**Away from a slow node.** This one is still worth building: with about 10% of the CPU stolen, the p50 at 10,000/s was 69 ms instead of 11.
-Today a node gets no leadership *back* while it lags by 250 ms, but keeps what it has. The difficulty is the signal:
+`quorate node rebalance` moves the same number of replicas as before, but picks the group that evens out the loads too. With two to six busy groups of twelve, all six nodes then host one;
+the old order fails that test. Both parts are tested as functions, and were not measured on a running cluster.
+
+## Away from a slow node
+
+With about 10% of the CPU stolen, the p50 at 10,000/s was 69 ms instead of 11. The difficulty is the signal:
 
 | Signal | Flaw |
 |---|---|
 | Queue delay or turn duration | Falls once the node leads nothing, so leadership returns and oscillates. It is also high on a healthy node with a busy group |
 | Acknowledgement latency as a follower | Includes the network, so a distant zone looks slow. It includes the load of the groups that the node leads |
-| Lateness of a timer on an idle thread; fsync latency | Depends least on leadership, so start here. Nodes must gossip it and compare it with their peers' median, with a backoff before a return |
+| Lateness of a timer on an idle thread; fsync latency | Nodes must exchange it, and compare it with their peers' median |
 
-The simulator has no fault that steals CPU time, which a test of the last one needs first.
+The timer was chosen. A slow disk needs no transfer, because two followers commit without it. The comparison is the last step and uses only the group's own members,
+which hear from each other directly. If it changed the shared function, nodes with different reports would pass a group back and forth.
+
+The trial stopped one node for 8 ms in every 40, at 2,000/s with `memory` participants, on each of three 8-core machines over loopback with fsync.
+
+| Limit | Transfers | p50, p99 (ms) in the first 8 s | From 24 s to 32 s |
+|---|---|---|---|
+| Four times the median plus 0.5 ms (two machines) | None | 21, 40; 19, 37 | Unchanged at 24 s |
+| **Twice the median plus 0.25 ms** | All four groups, and back after the recovery | 29, 52; 19, 34; 17, 35 | 18, 32; 14, 21; 15, 29 |
+
+The first limit was a guess, and passed the simulated test, which sets the delay directly. A fifth of the time in stalls of 8 ms makes a timer only 0.8 ms late on average.
+The 8 s with the transfers had a p99 of 82 to 127 ms. No other transfer happened in these runs.
