@@ -40,4 +40,14 @@ The older build also lacks some changes to the coordinator and to definition che
 | One commit per debit (f42e4c7) | 374, 322, 374 | 345, 396, 350 | 705, 686, 645 |
 | Combined (9383f20) | 4,819 in each run: every eligible debit | 52, 79, 66 | 123, 198, 153 |
 
+`scripts/bench-checkout --repeats 1 --modes none,quorate --parts flash_sale`, three times at about 2aa3c66: a MySQL row, 16 cores of a busy machine, loopback, fsync on, no violation.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No coordinator (/s) | 1,620 | 1,730 | 1,850 |
+| Quorate (/s), at its limit on open checkouts | 1,330 at 256 | 1,220 at 512 | 708 at 1,024 |
+| Ratio | 0.82 | 0.70 | 0.38 |
+
+In the third run the search chose a limit at which admission refuses begins, 74,000 in all. Its search steps had reached 915 to 1,025 per second.
+
 A transaction with a second write is not combined, and the last 1,000 debits of a row commit one by one.

@@ -52,3 +52,28 @@ The drain may take 15 s, so the slow start is back, and so is the release's firs
 
 **Undos first hid their own progress.** An applied undo now leaves a barrier to delete. After a 45 s outage the backlog therefore grew for another 15 s, from 191,000 to
 266,000, which at the backlog limit would have kept the database closed. Barriers now get an eighth of each batch ahead of the undos.
+
+## What the p99 of a drain measures
+
+`failover_backlog.toml --scale 0.1`, cut to 55 s and 30,000 transactions; SQLite, 16 cores, loopback, fsync, one run. The drain took 1.6 s at a p99 of 176 ms.
+
+| Arrival after the kill (s) | Before | 0 to 0.2 | 0.2 to 0.4 | 0.4 to 0.8 | 0.8 to 1.6 | 2 to 3 |
+|---|---|---|---|---|---|---|
+| Orders applied per 0.2 s | 2,000 | 400 | 2,400 | 3,100 | 7,000 to 24,000 | 3,100 |
+| p99 (ms) | 38 to 53 | 303 | 195 | 103 to 120 | 75 to 110 | 43 to 51 |
+
+The tail comes before the backlog moves, so it belongs to the failover. A slower drain would lower the figure mostly by adding fast samples to it, and the ten-minute outage
+has no time to spare. The pacing therefore stays; its delays now come from the shared `Timeouts`. On separate machines with 2 cores per coordinator, the same workload had a p99 of
+269 to 311 ms without a fault and 407 to 428 ms in the drain, in three runs, so that setup says nothing about the bound of 100 ms.
+
+## The cost of deleting records
+
+CPU of the PostgreSQL process that applies phase two, in µs per commit; intervals of 4 s, both builds side by side on a busy machine.
+
+| Commits per second | A batch every 100 ms | Every 250 ms |
+|---|---|---|
+| 160 | 71, 84, 78 | 41, 36, 33 |
+| 2,000 | 5.9 to 6.3 | 2.4 to 2.8 |
+
+A batch costs 1.2 to 1.5 ms almost regardless of its size, so only their number matters. I suspected that a plan cached for the empty undo table would scan it later.
+With `enable_seqscan` off, the cost was the same within 7% at both rates, over 16 s at the higher one, so that setting is not used.

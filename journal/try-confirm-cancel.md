@@ -47,3 +47,8 @@ The last change costs more calls to a failing provider: 2,252 instead of 1,440 i
 - `completeOnTimeout` on the future of `supplyAsync` cancels a task that has not started, which would have leaked its
   worker permit. Found by reading; the timeout now completes a copy.
 - Barriers first had version 0, like new records, so a delayed claim of a deleted record could have matched one.
+
+## Many branches
+
+To number its branch, a try read all records of its transaction with their requests. It now reads only the highest number. For 200 branches of 10 kB, `scripts/bench-jdbc` measured
+1,058 ms before and 933 ms after on PostgreSQL, and 2,470 and 1,619 ms on MySQL. These are medians of three, from two builds that also differ in the coordinator and did not alternate.

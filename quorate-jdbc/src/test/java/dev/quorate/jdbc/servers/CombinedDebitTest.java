@@ -63,16 +63,20 @@ final class CombinedDebitTest {
 
   @Test
   void debitsShareACommitAndAreUndoneSeparately() throws Exception {
+    if (engine.isMysqlFamily()) {
+      database.execute(
+          "ALTER TABLE quorate_undo ADD writer_id BIGINT",
+          "CREATE TRIGGER record_writer BEFORE INSERT ON quorate_undo FOR EACH ROW SET NEW.writer_id = CONNECTION_ID()");
+    }
+    String writerColumn = engine.isMysqlFamily() ? "writer_id" : "xmin";
     List<Buyer> buyers =
         runGroup(List.of(new Buyer(2, 0), new Buyer(4, 0), new Buyer(8, 0)), () -> {});
 
     buyers.forEach(buyer -> buyer.work.join());
-    if (engine == Engine.POSTGRESQL) {
-      assertThat(
-              database.queryRows(
-                  "SELECT count(*), count(DISTINCT CAST(xmin AS text)) FROM quorate_undo"))
-          .containsExactly("5,2");
-    }
+    assertThat(
+            database.queryRows(
+                "SELECT count(*) FROM quorate_undo GROUP BY " + writerColumn + " ORDER BY 1"))
+        .containsExactly("1", "4");
     buyers.get(3).transaction.rollback();
     commitOthers(buyers, 3);
     assertSold(1 + 1 + 2 + 8);
@@ -137,6 +141,7 @@ final class CombinedDebitTest {
           if (engine.isMysqlFamily()) {
             assertThat(Queries.queryString(connection, "SELECT ROW_COUNT()")).isEqualTo("1");
           }
+          // The two earlier buyers may get the row lock before or after this one.
           assertThat(Queries.queryString(connection, "SELECT sold FROM stock"))
               .isIn("20", "21", "22");
           connection.commit();
