@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A batch that the driver runs as one gives the bare driver's results, and is undone exactly. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listServers")
 final class BatchTest extends UndecidedWriteTest {
-  private static final List<String> TABLES = List.of("item", "tag", "entry", "label");
+  private static final List<String> TABLES =
+      List.of("item", "tag", "entry", "label", "tally", "page");
   private static final String ENTRY = "INSERT INTO entry (amount) VALUES (?)";
 
   /** The character before each parameter gives its kind: an id, a SKU or an amount. */
@@ -37,6 +38,9 @@ final class BatchTest extends UndecidedWriteTest {
           "INSERT INTO tag VALUES (i?, a?)",
           "INSERT INTO label VALUES (S?)",
           "INSERT INTO entry (amount) VALUES (a?)",
+          "INSERT INTO tally VALUES (i?, a?) ON CONFLICT DO NOTHING",
+          "INSERT INTO tally VALUES (i?, a?) ON CONFLICT (id) DO UPDATE SET amount = tally.amount + a?",
+          "INSERT INTO page (name) VALUES (s?) ON CONFLICT (name) DO UPDATE SET amount = a?",
           "UPDATE item SET amount = amount - a? WHERE id = i? AND amount >= a?",
           "UPDATE item SET amount = amount * a? WHERE sku = s?",
           "UPDATE item SET sku = S? WHERE id = i?",
@@ -54,10 +58,8 @@ final class BatchTest extends UndecidedWriteTest {
           SqlCall.of(sql, entry.toArray()).getParameters().bindAll(statement);
           statement.addBatch();
         }
-        List<Integer> results = new ArrayList<>();
-        for (int count : statement.executeBatch()) {
-          results.add(count == Statement.SUCCESS_NO_INFO && sql.startsWith("INSERT") ? 1 : count);
-        }
+        List<Integer> results =
+            new ArrayList<>(IntStream.of(statement.executeBatch()).boxed().toList());
         for (ResultSet keys = requestsKeys ? statement.getGeneratedKeys() : null;
             keys != null && keys.next(); ) {
           results.add(keys.getInt(1));
@@ -78,15 +80,32 @@ final class BatchTest extends UndecidedWriteTest {
       List<List<String>> initialRows = database.dumpTables(TABLES);
       GlobalTransaction transaction = subject.beginTransaction();
       for (int index = 0; index < 4 * TEMPLATES.size(); index++) {
-        Batch batch = generateBatch(TEMPLATES.get(index / 4), random, index);
+        String template = TEMPLATES.get(index / 4);
+        String mysqlTemplate =
+            template
+                .replaceFirst("INSERT(.*)ON CONFLICT DO NOTHING", "INSERT IGNORE$1")
+                .replaceFirst("CONFLICT .* SET", "DUPLICATE KEY UPDATE");
+        Batch batch = generateBatch(chooseSql(template, mysqlTemplate), random, index);
         List<Integer> expected = batch.execute(bare);
         subject.runInTransaction(
             transaction,
             connection ->
-                assertThat(batch.execute(connection)).as("%s", batch).isEqualTo(expected));
+                assertThat(batch.execute(connection))
+                    .as("%s", batch)
+                    .zipSatisfy(
+                        expected,
+                        (actual, reference) ->
+                            assertThat(reference).isIn(actual, Statement.SUCCESS_NO_INFO)));
       }
       // MariaDB's driver leaves gaps in generated keys unless they are requested.
-      List<String> compared = List.of("item", "tag", "label", "(SELECT amount FROM entry) amounts");
+      List<String> compared =
+          List.of(
+              "item",
+              "tag",
+              "label",
+              "tally",
+              "(SELECT name, amount FROM page) pages",
+              "(SELECT amount FROM entry) amounts");
       assertThat(subject.getDatabase().dumpTables(compared))
           .isEqualTo(database.dumpTables(compared));
       subject.rollBack(transaction);
@@ -206,6 +225,10 @@ final class BatchTest extends UndecidedWriteTest {
   private void createTables(ScratchDatabase target) throws SQLException {
     target.execute(
         "CREATE TABLE item (id INT PRIMARY KEY, sku VARCHAR(9) UNIQUE, amount INT, state INT DEFAULT 1)",
+        "CREATE TABLE tally (id INT PRIMARY KEY, amount INT)",
+        "CREATE TABLE page ("
+            + getGeneratedKeyDefinition()
+            + ", name VARCHAR(9) UNIQUE, amount INT)",
         "CREATE TABLE tag (item INT, amount INT)",
         "CREATE TABLE label (name VARCHAR(9) PRIMARY KEY)",
         "CREATE TABLE entry (" + getGeneratedKeyDefinition() + ", amount INT)",

@@ -9,6 +9,8 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -126,10 +128,11 @@ class ConcurrentCaptureTest extends EngineTest {
     for (String sql :
         List.of(
             upsert + " quantity = 5",
+            upsert.replace("(1, 0), (2, 0)", "(?, 0)") + " quantity = 5",
             chooseSql(merge, "REPLACE INTO stock VALUES (1, 5)"),
             "UPDATE stock SET quantity = 0 WHERE quantity > 0")) {
       GlobalTransaction warmup = wrapped.beginTransaction();
-      wrapped.execute(warmup, sql);
+      wrapped.execute(warmup, sql.replace("?", "1"));
       wrapped.rollBack(warmup);
       int callCount = 0;
       while (insertDuringStatement(sql, callCount)) {
@@ -143,6 +146,16 @@ class ConcurrentCaptureTest extends EngineTest {
     }
   }
 
+  private static void executeBatch(Connection connection, String sql) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int id = 1; id <= 3; id++) {
+        statement.setInt(1, id);
+        statement.addBatch();
+      }
+      statement.executeBatch();
+    }
+  }
+
   private boolean insertDuringStatement(String sql, int callCount) throws Exception {
     GlobalTransaction transaction = wrapped.beginTransaction();
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
@@ -152,7 +165,11 @@ class ConcurrentCaptureTest extends EngineTest {
             transaction,
             connection -> {
               connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-              Queries.executeSql(connection, sql);
+              if (sql.contains("?")) {
+                executeBatch(connection, sql);
+              } else {
+                Queries.executeSql(connection, sql);
+              }
             });
     boolean isInserted =
         pausePoint.waitUntilPaused(branch)

@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.internal.dialect.support.Numbers;
+import dev.quorate.jdbc.internal.session.BatchResult;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
@@ -34,7 +35,7 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
       Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
     if (!DriverBatches.savesRoundTrips(capture, entries)
         || statement.rows().size() != 1
-        || statement.conflictAction() != ConflictAction.FAIL
+        || (maySkipRows() && !(dialect.returnsAllColumnsAsGeneratedKeys() && table.hasKey()))
         || !statement.returningList().isEmpty()
         || !DriverBatches.keepsKey(table, table.getKey())) {
       return null;
@@ -52,39 +53,78 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
         areImagesKnown = !Arrays.asList(image.copyValues()).contains(Parameters.UNKNOWN_VALUE);
         images.add(image);
       }
-      writes.add(plan.getRows().composeHead(parameters));
+      writes.add(
+          plan.getRows()
+              .composeHead(parameters)
+              .appendFragment(" ", statement.conflictClause(), parameters));
     }
     if (!(areImagesKnown || table.hasKey()) || !canReturnKeys(generatedIndex, keyRequest)) {
       return null;
     }
-    List<String> keyColumns =
-        keyRequest.isRequested()
-            ? keyRequest.columnNames()
-            : generatedIndex < 0 ? null : List.of(table.getColumn(generatedIndex).name());
-    BufferedRows keys = DriverBatches.sendBatch(capture, writes, keyColumns).generatedKeys();
-    capture.countWrittenRows(entries.size());
-    plan.checkRowCount(keys.rows().size(), keyColumns == null ? 0 : entries.size());
+    for (Parameters parameters : maySkipRows() ? entries : List.<Parameters>of()) {
+      plan.predictLocks(capture, parameters, false); // A skipped row must not be yet to be undone.
+    }
+    List<String> keyColumns = listKeyColumns(keyRequest, generatedIndex);
+    BatchResult result = DriverBatches.sendBatch(capture, writes, keyColumns);
+    List<Parameters> inserted = selectInserted(entries, result);
+    BufferedRows keys = result.generatedKeys();
+    capture.countWrittenRows(inserted.size());
+    plan.checkRowCount(keys.rows().size(), keyColumns == null ? 0 : inserted.size());
     List<Object> generatedValues = readGeneratedValues(keys, generatedIndex);
     capture.beginStatement();
     plan.recordInserts(
         capture,
-        areImagesKnown ? images : readImages(capture, entries, generatedIndex, generatedValues));
+        areImagesKnown
+            ? selectInserted(images, result)
+            : readImages(capture, inserted, generatedIndex, generatedValues));
     boolean hasCounter = generatedIndex >= 0 && isCounterValue(generatedIndex, entries.get(0));
     if (hasCounter) {
       capture.getSession().getDiagnostics().recordGeneratedKey();
     }
+    return listResults(result, keyRequest, hasCounter ? generatedValues : null);
+  }
+
+  private boolean maySkipRows() {
+    return statement.conflictAction() == ConflictAction.SKIP;
+  }
+
+  /** A request for keys also keeps pgJDBC from combining entries, which would hide their counts. */
+  private @Nullable List<String> listKeyColumns(KeyRequest request, int generatedIndex) {
+    if (request.isRequested()) {
+      return request.columnNames();
+    } else if (generatedIndex >= 0) {
+      return List.of(table.getColumn(generatedIndex).name());
+    }
+    return maySkipRows() ? table.getKey().getNames() : null;
+  }
+
+  private static <T> List<T> selectInserted(List<T> entries, BatchResult result) {
     return IntStream.range(0, entries.size())
-        .mapToObj(
-            index ->
-                new WriteResult(
-                    1,
-                    keyRequest.isRequested()
-                        ? new BufferedRows(keys.columns(), List.of(keys.rows().get(index)))
-                        : null,
-                    hasCounter && generatedValues.get(index) instanceof Long value
-                        ? List.of(value)
-                        : List.of()))
+        .filter(index -> result.updateCounts().get(index) != 0)
+        .mapToObj(entries::get)
         .toList();
+  }
+
+  /** {@code counterValues} has one element per inserted row. */
+  private static List<WriteResult> listResults(
+      BatchResult batch, KeyRequest request, @Nullable List<Object> counterValues) {
+    BufferedRows keys = batch.generatedKeys();
+    List<WriteResult> results = new ArrayList<>(batch.updateCounts().size());
+    int start = 0;
+    for (int count : batch.updateCounts()) {
+      int end = start + (count == 0 ? 0 : 1);
+      results.add(
+          new WriteResult(
+              (long) end - start,
+              request.isRequested()
+                  ? new BufferedRows(keys.columns(), keys.rows().subList(start, end))
+                  : null,
+              end > start && counterValues != null && counterValues.get(start) instanceof Long value
+                  ? List.of(value)
+                  : List.of()));
+      start = end;
+    }
+    return results;
   }
 
   private boolean mayGainPartition() {

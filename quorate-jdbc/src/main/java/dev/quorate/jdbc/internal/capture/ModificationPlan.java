@@ -10,12 +10,15 @@ import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.Operand;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Equality;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Runs an UPDATE or a DELETE. It locks and reads the selected rows, and then confines the statement
  * to their keys, so that it cannot change a row that has no before image.
  */
-final class ModificationPlan implements Plan.Write {
+final class ModificationPlan implements KeyedBatch.KeyedWrite {
   private final Modification statement;
   private final RowSelector selector;
   private final Table table;
@@ -96,11 +99,49 @@ final class ModificationPlan implements Plan.Write {
   @Override
   public List<WriteResult> executeBatch(
       Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
-    List<WriteResult> results =
+    KeyedBatch batch =
         DriverBatches.savesRoundTrips(capture, entries) && !keyRequest.isRequested()
-            ? new ModificationBatch(this, statement, assignments).executeBatch(capture, entries)
+            ? createBatch()
             : null;
-    return results != null ? results : Plan.Write.super.executeBatch(capture, entries, keyRequest);
+    return batch != null
+        ? batch.executeBatch(capture, entries)
+        : KeyedBatch.KeyedWrite.super.executeBatch(capture, entries, keyRequest);
+  }
+
+  /** A missing row is not locked, so another transaction may insert it. */
+  @Override
+  public @Nullable SqlBuilder composeEntry(Parameters parameters, @Nullable Tuple lockedRow)
+      throws SQLException {
+    return lockedRow == null
+        ? null
+        : new SqlBuilder("")
+            .appendFragment("", statement.head(), parameters)
+            .appendFragment(" WHERE ", statement.selection().predicate(), parameters)
+            .appendFragment(" ", statement.selection().limitClause(), parameters);
+  }
+
+  @Override
+  public @Nullable List<Tuple> predictRemainingRows(Parameters parameters, Tuple before)
+      throws SQLException {
+    return statement.kind() == WriteKind.DELETE
+        ? List.of()
+        : assignments.computeAfterImages(List.of(before), parameters);
+  }
+
+  private @Nullable KeyedBatch createBatch() {
+    boolean mayCascade =
+        statement.kind() == WriteKind.DELETE
+            && table.getChildKeys().stream()
+                .anyMatch(key -> key.deleteAction() != ForeignKey.Action.RESTRICT);
+    Map<Integer, Operand> operands = new HashMap<>();
+    for (Equality equality : statement.selection().equalities()) {
+      if (equality.values().size() == 1) {
+        operands.put(table.findColumn(equality.column().name()), equality.values().get(0));
+      }
+    }
+    return mayCascade || !statement.returningList().isEmpty()
+        ? null
+        : KeyedBatch.createBatch(this, operands, assignments);
   }
 
   /**

@@ -20,6 +20,7 @@ import dev.quorate.jdbc.internal.sql.SqlFragment;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * then sends the statement once. A guard in the conflict clause fails rather than update a row that
  * was inserted meanwhile and has no before image.
  */
-final class UpsertPlan implements Plan.Write {
+final class UpsertPlan implements KeyedBatch.KeyedWrite {
   private final Insert statement;
   private final Table table;
   private final Dialect dialect;
@@ -115,7 +116,13 @@ final class UpsertPlan implements Plan.Write {
     Outcome outcome;
     try {
       outcome =
-          executeWrite(capture, composeGuardedSql(before, parameters), parameters, keyRequest);
+          executeWrite(
+              capture,
+              composeGuardedSql(
+                  WriteExecutor.composeGuard(dialect, table, statement.table().labelSql(), before),
+                  parameters),
+              parameters,
+              keyRequest);
     } catch (SQLException failure) {
       if (!dialect.getAssertion().isFailure(failure)) {
         throw failure;
@@ -167,7 +174,56 @@ final class UpsertPlan implements Plan.Write {
         : outcome.result().selectKeys(keyRequest);
   }
 
-  private SqlBuilder composeGuardedSql(List<Tuple> before, Parameters parameters)
+  @Override
+  public List<WriteResult> executeBatch(
+      Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
+    KeyedBatch batch =
+        DriverBatches.savesRoundTrips(capture, entries) && !keyRequest.isRequested()
+            ? createBatch()
+            : null;
+    if (batch == null) {
+      return KeyedBatch.KeyedWrite.super.executeBatch(capture, entries, keyRequest);
+    }
+    try {
+      return batch.executeBatch(capture, entries);
+    } catch (SQLException failure) {
+      throw dialect.getAssertion().isFailure(failure)
+          ? createUnknownConflictFailure(failure)
+          : failure;
+    }
+  }
+
+  @Override
+  public SqlBuilder composeEntry(Parameters parameters, @Nullable Tuple lockedRow)
+      throws SQLException {
+    Tuple row = lockedRow != null ? lockedRow : new Tuple(new Object[table.getColumnCount()]);
+    return composeGuardedSql(
+        WriteExecutor.composeGuard(dialect, table, statement.table().labelSql(), List.of(row)),
+        parameters);
+  }
+
+  /** Returns null unless the statement has one row, which can conflict on only one key. */
+  private @Nullable KeyedBatch createBatch() throws SQLException {
+    if (isReplace || statement.rows().size() != 1 || !statement.returningList().isEmpty()) {
+      return null;
+    }
+    Map<Integer, Operand> operands = new HashMap<>();
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      operands.put(index, insertPlan.getRows().getOperand(statement.rows().get(0), index));
+    }
+    operands.values().removeIf(Operand.Default.class::isInstance);
+    int counterIndex = InsertedRowFinder.findCounterColumn(table);
+    long keyCount =
+        conflicts.getUniqueKeys().stream()
+            .filter(key -> !key.contains(counterIndex) || operands.containsKey(counterIndex))
+            .count();
+    return keyCount == 1
+        ? KeyedBatch.createBatch(
+            this, operands, new Assignments(table, statement.conflictAssignments(), false))
+        : null;
+  }
+
+  private SqlBuilder composeGuardedSql(SqlBuilder guard, Parameters parameters)
       throws SQLException {
     SqlBuilder sql =
         insertPlan
@@ -175,9 +231,7 @@ final class UpsertPlan implements Plan.Write {
             .composeHead(parameters)
             .appendFragment(" ", clauseParts.get(0), parameters);
     for (SqlFragment part : clauseParts.subList(1, clauseParts.size())) {
-      sql.appendSql(
-              WriteExecutor.composeGuard(dialect, table, statement.table().labelSql(), before))
-          .appendFragment("", part, parameters);
+      sql.appendSql(guard).appendFragment("", part, parameters);
     }
     return sql;
   }

@@ -134,10 +134,10 @@ final class WriteExecutor {
       Dialect dialect, Table table, String labelSql, List<Tuple> images) {
     ColumnList key = table.getKey();
     // The server would evaluate a constant before it meets any row.
-    String condition =
-        images.isEmpty()
-            ? "%1$s.%2$s <> %1$s.%2$s".formatted(labelSql, key.getColumnSql(0))
-            : key.formatPredicate(dialect, labelSql + ".", key, images.size());
+    String condition = "%1$s.%2$s <> %1$s.%2$s".formatted(labelSql, key.getColumnSql(0));
+    if (!images.isEmpty()) {
+      condition += " OR " + key.formatPredicate(dialect, labelSql + ".", key, images.size());
+    }
     SqlBuilder guard = new SqlBuilder(dialect.getAssertion().template().formatSql(condition));
     images.forEach(image -> key.bindValues(guard, key.selectValues(image)));
     return guard;
