@@ -44,6 +44,12 @@ public final class ImageFormat {
   ImageFormat(TableMetadata metadata, Dialect dialect) {
     table = metadata.name();
     checksShape = dialect.getSchemaVersionSql().isEmpty();
+    if (metadata.validityCondition() != null) {
+      // PostgreSQL fails a prepared statement whose columns have changed, so each definition gets
+      // its own.
+      selection = "* /* " + metadata.validityCondition().formatSql().hashCode() + " */";
+      selections.set(0, selection);
+    }
     for (Column column : metadata.columns()) {
       String expression = column.expression();
       columnSql.add(
