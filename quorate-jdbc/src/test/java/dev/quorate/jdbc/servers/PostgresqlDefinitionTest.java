@@ -91,8 +91,10 @@ final class PostgresqlDefinitionTest extends EngineTest {
     wrapped.rollBack(transaction);
   }
 
-  @Test
-  void preparedWriteSurvivesNewColumn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      ints = {Connection.TRANSACTION_READ_COMMITTED, Connection.TRANSACTION_REPEATABLE_READ})
+  void preparedWriteSurvivesNewColumn(int isolationLevel) throws Exception {
     SqlWrite write =
         new SqlWrite(
             "UPDATE stock SET quantity = quantity + 1 WHERE id = ?", List.of(List.of(1)), false);
@@ -100,6 +102,7 @@ final class PostgresqlDefinitionTest extends EngineTest {
     wrapped.runInTransaction(
         transaction,
         connection -> {
+          connection.setTransactionIsolation(isolationLevel);
           for (int index = 0; index < 12; index++) {
             write.execute(connection);
           }
@@ -129,6 +132,38 @@ final class PostgresqlDefinitionTest extends EngineTest {
         });
     transaction.commit();
     assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("1");
+  }
+
+  /** One write takes one command id, so this fails if the wrapper expects one too many. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM stock WHERE id = 1 FOR UPDATE",
+        "SELECT * FROM stock WHERE false FOR SHARE",
+        "UPDATE stock SET depot = 5 WHERE id = 9",
+        "DELETE FROM stock WHERE false",
+        "INSERT INTO stock (id) VALUES (4)"
+      })
+  void singleWriteOfReplacedFunctionIsRefused(String otherSql) throws Exception {
+    String function = "CREATE OR REPLACE FUNCTION get_number() RETURNS INT LANGUAGE sql ";
+    database.execute("CREATE TABLE ledger (n INT)", function + "STABLE AS 'SELECT 1'");
+    WrappedDatabase.ConnectionAction action =
+        connection -> {
+          connection.setAutoCommit(false);
+          Queries.executeSql(connection, otherSql);
+          Queries.executeSql(connection, "SELECT get_number()");
+          Queries.executeSql(connection, "UPDATE stock SET quantity = 1 WHERE id = 1");
+          connection.commit();
+        };
+    wrapped.assertUndone(List.of("stock"), action);
+    database.execute(function + "AS 'INSERT INTO ledger VALUES (1); SELECT 1'");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+
+    assertThatThrownBy(() -> wrapped.runInTransaction(transaction, action))
+        .hasMessageContaining("get_number, which may write");
+
+    wrapped.rollBack(transaction);
+    assertThat(database.dumpTable("ledger")).isEmpty();
   }
 
   @Test

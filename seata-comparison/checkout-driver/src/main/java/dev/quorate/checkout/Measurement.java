@@ -24,9 +24,9 @@ final class Measurement {
   private static final int WARMUP_CONCURRENCY = Math.clamp(PROCESSOR_COUNT, 4, 64);
 
   /** The JIT compilers count calls, so equal durations would leave a slower mode less compiled. */
-  private static final int WARMUP_CHECKOUT_COUNT = 80_000;
+  private static final int WARMUP_CHECKOUT_COUNT = 64_000;
 
-  private static final double MAX_WARMUP_S = 70;
+  private static final double MAX_WARMUP_S = 56;
   private static final double WARMUP_STEP_S = 2;
   private static final double WARMUP_DECLINED_SHARE = 0.01;
   private static final double SEARCH_STEP_S = 2;
@@ -75,8 +75,7 @@ final class Measurement {
   private void runWarmup(List<Part> parts) {
     double declinedShare = deployment.mode() == Mode.QUORATE ? WARMUP_DECLINED_SHARE : 0;
     load.runStep(createStep(0.1, OVERLOAD_PER_S, 1));
-    double durationS =
-        parts.contains(Part.RATE) ? MAX_WARMUP_S : parts.contains(Part.FLASH_SALE) ? 10 : 4;
+    double durationS = parts.contains(Part.RATE) ? MAX_WARMUP_S : 10;
     for (double elapsedS = 0;
         elapsedS < durationS
             && load.getConfirmedOrderIds().size() < WARMUP_CHECKOUT_COUNT * options.timeScale;

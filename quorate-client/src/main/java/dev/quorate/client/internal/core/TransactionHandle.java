@@ -6,6 +6,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.participant.PendingAcquires;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionHandle implements GlobalTransaction {
   private final Dispatcher dispatcher;
   private final TransactionContext context;
+  private final PendingAcquires pendingAcquires;
   private final long deadlineNanos;
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
@@ -24,6 +26,7 @@ final class TransactionHandle implements GlobalTransaction {
     this.dispatcher = dispatcher;
     context = TransactionContext.fromHeader(header);
     context.setReadValidationDeferred(true);
+    pendingAcquires = PendingAcquires.attachToInitiator(context);
     deadlineNanos = dispatcher.getEnvironment().getTimeNanos() + header.remainingTime().toNanos();
   }
 
@@ -105,6 +108,11 @@ final class TransactionHandle implements GlobalTransaction {
   }
 
   private CompletableFuture<Void> requestCommit() {
+    CompletableFuture<?> acquires = pendingAcquires.closeForCommit();
+    if (!acquires.isDone()) {
+      endPhaseOne();
+      return acquires.thenCompose(ignored -> requestCommit());
+    }
     return decide(context.isRollbackOnly() ? RollbackCause.BRANCH_FAILED : null, Status.COMMITTED);
   }
 

@@ -227,6 +227,11 @@ public interface Dialect {
    */
   String getInsertBarrierSql();
 
+  /** Returns whether a branch can lock another's undo record in the round trip of its commit. */
+  default boolean canLockRecordWithCommit() {
+    return false;
+  }
+
   FailureKind classifyFailure(SQLException failure);
 
   /** Returns whether the database itself chose the transaction as the victim of a deadlock. */

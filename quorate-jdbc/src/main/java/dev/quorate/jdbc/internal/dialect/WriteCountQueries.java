@@ -5,8 +5,10 @@ package dev.quorate.jdbc.internal.dialect;
  *
  * @param countSql selects the number
  * @param checkSql fails with {@link #FAILURE_TEXT} if the number exceeds its parameter
+ * @param insertCheckSql that check as the RETURNING clause of an insert. Its first parameter is a
+ *     number of earlier commands that wrote or locked; if there were no others, it skips the check
  */
-public record WriteCountQueries(String countSql, String checkSql) {
+public record WriteCountQueries(String countSql, String checkSql, String insertCheckSql) {
   public static final String FAILURE_TEXT = "quorate_write_count_failed";
 
   /**

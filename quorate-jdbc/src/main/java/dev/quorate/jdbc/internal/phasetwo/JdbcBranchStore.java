@@ -18,6 +18,7 @@ import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   /** The transactions whose records become barriers with the commit, in one statement. */
   private final List<Long> appliedIds = new ArrayList<>();
 
+  private long appliedRecordCount;
   private long term;
   private boolean isLastAttempt;
   private @Nullable OrderApplier applier;
@@ -75,6 +77,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     this.isLastAttempt = isLastAttempt;
     applier = null;
     appliedIds.clear();
+    appliedRecordCount = 0;
     if (isLastAttempt) {
       catalog.invalidateSchema();
     }
@@ -91,7 +94,10 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   public void commitTransaction() {
     runAction(
         () -> {
-          undoTable.replaceRecordsByBarriers(session, appliedIds);
+          if (undoTable.replaceRecordsByBarriers(session, appliedIds) > appliedRecordCount) {
+            throw new SQLTransientException(
+                "A branch committed while its transaction's records were claimed", "40001");
+          }
           session.getWrittenTables().verifyDefinitions(null, null);
           session.commit();
         });
@@ -112,6 +118,10 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     if (backgroundUndo != null && backgroundUndo.isRunning(transactionId)) {
       throw createDeferral();
     }
+    if (isLastAttempt) {
+      // A claim that waits for a committing branch misses that branch's record.
+      runCall(() -> undoTable.claimBranches(session, transactionId));
+    }
     return runCall(() -> undoTable.claimBranches(session, transactionId));
   }
 
@@ -130,12 +140,14 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
             getApplier()
                 .undoChanges(undo.transactionId(), records, undo.mode() == UndoMode.RESTORE));
     appliedIds.add(undo.transactionId());
+    appliedRecordCount += payloads.size();
   }
 
   @Override
   public void confirmRecords(long transactionId, List<byte[]> payloads) {
     runAction(() -> getApplier().applyCredits(decodeRecords(payloads)));
     appliedIds.add(transactionId);
+    appliedRecordCount += payloads.size();
   }
 
   @Override

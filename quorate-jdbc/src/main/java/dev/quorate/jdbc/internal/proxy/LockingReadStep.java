@@ -106,6 +106,9 @@ final class LockingReadStep implements Step {
     } else {
       query.execute(capture);
     }
+    if (confined == null && plan.selectsRows() && query.getPlan().readsOnlyLockedRows()) {
+      capture.getSession().getWriteCounter().recordCommand();
+    }
     int rowCount = confined == null ? plan.collectLocks(capture, parameters) : -1;
     if (rowCount >= 0) {
       getRead().recordLockedRows(rowCount);

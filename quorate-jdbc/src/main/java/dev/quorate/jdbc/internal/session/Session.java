@@ -103,7 +103,10 @@ public final class Session implements SqlExecutor, AutoCloseable {
     if (!definitionLocks.canCheckInWrite()) {
       definitionLocks.runScheduledCheck();
     }
-    addLeadingStatement(new LeadingStatements.Entry(query, consumer));
+    boolean isLocking = query.getText().endsWith(dialect.getLockingClause(null));
+    addLeadingStatement(
+        new LeadingStatements.Entry(
+            query, isLocking ? writeCounter.countCommand(consumer) : consumer));
   }
 
   void addLeadingStatement(LeadingStatements.Entry entry) {
@@ -393,7 +396,11 @@ public final class Session implements SqlExecutor, AutoCloseable {
       SqlBuilder sql, StatementSender.Kind kind, StatementReader<T> reader) throws SQLException {
     definitionLocks.runScheduledCheck();
     restoreIdleMode();
-    return sender.executeStatement(sql, kind, reader);
+    T result = sender.executeStatement(sql, kind, reader);
+    if (sql.hasApplicationWrite()) {
+      writeCounter.recordCommand();
+    }
+    return result;
   }
 
   private void restoreIdleMode() throws SQLException {

@@ -45,6 +45,7 @@ public record TableNameCheck(
 
   /** Unlike a query of the catalog, these functions ignore the transaction's snapshot. */
   private void scheduleAssertion(Set<TableName> names) {
+    session.getWriteCounter().scheduleVerification(); // Its refusal names the view's function.
     Assertion assertion =
         session.getDialect().getAssertion().replaceFailureText("quorate_table_name_check_failed");
     String condition =

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.session;
 import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
+import java.sql.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,10 @@ public final class WriteCounter {
   private @Nullable WriteCountQueries queries;
   private @Nullable Long initialCount;
   private long expectedRowCount;
+
+  /** A lower bound of the transaction's statements that have taken a command id. */
+  private int commandCount;
+
   private boolean hasUpsert;
   private boolean hasFailed;
   private boolean isDisabled;
@@ -36,6 +41,7 @@ public final class WriteCounter {
 
   void endTransaction() {
     stopCounting();
+    commandCount = 0;
     isDisabled = false;
     hasFailed = false;
   }
@@ -73,6 +79,46 @@ public final class WriteCounter {
     }
   }
 
+  /** Follows a successful write or locking read of a table, whether or not it found a row. */
+  public void recordCommand() {
+    commandCount++;
+  }
+
+  /** Returns {@code consumer} of a locking read, preceded by {@link #recordCommand}. */
+  LeadingStatements.RowConsumer countCommand(LeadingStatements.RowConsumer consumer) {
+    return rows -> {
+      recordCommand();
+      consumer.acceptRows(rows);
+    };
+  }
+
+  /**
+   * Runs the transaction's last write, an {@code insert} of one row that may be followed by a
+   * commit, and makes it fail if other rows were written.
+   */
+  public void executeLastInsert(SqlBuilder insert) throws SQLException {
+    if (queries == null || initialCount == null) {
+      session.executeUpdate(insert);
+      return;
+    }
+    String text = insert.getText();
+    int endIndex = text.endsWith("; COMMIT") ? text.lastIndexOf(';') : text.length();
+    String commandId = Integer.toString(commandCount);
+    SqlBuilder checked =
+        new SqlBuilder(
+                text.substring(0, endIndex) + queries.insertCheckSql() + text.substring(endIndex))
+            .addBindings(insert)
+            .addBinding((statement, index) -> statement.setObject(index, commandId, Types.OTHER))
+            .addLong(initialCount + expectedRowCount + 1);
+    try {
+      session.executeQuery(checked, rows -> true);
+    } catch (SQLException failure) {
+      throw translateFailure(failure, hasUpsert);
+    } finally {
+      stopCounting();
+    }
+  }
+
   private void addVerification() {
     if (queries != null && initialCount != null) {
       boolean mayBeSpurious = hasUpsert;
@@ -80,18 +126,20 @@ public final class WriteCounter {
           new LeadingStatements.Entry(
               new SqlBuilder(queries.checkSql()).addLong(initialCount + expectedRowCount),
               null,
-              failure -> {
-                String message = String.valueOf(failure.getMessage());
-                if (!message.contains(WriteCountQueries.FAILURE_TEXT)) {
-                  return failure;
-                }
-                hasFailed = true;
-                return message.contains(WriteCountQueries.NEW_TABLE_FAILURE_TEXT)
-                    ? new StaleSchemaException(
-                        "A new table has writes of an earlier transaction, or of a function that has written rows")
-                    : createFailure(mayBeSpurious);
-              }));
+              failure -> translateFailure(failure, mayBeSpurious)));
     }
+  }
+
+  private SQLException translateFailure(SQLException failure, boolean mayBeSpurious) {
+    String message = String.valueOf(failure.getMessage());
+    if (!message.contains(WriteCountQueries.FAILURE_TEXT)) {
+      return failure;
+    }
+    hasFailed = true;
+    return message.contains(WriteCountQueries.NEW_TABLE_FAILURE_TEXT)
+        ? new StaleSchemaException(
+            "A new table has writes of an earlier transaction, or of a function that has written rows")
+        : createFailure(mayBeSpurious);
   }
 
   /** Returns, once, whether a verification has failed. The transaction must then roll back. */

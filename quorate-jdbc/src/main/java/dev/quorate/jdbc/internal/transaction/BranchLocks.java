@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
 final class BranchLocks implements GlobalLocks, Capture.BranchState {
@@ -48,6 +49,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final LockSet held = new LockSet();
   private final Set<TableName> assignedKeyTables = new HashSet<>();
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
+  private boolean mayOverlapAcquire;
+  private @Nullable OverlappedAcquire overlappedAcquire;
 
   BranchLocks(Participant participant, TransactionContext context) {
     this.context = context;
@@ -86,13 +89,15 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   @Override
   public boolean wasHeld(ReadKey key, Snapshot snapshot) {
-    Long grantNanos =
-        key instanceof ReadKey.WriteLock lock ? grantNanosByKey.get(lock.key()) : null;
+    Long grantNanos = key instanceof ReadKey.WriteLock lock ? findGrantNanos(lock.key()) : null;
     return grantNanos != null && grantNanos - snapshot.timeNanos() < 0;
   }
 
   @Override
   public AcquireResult confirmLocks(LockSet missing, List<ReadSet> reads) {
+    if (reads.isEmpty() && tryOverlapAcquire(missing)) {
+      return new AcquireResult(true, List.of());
+    }
     return CommitConditions.isEmpty(missing)
         ? new AcquireResult(true, branch.check(List.of(), reads).readStatuses())
         : awaitLocks(missing, reads, Duration.ZERO);
@@ -100,6 +105,9 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   @Override
   public AcquireResult awaitLocks(LockSet missing, List<ReadSet> reads, Duration timeout) {
+    if (overlappedAcquire != null) {
+      overlappedAcquire.awaitGrant();
+    }
     AcquireResult result = branch.acquire(GlobalLocks.createRequest(missing, reads), timeout);
     if (result.isGranted()) {
       held.addAll(missing);
@@ -116,8 +124,36 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   /** Returns whether this branch, or an earlier one of its context, holds each write lock. */
   boolean areHeldByTransaction(Collection<LockKey> keys) {
-    return keys.stream()
-        .allMatch(key -> holdsWriteLock(key) || contextReads.getHeldKeys().contains(key));
+    return keys.stream().allMatch(key -> findGrantNanos(key) != null);
+  }
+
+  /** Permits an {@link OverlappedAcquire}, whose commit must see the latest undo records. */
+  void allowOverlappedAcquire() {
+    mayOverlapAcquire = true;
+  }
+
+  /** A request without marks precedes a result, and not the commit. */
+  private boolean tryOverlapAcquire(LockSet missing) {
+    if (!mayOverlapAcquire || !CommitConditions.isEmpty(held) || missing.getMarks().isEmpty()) {
+      return false;
+    }
+    contextReads
+        .getEarlierBranches()
+        .findCoveringBranch(missing)
+        .ifPresent(
+            branchId ->
+                overlappedAcquire =
+                    OverlappedAcquire.tryStartAcquire(
+                        context, branch, GlobalLocks.createRequest(missing, List.of()), branchId));
+    if (overlappedAcquire != null) {
+      held.addAll(missing);
+    }
+    return overlappedAcquire != null;
+  }
+
+  private @Nullable Long findGrantNanos(LockKey key) {
+    Long earlierNanos = contextReads.getEarlierBranches().findGrantNanos(key);
+    return earlierNanos != null ? earlierNanos : grantNanosByKey.get(key);
   }
 
   /** Returns the vote for after the commit. */
@@ -146,6 +182,9 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   void writeUndoRecord(Session session, Checks checks) throws SQLException {
     try {
+      if (overlappedAcquire != null) {
+        overlappedAcquire.guardCommit(session, undoTable);
+      }
       undoTable.insertRecord(
           session, getTransactionId(), branch.getBranchId(), deadlineS, undoRecord, checks);
     } catch (SQLException failure) {
@@ -155,7 +194,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
         guard.invalidateConnections(); // A clock may have stepped.
         throw new SQLTransactionRollbackException(
             "The branch is over an hour old by the database's clock", "40000", failure);
-      } else if (kind != FailureKind.DUPLICATE_KEY || isDeferredViolation(failure)) {
+      } else if (!UndoTable.isMissingRecord(failure)
+          && (kind != FailureKind.DUPLICATE_KEY || isDeferredViolation(failure))) {
         throw failure;
       }
       throw new SQLTransactionRollbackException(
@@ -170,12 +210,18 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public void reportEnd(BranchVote vote) {
     if (vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED) {
-      contextReads.getHeldKeys().addAll(held.getWriteKeys());
+      contextReads
+          .getEarlierBranches()
+          .addBranch(branch.getBranchId(), grantNanosByKey, held.getMarks());
       Stream.concat(held.getWriteKeys().stream(), held.getReservationKeys().stream())
           .findFirst()
           .ifPresent(contextReads::recordWrittenKey);
     }
-    branch.vote(vote);
+    if (overlappedAcquire == null || vote == BranchVote.FAILED) {
+      branch.vote(vote);
+    } else {
+      overlappedAcquire.sendVote(vote);
+    }
   }
 
   @Override

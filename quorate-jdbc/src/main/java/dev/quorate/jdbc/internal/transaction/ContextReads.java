@@ -26,7 +26,7 @@ public final class ContextReads implements ReadValidator {
   private final TransactionContext context;
   private final PendingReads endedReads = new PendingReads();
   private final Set<PendingReads> openTransactions = ConcurrentHashMap.newKeySet();
-  private final Set<LockKey> heldKeys = ConcurrentHashMap.newKeySet();
+  private final EarlierBranches earlierBranches = new EarlierBranches();
   private final Set<TableName> assignedTables = ConcurrentHashMap.newKeySet();
 
   /** A lock of a branch that has written, which the transaction holds until its whole undo. */
@@ -76,9 +76,8 @@ public final class ContextReads implements ReadValidator {
     return context;
   }
 
-  /** Returns the write locks of the branches that have committed a write. */
-  Set<LockKey> getHeldKeys() {
-    return heldKeys;
+  EarlierBranches getEarlierBranches() {
+    return earlierBranches;
   }
 
   PendingReads getEndedReads() {

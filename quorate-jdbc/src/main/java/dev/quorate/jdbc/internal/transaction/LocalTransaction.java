@@ -295,7 +295,7 @@ public final class LocalTransaction {
       // Each follower then runs its own debit, and gets its own error.
       replayTransaction(new StaleSchemaException(hotDebit.getTableName()));
     }
-    holder.getSession().getWriteCounter().scheduleVerification();
+    scheduleWriteCount();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
@@ -325,7 +325,7 @@ public final class LocalTransaction {
         }
         replayTransaction(stale);
         reads.verifyTableNames(/* precedesCommit= */ true);
-        holder.getSession().getWriteCounter().scheduleVerification();
+        scheduleWriteCount();
       }
     }
   }
@@ -348,6 +348,13 @@ public final class LocalTransaction {
           .replayTransaction(cause);
     } catch (QuorateException refusal) {
       throw CoordinatorErrors.translateRefusal(refusal);
+    }
+  }
+
+  /** An undo insert verifies the count itself. */
+  private void scheduleWriteCount() throws SQLException {
+    if (getCommitVote() == BranchVote.READ_ONLY) {
+      holder.getSession().getWriteCounter().scheduleVerification();
     }
   }
 
@@ -396,6 +403,11 @@ public final class LocalTransaction {
                 : new BranchLocks(participant, context);
       } catch (QuorateException refusal) {
         throw CoordinatorErrors.translateRefusal(refusal);
+      }
+      if (locks instanceof BranchLocks branch
+          && participant.sessions().getDialect().canLockRecordWithCommit()
+          && holder.hasStatementSnapshots()) {
+        branch.allowOverlappedAcquire();
       }
       conditions = new CommitConditions(locks, reads);
     }

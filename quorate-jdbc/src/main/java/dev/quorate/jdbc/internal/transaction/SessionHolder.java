@@ -137,12 +137,14 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   /** Returns an instant before the snapshot that the next statement reads. */
   Snapshot getSnapshot() {
-    boolean hasStatementSnapshots =
-        isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
-            && !isSessionModified
-            && !participant.hasSqlSetIsolation().get()
-            && participant.sessions().getDialect().getSingleWriter().isEmpty();
-    return hasStatementSnapshots ? createSnapshot() : snapshot;
+    return hasStatementSnapshots() ? createSnapshot() : snapshot;
+  }
+
+  boolean hasStatementSnapshots() {
+    return isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
+        && !isSessionModified
+        && !participant.hasSqlSetIsolation().get()
+        && participant.sessions().getDialect().getSingleWriter().isEmpty();
   }
 
   private Snapshot createSnapshot() {

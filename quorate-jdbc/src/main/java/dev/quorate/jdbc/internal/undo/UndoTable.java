@@ -94,12 +94,14 @@ public final class UndoTable {
     }
     SqlBuilder write = session.takeDeferredWrite();
     try {
-      session.executeUpdate(
-          beginInsert(write, checks, session.getUndoCommit())
-              .addLong(transactionId)
-              .addLong(deadlineS)
-              .addLong(branchId)
-              .addBinding((statement, index) -> statement.setBytes(index, payload)));
+      session
+          .getWriteCounter()
+          .executeLastInsert(
+              beginInsert(write, checks, session.getUndoCommit())
+                  .addLong(transactionId)
+                  .addLong(deadlineS)
+                  .addLong(branchId)
+                  .addBinding((statement, index) -> statement.setBytes(index, payload)));
       session.recordUndoInsert();
     } catch (SQLException failure) {
       throw write != null && precedesCommit(failure)
@@ -140,6 +142,21 @@ public final class UndoTable {
         new SqlBuilder("DELETE FROM " + sqlName + " WHERE transaction_id = ? AND branch_id = ?")
             .addLong(transactionId)
             .addLong(branchId));
+  }
+
+  /** On PostgreSQL, makes the next statement fail unless it can first lock a branch's record. */
+  public void scheduleRecordLock(Session session, long transactionId, long branchId)
+      throws SQLException {
+    String function =
+        dialect.quoteTable(new TableName(dialect.getHomeSchema(), "quorate_lock_record"));
+    session.addLeadingQuery(
+        new SqlBuilder("SELECT " + function + "(?, ?)").addLong(transactionId).addLong(branchId),
+        rows -> {});
+  }
+
+  /** Returns whether {@code failure} is that of {@link #scheduleRecordLock}. */
+  public static boolean isMissingRecord(SQLException failure) {
+    return String.valueOf(failure.getMessage()).contains("quorate_record_is_missing");
   }
 
   public void insertBarrier(Session session, long transactionId, long branchId)
@@ -184,12 +201,16 @@ public final class UndoTable {
     return readRecords(session, transactionId);
   }
 
-  public void replaceRecordsByBarriers(Session session, List<Long> transactionIds)
+  /** Returns the number of replaced records. */
+  public long replaceRecordsByBarriers(Session session, List<Long> transactionIds)
       throws SQLException {
+    long recordCount = 0;
     for (List<Long> chunk : splitIds(transactionIds)) {
-      session.executeUpdate(
-          createListStatement("UPDATE " + sqlName + " SET payload = NULL", chunk));
+      recordCount +=
+          session.executeUpdate(
+              createListStatement("UPDATE " + sqlName + " SET payload = NULL", chunk));
     }
+    return recordCount;
   }
 
   /** Replaces the conflict digest in the first of a transaction's claimed records. */

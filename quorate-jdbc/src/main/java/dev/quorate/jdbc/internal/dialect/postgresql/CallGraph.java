@@ -54,7 +54,7 @@ final class CallGraph {
           WHERE classid = 'pg_proc'::regclass AND objid = routine.oid
             AND refclassid = ANY ('{pg_proc, pg_operator, pg_class}'::regclass[]))) AS dependencies
       FROM pg_proc routine
-      WHERE ((%4$s) OR %1$s) AND proname NOT IN ('quorate_verify_table', 'quorate_check_table')
+      WHERE ((%4$s) OR %1$s) AND proname NOT IN ('quorate_verify_table', 'quorate_check_table', 'quorate_lock_record')
       """
           .formatted(
               PostgresqlStoredCode.MAY_WRITE_SQL,

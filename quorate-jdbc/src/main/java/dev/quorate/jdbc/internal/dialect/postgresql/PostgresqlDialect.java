@@ -44,11 +44,14 @@ final class PostgresqlDialect implements Dialect {
   private final String homeSchema;
   private final String undoTable;
   private final boolean hasAutosave;
+  private final boolean mayLockRecords;
   private final SqlSyntax syntax;
   private final PostgresqlCatalog catalog;
   private final PostgresqlStoredCode storedCode = new PostgresqlStoredCode(this);
 
-  PostgresqlDialect(String homeSchema, boolean hasBackslashEscapes, boolean hasAutosave) {
+  PostgresqlDialect(
+      String homeSchema, boolean hasBackslashEscapes, boolean hasAutosave, boolean mayLockRecords) {
+    this.mayLockRecords = mayLockRecords;
     this.hasAutosave = hasAutosave;
     this.homeSchema = homeSchema;
     undoTable = quoteTable(new TableName(homeSchema, "quorate_undo"));
@@ -274,6 +277,11 @@ final class PostgresqlDialect implements Dialect {
   @Override
   public boolean canCommitWithUndo() {
     return !hasAutosave;
+  }
+
+  @Override
+  public boolean canLockRecordWithCommit() {
+    return mayLockRecords;
   }
 
   @Override

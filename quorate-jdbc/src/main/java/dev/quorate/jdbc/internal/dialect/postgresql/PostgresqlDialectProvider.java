@@ -96,7 +96,18 @@ public final class PostgresqlDialectProvider implements DialectProvider {
     }
     boolean hasBackslashEscapes =
         Queries.queryString(connection, "SHOW standard_conforming_strings").equals("off");
-    return new PostgresqlDialect(homeSchema, hasBackslashEscapes, mayHaveAutosave(connection));
+    // A table that does not exist yet will belong to this account.
+    boolean mayLockRecords =
+        Queries.queryRows(
+                connection,
+                """
+        SELECT bool_and(has_table_privilege(to_regclass('quorate_undo'), privilege)) IS NOT FALSE
+        FROM unnest(ARRAY['SELECT', 'UPDATE']) AS privilege
+        """,
+                row -> row.getBoolean(1))
+            .get(0);
+    return new PostgresqlDialect(
+        homeSchema, hasBackslashEscapes, mayHaveAutosave(connection), mayLockRecords);
   }
 
   /**

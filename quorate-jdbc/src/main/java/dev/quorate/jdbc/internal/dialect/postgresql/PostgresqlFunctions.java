@@ -14,7 +14,8 @@ final class PostgresqlFunctions {
           "quorate_format_value",
           "quorate_verify_table",
           "quorate_check_table",
-          "quorate_count_writes");
+          "quorate_count_writes",
+          "quorate_lock_record");
 
   /**
    * A hash of the catalog rows of a table and its partitions, whose oids are the array {@code
@@ -130,8 +131,23 @@ final class PostgresqlFunctions {
       """
           .formatted(WriteCountQueries.NEW_TABLE_FAILURE_TEXT, WriteCountQueries.FAILURE_TEXT);
 
+  /**
+   * Fails unless it can lock a branch's record. The table is often empty when the plan is chosen.
+   */
+  private static final String LOCK_RECORD_SQL =
+      """
+      CREATE OR REPLACE FUNCTION quorate_lock_record(locked_transaction_id bigint, locked_branch_id bigint)
+      RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+      BEGIN
+        PERFORM FROM quorate_undo WHERE transaction_id = locked_transaction_id
+          AND branch_id = locked_branch_id AND payload IS NOT NULL FOR SHARE;
+        IF NOT FOUND THEN RAISE 'quorate_record_is_missing'; END IF;
+      END $$\
+      """;
+
   static final List<String> DEFINITIONS =
-      List.of(FORMAT_VALUE_SQL, VERIFY_TABLE_SQL, CHECK_TABLE_SQL, COUNT_WRITES_SQL);
+      List.of(
+          FORMAT_VALUE_SQL, VERIFY_TABLE_SQL, CHECK_TABLE_SQL, COUNT_WRITES_SQL, LOCK_RECORD_SQL);
 
   private PostgresqlFunctions() {}
 }

@@ -231,11 +231,15 @@ final class PostgresqlStoredCode implements StoredCode {
         Queries.queryRows(
                 connection,
                 COUNTED_TABLES_SQL,
-                row ->
-                    "SELECT %s('%s', '%s', "
-                        .formatted(function, row.getString(1), row.getString(2)))
+                row -> "%s('%s', '%s', ".formatted(function, row.getString(1), row.getString(2)))
             .get(0);
-    return new WriteCountQueries(prefix + "NULL)", prefix + "?)");
+    // A function's write takes a command id of its own, except for the deletion of a large object.
+    return new WriteCountQueries(
+        "SELECT " + prefix + "NULL)",
+        "SELECT " + prefix + "?)",
+        " RETURNING CASE WHEN cmin = ? AND pg_stat_get_xact_tuples_deleted('2995') = '0' THEN NULL ELSE "
+            + prefix
+            + "?) END");
   }
 
   @Override

@@ -1,0 +1,42 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.Mark;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.protocol.LockKey;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the branches of one context hold that have committed a write to one database. Thread-safe.
+ */
+final class EarlierBranches {
+  private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
+  private final Set<Mark> marks = new HashSet<>();
+  private OptionalLong firstBranchId = OptionalLong.empty();
+
+  synchronized void addBranch(long branchId, Map<LockKey, Long> grantTimes, Set<Mark> branchMarks) {
+    firstBranchId = OptionalLong.of(firstBranchId.orElse(branchId));
+    grantTimes.forEach(grantNanosByKey::putIfAbsent);
+    marks.addAll(branchMarks);
+  }
+
+  /** Returns null unless one of them holds the write lock {@code key}. */
+  synchronized @Nullable Long findGrantNanos(LockKey key) {
+    return grantNanosByKey.get(key);
+  }
+
+  /**
+   * Returns the id of the first branch if {@code locks} are write locks and marks that they hold.
+   */
+  synchronized OptionalLong findCoveringBranch(LockSet locks) {
+    boolean isCovered =
+        locks.getReservationKeys().isEmpty()
+            && grantNanosByKey.keySet().containsAll(locks.getWriteKeys())
+            && marks.containsAll(locks.getMarks());
+    return isCovered ? firstBranchId : OptionalLong.empty();
+  }
+}
