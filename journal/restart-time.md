@@ -76,8 +76,27 @@ busy for over 10 s. A transaction that is closed needs no rollback, and other ro
 
 **Doomed begins.** With a begin timeout of 5 s, the oldest begins were admitted first with a second left. One run at 10,000/s rolled back about 11,000 of them.
 
-I tried JDK 25's ahead-of-time cache once. Its creation failed on the test kit's relative class path, and I did not repeat it, because the bound was met without it.
+I tried JDK 25's ahead-of-time cache once. Its creation failed on the test kit's relative class path, and I did not repeat it.
 A warm-up before listening would move time out of this measure and lengthen the outage.
+
+### With SQLite, and the failover of one node
+
+On 3 coordinator, 10 service and 3 load machines, **neither the 3 s nor a `failover_p99_ms` of 700 holds in every run**. After a failover, the survivors' user time rose from 25 to 60% for three seconds. I took that for the
+recompilation of methods that had met a branch for the first time, and turned off that speculation. The runs alternate on the same machines, and the times count from the second node to listen.
+
+| JVM options | `failover_p99_ms` | Seconds to 90% after a restart of all | Coordinator CPU per transaction (µs) |
+|---|---|---|---|
+| None | 1,001; 914; 1,054 | 2.7; 5.1; 6.0 | 283; 277; 285 |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | 796; 912; 697 | 2.1; 4.3; 3.1 | 276; 278; 271 |
+| Those, and `CICompilerCount=2` | 853; 667 | 4.8; 3.3 | 273; 267 |
+
+They looked free at that rate, but are not. In an overload with `memory` on three 8-core machines, the goodput was 46,000 and 42,800 against 46,900 without them, 41,000 and 45,200 against 47,700, and
+29,700 and 28,000 against 33,600. A tenth of the capacity is too much for a bound that would still be missed, so they are a comment in `jvm.options`.
+
+A failover's elections end 390 to 510 ms after the injection starts, and a checkout takes about 220 ms there, so 700 ms leaves nothing for the queue. Only a shorter election timeout or a faster checkout would help.
+
+The slow restarts stay at 25,000 to 30,000 commits/s for two or three seconds. In a partial history of one run, transactions then took 1.2 to 2.1 s, so the room for the backlog is probably too large for cold nodes: their queue is not
+in the leader's request queue, which alone limits it. Limiting it by the log's latency too is the next thing to try. That needs the check of the two-second promise again.
 
 ## Not done
 
