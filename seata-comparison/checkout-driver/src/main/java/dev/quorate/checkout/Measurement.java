@@ -5,6 +5,7 @@ import dev.quorate.testkit.cluster.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,10 @@ final class Measurement {
   private static final double WARMUP_STEP_S = 2;
   private static final double WARMUP_DECLINED_SHARE = 0.01;
   private static final double SEARCH_STEP_S = 2;
+
+  /** A smaller gain of a doubled limit is noise, and would only double the latency. */
+  private static final double MIN_SEARCH_GAIN = 1.03;
+
   private static final double MEASURED_STEP_S = 6;
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
@@ -137,8 +142,8 @@ final class Measurement {
   }
 
   /**
-   * Doubles the limit on open checkouts, twice and then until the rate falls, and measures a new
-   * step at the best limit. Seata, whose rate varies most, is credited with its best step.
+   * Doubles the limit on open checkouts, twice and then until the rate stops rising, and measures a
+   * new step at the best limit. Seata, whose rate varies most, is credited with its best step.
    */
   private Sample samplePeak(int lowestLimit) {
     Map<Integer, Long> ratesByLimit = new TreeMap<>();
@@ -150,7 +155,7 @@ final class Measurement {
       Load.Step step = createStep(SEARCH_STEP_S, OVERLOAD_PER_S, limit);
       long rate = Math.round(load.runStep(step).committedPerS());
       ratesByLimit.put(limit, rate);
-      if (rate > bestRate) {
+      if ((double) rate > MIN_SEARCH_GAIN * (double) bestRate) {
         bestLimit = limit;
         bestRate = rate;
       }
@@ -165,10 +170,10 @@ final class Measurement {
       load.runStep(createStep(3 * MEASURED_STEP_S, OVERLOAD_PER_S, bestLimit));
       Tasks.runInParallel(deployment.services(), service -> service.stopRecording("profile"));
     }
-    return deployment.mode() == Mode.SEATA && (double) bestRate > sample.result().committedPerS()
+    double highestRate = (double) Collections.max(ratesByLimit.values());
+    return deployment.mode() == Mode.SEATA && highestRate > sample.result().committedPerS()
         ? new Sample(
-            new Load.Result((double) bestRate, sample.result().latenciesUs()),
-            sample.cpuPerCheckout())
+            new Load.Result(highestRate, sample.result().latenciesUs()), sample.cpuPerCheckout())
         : sample;
   }
 

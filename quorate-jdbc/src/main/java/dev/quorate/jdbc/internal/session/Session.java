@@ -3,7 +3,6 @@ package dev.quorate.jdbc.internal.session;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
@@ -214,23 +213,9 @@ public final class Session implements SqlExecutor, AutoCloseable {
       idleTimeout.scheduleSetting();
       return true;
     }
-    singleWriter.acquirePermit(timeout);
-    try {
-      executeUpdate(
-          new SqlBuilder(
-              state == State.IDLE ? singleWriter.beginWriteSql() : singleWriter.upgradeSql()));
-      state = State.WRITING;
-      return true;
-    } catch (SQLException failure) {
-      if (state == State.READING && dialect.classifyFailure(failure) == FailureKind.LOCK_TIMEOUT) {
-        return false;
-      }
-      throw failure;
-    } finally {
-      if (state != State.WRITING) {
-        singleWriter.writerPermit().release();
-      }
-    }
+    boolean hasBegun = SingleWriterTransactions.beginWrite(this, singleWriter, timeout);
+    state = hasBegun ? State.WRITING : state;
+    return hasBegun;
   }
 
   /** Returns how the undo insert can commit, after which {@link #commit} sends nothing. */
@@ -288,7 +273,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
     try {
       if (singleWriter != null) {
-        rollBackSingleWriter();
+        SingleWriterTransactions.rollBackTransaction(this);
       } else {
         // A failed commit leaves the driver's mode undefined.
         isAutoCommit = connection.getAutoCommit();
@@ -424,16 +409,6 @@ public final class Session implements SqlExecutor, AutoCloseable {
     try (connection) {
       rollback();
       setAutoCommit(isPoolAutoCommit);
-    }
-  }
-
-  private void rollBackSingleWriter() throws SQLException {
-    try {
-      executeUpdate(new SqlBuilder("ROLLBACK"));
-    } catch (SQLException failure) {
-      // ROLLBACK fails if an error has ended the transaction. BEGIN succeeds only in that case.
-      executeUpdate(new SqlBuilder("BEGIN"));
-      executeUpdate(new SqlBuilder("ROLLBACK"));
     }
   }
 

@@ -4,13 +4,9 @@ import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.Capture;
-import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
-import dev.quorate.jdbc.internal.dialect.UndoCommit;
-import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
-import dev.quorate.jdbc.internal.session.WrittenTables;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.HotDebit.Outcome;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
@@ -37,7 +33,7 @@ public final class LocalTransaction {
   private @Nullable HotDebit hotDebit;
   private boolean hasAttemptedWrite;
   private boolean hasChangedSchema;
-  private boolean mayHaveCommitted;
+
   private boolean isEnded;
 
   /** Why only a rollback is possible; to a savepoint too, unless the transaction has ended. */
@@ -198,6 +194,7 @@ public final class LocalTransaction {
   /** Commits with the undo record and votes. The transaction has ended, even after a failure. */
   public void commit() throws SQLException {
     Outcome debitOutcome = Outcome.NOT_APPLIED;
+    DatabaseCommit databaseCommit = null;
     try {
       checkUsable();
       confirmConditions();
@@ -209,9 +206,9 @@ public final class LocalTransaction {
         }
       }
       if (holder.findSession() != null) {
-        prepareCommit();
-        mayHaveCommitted = true;
-        holder.getSession().commit();
+        applyFollowers();
+        databaseCommit = new DatabaseCommit(participant, this, holder, locks);
+        databaseCommit.runCommit(hasAttemptedWrite, hasChangedSchema);
       }
     } catch (SQLException | RuntimeException | Error failure) {
       if (debitOutcome != Outcome.NOT_APPLIED) {
@@ -220,8 +217,10 @@ public final class LocalTransaction {
       if (failure instanceof SQLException rejection && abortAfterUncapturedWrite(rejection)) {
         throw admittedStatements.explainUncapturedWrite(participant, holder, rejection);
       }
-      boolean isRolledBack = failure instanceof SQLException rejection && isRejection(rejection);
-      if (mayHaveCommitted && !isRolledBack) {
+      if (failure instanceof SQLException rejection) {
+        participant.sessions().recordFailure(rejection);
+      }
+      if (databaseCommit != null && databaseCommit.hasUnknownResult(failure)) {
         reportUnknownCommit();
       }
       abort(failure instanceof Exception exception ? exception : new SQLException(failure));
@@ -237,6 +236,17 @@ public final class LocalTransaction {
     if (locks != null) {
       locks.reportUnknownCommit();
       locks = null;
+    }
+  }
+
+  private void applyFollowers() throws SQLException {
+    try {
+      if (hotDebit != null) {
+        hotDebit.applyFollowers(holder.getSession());
+      }
+    } catch (SQLException failure) {
+      // Each follower then runs its own debit, and gets its own error.
+      replayTransaction(new StaleSchemaException(hotDebit.getTableName()));
     }
   }
 
@@ -282,56 +292,8 @@ public final class LocalTransaction {
     }
   }
 
-  /**
-   * Verifies the calls and the written tables and inserts the undo record, after a replay if DDL
-   * requires one.
-   */
-  private void prepareCommit() throws SQLException {
-    try {
-      if (hotDebit != null) {
-        hotDebit.applyFollowers(holder.getSession());
-      }
-    } catch (SQLException failure) {
-      // Each follower then runs its own debit, and gets its own error.
-      replayTransaction(new StaleSchemaException(hotDebit.getTableName()));
-    }
-    scheduleWriteCount();
-    // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
-    if (hasChangedSchema && !(locks instanceof BranchLocks)) {
-      return;
-    }
-    reads.verifyTableNames(/* precedesCommit= */ true);
-    for (int attemptCount = 1; locks != null; attemptCount++) {
-      WrittenTables tables = holder.getSession().getWrittenTables();
-      try {
-        if (locks instanceof BranchLocks branch) {
-          branch.completeUndoRecord(holder.getSession(), participant.catalog().getSchema());
-        }
-        tables.verifyDefinitions(
-            tables.isEmpty() ? null : holder.findOutsideReader(),
-            getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);
-        if (hasAttemptedWrite) {
-          // Without an undo insert, sends the verification while a replay is still possible.
-          holder.getSession().getConnection();
-        }
-        return;
-      } catch (DeferredWriteException failure) {
-        mayHaveCommitted = false;
-        repeatOnlyStep();
-      } catch (StaleSchemaException stale) {
-        mayHaveCommitted = false;
-        if (attemptCount >= StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
-          throw stale;
-        }
-        replayTransaction(stale);
-        reads.verifyTableNames(/* precedesCommit= */ true);
-        scheduleWriteCount();
-      }
-    }
-  }
-
   /** The application has not seen the step's result yet, so it may differ. */
-  private void repeatOnlyStep() throws SQLException {
+  void repeatOnlyStep() throws SQLException {
     releaseFollowers(Outcome.NOT_APPLIED);
     holder.rollBackSession();
     if (locks instanceof BranchLocks branch) {
@@ -340,7 +302,7 @@ public final class LocalTransaction {
     runStep(log.removeLastStep(), true);
   }
 
-  private void replayTransaction(StaleSchemaException cause) throws SQLException {
+  void replayTransaction(StaleSchemaException cause) throws SQLException {
     releaseFollowers(Outcome.NOT_APPLIED);
     try {
       new StepRunner(
@@ -351,26 +313,11 @@ public final class LocalTransaction {
     }
   }
 
-  /** An undo insert verifies the count itself. */
-  private void scheduleWriteCount() throws SQLException {
-    if (getCommitVote() == BranchVote.READ_ONLY) {
-      holder.getSession().getWriteCounter().scheduleVerification();
-    }
-  }
-
-  private void writeUndoRecord(Checks checks) throws SQLException {
-    if (locks instanceof BranchLocks branch) {
-      Session session = holder.getSession();
-      mayHaveCommitted = session.getUndoCommit() != UndoCommit.NONE;
-      branch.writeUndoRecord(session, checks);
-    }
-  }
-
   UndoRecord getUndoRecord() {
     return locks instanceof BranchLocks branch ? branch.getUndoRecord() : UndoRecord.createEmpty();
   }
 
-  private BranchVote getCommitVote() {
+  BranchVote getCommitVote() {
     return locks instanceof BranchLocks branch ? branch.getCommitVote() : BranchVote.READ_ONLY;
   }
 
@@ -438,15 +385,6 @@ public final class LocalTransaction {
     }
     abort(failure);
     return true;
-  }
-
-  /** Returns whether a failed commit certainly had no effect. */
-  private boolean isRejection(SQLException failure) {
-    FailureKind kind = participant.sessions().recordFailure(failure);
-    return kind == FailureKind.CONSTRAINT
-        || kind == FailureKind.DUPLICATE_KEY
-        || "40001".equals(failure.getSQLState())
-        || (failure.getCause() instanceof SQLException cause && isRejection(cause));
   }
 
   private void checkUsable() throws SQLException {

@@ -1,0 +1,109 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import dev.quorate.client.BranchVote;
+import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.session.DeferredWriteException;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.session.WrittenTables;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** The database's part of one local commit, which follows the coordinator's confirmation. */
+final class DatabaseCommit {
+  private final Participant participant;
+  private final LocalTransaction transaction;
+  private final SessionHolder holder;
+  private final @Nullable GlobalLocks locks;
+  private boolean mayHaveCommitted;
+
+  DatabaseCommit(
+      Participant participant,
+      LocalTransaction transaction,
+      SessionHolder holder,
+      @Nullable GlobalLocks locks) {
+    this.participant = participant;
+    this.transaction = transaction;
+    this.holder = holder;
+    this.locks = locks;
+  }
+
+  void runCommit(boolean hasAttemptedWrite, boolean hasChangedSchema) throws SQLException {
+    prepareCommit(hasAttemptedWrite, hasChangedSchema);
+    mayHaveCommitted = true;
+    holder.getSession().commit();
+  }
+
+  /** Returns whether the database may have committed despite {@code failure}. */
+  boolean hasUnknownResult(Throwable failure) {
+    return mayHaveCommitted
+        && !(failure instanceof SQLException rejection && isRejection(rejection));
+  }
+
+  /**
+   * Verifies the calls and the written tables and inserts the undo record, after a replay if DDL
+   * requires one.
+   */
+  private void prepareCommit(boolean hasAttemptedWrite, boolean hasChangedSchema)
+      throws SQLException {
+    scheduleWriteCount();
+    // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
+    if (hasChangedSchema && !(locks instanceof BranchLocks)) {
+      return;
+    }
+    transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
+    for (int attemptCount = 1; locks != null; attemptCount++) {
+      WrittenTables tables = holder.getSession().getWrittenTables();
+      try {
+        if (locks instanceof BranchLocks branch) {
+          branch.completeUndoRecord(holder.getSession(), participant.catalog().getSchema());
+        }
+        tables.verifyDefinitions(
+            tables.isEmpty() ? null : holder.findOutsideReader(),
+            transaction.getCommitVote() == BranchVote.READ_ONLY ? null : this::writeUndoRecord);
+        if (hasAttemptedWrite) {
+          // Without an undo insert, sends the verification while a replay is still possible.
+          holder.getSession().getConnection();
+        }
+        return;
+      } catch (DeferredWriteException failure) {
+        mayHaveCommitted = false;
+        transaction.repeatOnlyStep();
+      } catch (StaleSchemaException stale) {
+        mayHaveCommitted = false;
+        if (attemptCount >= StepRunner.MAX_FAILED_ATTEMPT_COUNT) {
+          throw stale;
+        }
+        transaction.replayTransaction(stale);
+        transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
+        scheduleWriteCount();
+      }
+    }
+  }
+
+  /** An undo insert verifies the count itself. */
+  private void scheduleWriteCount() throws SQLException {
+    if (transaction.getCommitVote() == BranchVote.READ_ONLY) {
+      holder.getSession().getWriteCounter().scheduleVerification();
+    }
+  }
+
+  private void writeUndoRecord(Checks checks) throws SQLException {
+    if (locks instanceof BranchLocks branch) {
+      Session session = holder.getSession();
+      mayHaveCommitted = session.getUndoCommit() != UndoCommit.NONE;
+      branch.writeUndoRecord(session, checks);
+    }
+  }
+
+  /** Returns whether a failed commit certainly had no effect. */
+  private boolean isRejection(SQLException failure) {
+    FailureKind kind = participant.sessions().recordFailure(failure);
+    return kind == FailureKind.CONSTRAINT
+        || kind == FailureKind.DUPLICATE_KEY
+        || "40001".equals(failure.getSQLState())
+        || (failure.getCause() instanceof SQLException cause && isRejection(cause));
+  }
+}
