@@ -57,3 +57,24 @@ before it failed; it now exempts exactly the positive counts of a failed branch'
 The JDBC imitation showed 7 waits and the real services 11. Hibernate asks for generated keys without naming them, so pgJDBC returns every
 column, and such a result did not count as repeatable. A replay now compares only the columns that the application has read. That also
 ended the 40001 after every replayed insert into a table with a default of `now()`.
+
+## Six waits: overlapping an acquire of held locks
+
+The checkout's last branch updates the order that its first branch inserted. It waited for a round that granted nothing new, only to become a member. With conflicts the count was 7.01.
+
+| Option | Verdict |
+|---|---|
+| Append to the first branch's undo record, without a request | Not built. It would also save the coordinator a branch, but nothing would notice a database that lost the appended part |
+| Delay the first branch's vote, and continue that branch | Not built. Every commit would wait for a late vote |
+| Send the acquire before the statement, and wait after the commit | Not built. The marks are unknown then, so most branches would need a second request |
+| Return from `SELECT ... FOR UPDATE` at once if the row's `xmin` proves it decided | Not built. A holder that has not written yet would turn a wait into 40001 |
+| **Send the acquire at the commit, and let the commit request follow its reply** | Chosen |
+
+Until the reply, the coordinator does not know the branch, so no barrier can stop it. Its commit therefore takes a shared lock on the first branch's record. If that exists, no undo has
+run, so the locks are held and the undo will find both records. Two details were not obvious:
+
+- The undo's claim may wait for that lock, and its snapshot then lacks the new record. Phase two now fails if it replaces more records than it claimed, and its last attempt claims twice.
+- Only the initiator can order its commit request after the reply. A participant's branch waits as before, and so does one on MySQL, where the lock would cost a round trip.
+
+On 32 quiet cores at 320/s, one run each without and with it: p50 31.9 and 30.8 ms, PostgreSQL CPU 2.72 and 2.86 ms, and MySQL CPU, which it cannot affect, 2.79 and 2.86 ms. The count became 6.01.
+The latency gain is less than a round, because this checkout commits directly afterwards: the round overlaps only the local commit. It is a wait less for the thread and its connection, not a round less.
