@@ -50,6 +50,13 @@ In a later run the factors 1 and **2** gave 53, 94 and 52, 79 with SQLite, and 5
 
 My first version released the frame at *every* reply. A unit test showed that a stream of single-request frames then clocks itself for ever: 90 frames where I expected 10.
 
+**A lock wait looked like congestion.** I found by reading that a waiter's unanswered frame could hold back the holder's commit on the same connection, which lengthens the
+wait and so the limit. The leader now lists the requests that wait, and the client neither times nor awaits them.
+
+`max_batch_delay_us` is 20 ms. On slower separate machines response times passed that, and votes waited 3 to 6 ms again. With 50 ms for requests and replies, adjacent
+phases had a p50 of 154, 198, 178 and 176 ms against 181, 193, 194 and 208. But the simulator then failed `OverloadKeepsGoodput`. With saturated instances, 12 seeds committed 5,700 to 8,000 transactions of a
+possible 10,000, against 7,900 to 8,900. So it stays.
+
 A commit that awaits a vote no longer holds the other replies of its frame. That took about 2 ms off a begin on separate machines, and nothing on the link. Without any holding of replies
 the p50 there was 193 and 206 ms against 178 and 188. Allowing 32 deliveries in flight between groups instead of 8 gained about 1 ms per acquire.
 

@@ -22,6 +22,7 @@ public final class ScriptedReplies {
 
   public volatile List<Long> urgentTransactionIds = List.of();
   public volatile int queueDelayMs;
+  public volatile boolean reportsOutcomeQueriesAsWaiting;
 
   private final AtomicLong lastSequence = new AtomicLong();
 
@@ -51,6 +52,9 @@ public final class ScriptedReplies {
         .forEach(call -> add(batch, call.getRequestId(), outcomeStatus));
     for (var decide : requests.getDecidesList()) {
       add(batch, decide.getRequestId(), decide.hasRollbackCause() ? rollbackStatus : commitStatus);
+    }
+    if (reportsOutcomeQueriesAsWaiting && requests.getOutcomeQueriesCount() > 0) {
+      return batch.addWaitingRequestIds(requests.getOutcomeQueries(0).getRequestId()).build();
     }
     boolean isPing = requests.getSerializedSize() == 0;
     return isPing || batch.getRepliesCount() + batch.getSucceededRequestIdsCount() > 0

@@ -45,6 +45,26 @@ class BatchingTest {
   }
 
   @Test
+  void requestsThatWaitAreReportedAtOnce() {
+    stock.prepare(1);
+
+    stock.lock(cluster.begin(), 1);
+    List<Long> acquireIds = stock.lastFrame.getWaitingRequestIdsList();
+    stock.call(
+        (batch, id) ->
+            batch
+                .addLockChecksBuilder()
+                .setRequestId(id)
+                .setResourceId(stock.createAcquire(0).getResourceId())
+                .addAllKeys(TestInstance.createKeys(1))
+                .setWaitMs(100));
+
+    assertThat(acquireIds).hasSize(1);
+    assertThat(stock.lastFrame.getWaitingRequestIdsList())
+        .containsExactly(acquireIds.getFirst() + 1);
+  }
+
+  @Test
   void voteAndOutcomeShareTheNextEntry() {
     long transactionId = cluster.begin();
     stock.lock(transactionId, 1);

@@ -22,7 +22,7 @@ class TestClient implements ClientConnection {
 
   private final Map<Long, Reply> replies = new HashMap<>();
   private long nextRequestId;
-  private ReplyBatch lastFrame;
+  ReplyBatch lastFrame;
 
   /** A request that may not have been answered yet. */
   final class Call {

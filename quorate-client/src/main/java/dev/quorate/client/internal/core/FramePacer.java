@@ -71,7 +71,12 @@ final class FramePacer {
     isUrgent = false;
   }
 
-  /** Records the reply to an awaited request. Earlier frames wait for locks, and are not timed. */
+  /** Records that a request waits for another transaction, which is not congestion. */
+  void recordWait(long requestId) {
+    unansweredFrames.removeIf(frame -> frame.firstRequestId() <= requestId);
+  }
+
+  /** Records the reply to an awaited request. It ends the earlier frames too. */
   void recordReply(long requestId, long nowNanos) {
     SentFrame answered = null;
     while (!unansweredFrames.isEmpty()

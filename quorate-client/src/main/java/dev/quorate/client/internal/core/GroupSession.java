@@ -235,6 +235,7 @@ final class GroupSession implements LeaderTracker.Listener {
       Reply reply = replies.getReplies(index);
       completeCall(reply.getRequestId(), reply, nowNanos);
     }
+    replies.getWaitingRequestIdsList().forEach(pacer::recordWait);
     scheduleFlush();
   }
 

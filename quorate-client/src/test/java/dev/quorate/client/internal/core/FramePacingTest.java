@@ -79,6 +79,20 @@ class FramePacingTest {
   }
 
   @Test
+  void requestThatIsReportedAsWaitingHoldsNoOther() {
+    GlobalTransaction holder = beginTransaction();
+    addQueueDelay(10);
+    measureFrameSizes();
+    cluster.runFor(30);
+    cluster.scripts[0].outcomeStatus = null;
+    cluster.scripts[0].reportsOutcomeQueriesAsWaiting = true;
+    var unused = client.queryOutcomeAsync(holder.getId());
+    cluster.runFor(10);
+
+    assertThat(cluster.measureMs(holder::commitAsync)).isEqualTo(10);
+  }
+
+  @Test
   void onlyAnUrgentTransactionIsSentAheadOfTheReply() {
     GlobalTransaction ordinary = beginTransaction();
     GlobalTransaction urgent = beginTransaction();

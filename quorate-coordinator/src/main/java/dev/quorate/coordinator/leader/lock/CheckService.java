@@ -69,6 +69,7 @@ public final class CheckService {
     } else if (RequestLimits.checkWaitCount(request, resource)) {
       validation.startWait(() -> decidedChecks.add(check));
       waitingChecks.put(check, findBlocker(check));
+      session.reportWait(request.id());
     }
   }
 

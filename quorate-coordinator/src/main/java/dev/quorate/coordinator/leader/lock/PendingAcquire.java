@@ -87,7 +87,7 @@ public final class PendingAcquire {
 
   /** Lets the replies to the rest of its request batch leave without this one. */
   void releaseOtherReplies() {
-    request.session().stopAwaitingReply(request.id());
+    request.session().reportWait(request.id());
   }
 
   boolean isAnswered() {

@@ -58,6 +58,15 @@ public final class ClientSession {
     countReply();
   }
 
+  /**
+   * Tells the client that a request waits, so that it holds back no other request for its reply.
+   */
+  public void reportWait(long requestId) {
+    replies.addWaitingRequestIds(requestId);
+    countReply();
+    stopAwaitingReply(requestId);
+  }
+
   /** Sends a frame at the end of this turn, even an empty one. */
   public void scheduleSend() {
     if (!isSendScheduled) {
