@@ -29,11 +29,19 @@ final class JpaBranch {
   }
 
   /** {@code delta} is the change of the row's balance or quantity. */
-  record Step(Kind kind, int databaseIndex, long rowId, long delta) {}
+  record Step(Kind kind, int databaseIndex, long rowId, long delta, boolean insertsEntry) {
+    Step(Kind kind, int databaseIndex, long rowId, long delta) {
+      this(kind, databaseIndex, rowId, delta, false);
+    }
+
+    Step addLedgerEntry() {
+      return new Step(kind, databaseIndex, rowId, delta, true);
+    }
+  }
 
   record AccountState(long balance, long writeId, Long version) {}
 
-  /** Only a write of an account has a {@code readState}, and inserts a ledger entry. */
+  /** Only a write of an account has a {@code readState}. */
   record Write(
       long id,
       String database,
@@ -131,10 +139,12 @@ final class JpaBranch {
     account.balance += step.delta();
     account.writeId = writeId;
     entities.merge(account);
-    Entities.LedgerEntry entry = new Entities.LedgerEntry();
-    entry.writeId = writeId;
-    entities.persist(entry);
-    entryId = entry.id;
+    if (step.insertsEntry()) {
+      Entities.LedgerEntry entry = new Entities.LedgerEntry();
+      entry.writeId = writeId;
+      entities.persist(entry);
+      entryId = entry.id;
+    }
     return 1;
   }
 

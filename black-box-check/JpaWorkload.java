@@ -86,11 +86,13 @@ final class JpaWorkload {
     long sourceId = drawAccountId();
     long amount = random.nextInt(1, MAX_AMOUNT);
     List<JpaBranch.Step> steps = new ArrayList<>();
-    steps.add(new JpaBranch.Step(kind, sourceIndex, sourceId, -amount));
+    steps.add(new JpaBranch.Step(kind, sourceIndex, sourceId, -amount).addLedgerEntry());
     steps.add(
-        new JpaBranch.Step(kind, (sourceIndex + 1) % factories.size(), drawAccountId(), amount));
+        new JpaBranch.Step(kind, (sourceIndex + 1) % factories.size(), drawAccountId(), amount)
+            .addLedgerEntry());
     if (random.nextDouble() < FEE_SHARE) {
-      // A second branch on the source account. A detached copy would always be stale.
+      // A second branch on the source account, which needs no new lock. A detached copy would be
+      // stale.
       JpaBranch.Kind feeKind = kind == JpaBranch.Kind.DETACHED ? JpaBranch.Kind.OPTIMISTIC : kind;
       steps.add(new JpaBranch.Step(feeKind, sourceIndex, sourceId, -random.nextInt(1, MAX_AMOUNT)));
     }
