@@ -73,6 +73,10 @@ final class LoopThreads {
       utilizations[index] = (double) (busyNanos - sampledBusyNanos[index]) / intervalNanos;
       sampledBusyNanos[index] = busyNanos;
     }
+    // A failed peer's groups are about to arrive, and a congested link makes threads look idle.
+    if (threads.getFirst().getPeers().isAnyLinkFailing()) {
+      policy.useAllThreads();
+    }
     setThreadCount(policy.updateThreadCount(utilizations));
   }
 

@@ -71,6 +71,11 @@ final class PeerLinks {
     return link != null && link.isFailing();
   }
 
+  boolean isAnyLinkFailing() {
+    return links.values().stream()
+        .anyMatch(link -> link.isFailing() && !listener.isNodeRemoved(link.getPeer().id()));
+  }
+
   List<NodeEndpoint> listHealthyPeers() {
     return links.values().stream()
         .filter(link -> !link.isFailing())

@@ -52,14 +52,18 @@ final class ThreadCountPolicy {
             && SHARED_COST_RATIO * predictMaxUtilization(threadCount - 1) < TARGET_UTILIZATION;
     underusedIntervalCount = isUnderused ? underusedIntervalCount + 1 : 0;
     if (predictMaxUtilization(threadCount) > MAX_UTILIZATION) {
-      threadCount = loopCount;
-      underusedIntervalCount = 0;
+      useAllThreads();
     } else if (underusedIntervalCount == SHRINK_INTERVAL_COUNT) {
       threadCount--;
       Arrays.setAll(loopUtilizations, index -> SHARED_COST_RATIO * loopUtilizations[index]);
       underusedIntervalCount = 0;
     }
     return threadCount;
+  }
+
+  void useAllThreads() {
+    threadCount = loopUtilizations.length;
+    underusedIntervalCount = 0;
   }
 
   private double predictMaxUtilization(int candidateCount) {

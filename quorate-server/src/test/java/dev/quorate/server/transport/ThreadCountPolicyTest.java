@@ -40,6 +40,15 @@ class ThreadCountPolicyTest {
     assertThat(runFor(1_000, 0.18, 0.18, 0.18, 0.18)).isEqualTo(1);
   }
 
+  @Test
+  void requestForAllThreadsRestartsTheObservation() {
+    runFor(5_000, 0.1, 0.1, 0.1, 0.1);
+
+    policy.useAllThreads();
+
+    assertThat(runFor(2_000, 0.1, 0.1, 0.1, 0.1)).isEqualTo(4);
+  }
+
   private int runFor(int durationMs, double... loopDemands) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += ThreadCountPolicy.INTERVAL_MS) {
       double[] utilizations = new double[LOOP_COUNT];
