@@ -1,7 +1,6 @@
 package dev.quorate.testkit.bench.host;
 
 import dev.quorate.cli.ClusterFiles;
-import dev.quorate.testkit.bench.worker.ParticipantKind;
 import dev.quorate.testkit.bench.worker.RunSpec;
 import dev.quorate.testkit.bench.worker.WorkerSpec;
 import dev.quorate.testkit.cluster.ManagedProcess;
@@ -75,12 +74,10 @@ public record HostContext(
 
   /** Tells each coordinator its share of the machine, as a container's processor limit would. */
   List<String> listCoordinatorJvmOptions() {
-    boolean runsDatabases =
-        spec.participants() != ParticipantKind.MEMORY && !plan.databaseIndexes().isEmpty();
     List<String> options = new ArrayList<>();
     options.add(
         "-XX:ActiveProcessorCount="
-            + HostTuning.computeCoordinatorProcessorCount(plan.nodeIds().size(), runsDatabases));
+            + HostTuning.computeCoordinatorProcessorCount(plan.nodeIds().size()));
     options.addAll(listExtraJvmOptions(FaultTarget.CoordinatorTarget.class));
     return options;
   }

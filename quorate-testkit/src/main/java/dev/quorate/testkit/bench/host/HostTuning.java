@@ -41,10 +41,9 @@ public record HostTuning(
     return Math.max(4, countProcessors() * 3 / 4 / computeServiceProcessCount());
   }
 
-  /** The coordinators of a machine share its processors, or 9/16 of them beside SQL databases. */
-  static int computeCoordinatorProcessorCount(int nodeCount, boolean runsDatabases) {
-    int sharedCount = runsDatabases ? countProcessors() * 9 / 16 : countProcessors();
-    return Math.max(2, sharedCount / Math.max(1, nodeCount));
+  /** The coordinators of a machine share its processors. */
+  static int computeCoordinatorProcessorCount(int nodeCount) {
+    return Math.max(2, countProcessors() / Math.max(1, nodeCount));
   }
 
   /**
