@@ -76,11 +76,12 @@ and the p50 within the noise. Both are kept, because they only remove work.
 
 ## Checks
 
-Each of 13 mutations fails `FramePacingTest`, `BatchingTest` or `SilentConnectionTest`. One survived at first, and got `requestDoesNotWaitForADistantReply`.
+Each of 16 mutations fails `FramePacingTest`, `BatchingTest` or `SilentConnectionTest`. One survived at first, and got `requestDoesNotWaitForADistantReply`.
 
 | Rule | Mutations |
 |---|---|
 | Pacing | Count distance as queueing; ignore the frame's size; ignore `max_batch_delay_us`; never wait; wait for any reply |
 | Replies | A commit that awaits a vote holds its frame; a vote's reply gets a frame; a closing client does not ping |
 | [Urgent transactions](urgent-transactions.md) | The client ignores the list; it lacks the next holder; it never expires |
+| Waits | A lock wait is not reported; nor is a check's; the client ignores the report |
 | Peer connections | None is shared; a silent one is kept |
