@@ -57,6 +57,27 @@ final class DeferredLockTest extends UndecidedWriteTest {
   }
 
   @Test
+  void insertWhoseCountDependsOnExistingRowWaitsBeforeItReturns() throws Exception {
+    database.execute(
+        "CREATE TABLE tally (name VARCHAR(9) PRIMARY KEY, quantity INT)",
+        "INSERT INTO tally VALUES ('a', 1)");
+    String insert = " INTO tally VALUES ('a', 7)";
+    for (String sql :
+        List.of(
+            chooseSql("INSERT" + insert + " ON CONFLICT DO NOTHING", "INSERT IGNORE" + insert),
+            "INSERT"
+                + insert
+                + chooseSql(" ON CONFLICT (name) DO UPDATE SET", " ON DUPLICATE KEY UPDATE")
+                + " quantity = 11")) {
+      runAfterUndo(
+          "DELETE FROM tally",
+          Scope.GLOBAL,
+          inTransaction(connection -> executeUpdate(connection, sql)));
+    }
+    assertThat(database.queryRows("SELECT * FROM tally")).containsExactly("a,11");
+  }
+
+  @Test
   void conflictAtCommitRepeatsWrite() throws Exception {
     runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(connection -> executeSql(connection, CREDIT)));
     assertThat(readQuantities()).containsExactly("15", "20", "30");

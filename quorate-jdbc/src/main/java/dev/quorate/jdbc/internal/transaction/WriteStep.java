@@ -337,6 +337,13 @@ public final class WriteStep implements Step {
 
   /** Returns whether the result is a count of found rows, or the key of one inserted row. */
   private boolean isRepeatable(PlannedStatement planned, WriteResult result) {
+    // Except for PostgreSQL's upsert, the count of such an insert shows whether the row existed.
+    if (planned.statement() instanceof Insert insert
+        && insert.conflictAction() != ConflictAction.FAIL
+        && (insert.conflictAction() == ConflictAction.SKIP
+            || participant.sessions().getDialect().hasDiagnosticsArea())) {
+      return false;
+    }
     BufferedRows rows = result.rows();
     return result.updateCount() > 0
         && (rows == null
