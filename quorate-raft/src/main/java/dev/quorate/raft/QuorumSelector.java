@@ -63,7 +63,9 @@ final class QuorumSelector {
     RaftLog log = context.log();
     int missingCount =
         log.getMembership().getQuorumSize() - (log.getDurableIndex() >= index ? 1 : 0);
-    for (Replicator replicator : replicators.getReachableVoters()) {
+    // A selected voter is likely to win the next election, so groups break ties differently.
+    List<Replicator> voters = replicators.getReachableVoters();
+    for (Replicator replicator : context.getGroupId() % 2 == 0 ? voters : voters.reversed()) {
       if (missingCount > 0 && replicator.getMatchIndex() >= index) {
         missingCount -= context.host().isNodeSlow(replicator.getNodeId()) ? 0 : 1;
       } else {

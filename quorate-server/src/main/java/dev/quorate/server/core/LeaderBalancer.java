@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.server.wire.RouteRecord;
@@ -52,7 +53,7 @@ final class LeaderBalancer {
           last != null && last.nodeId() == targetNodeId && hasReplicated(status, last)
               ? last.healthySinceMs()
               : nowMs;
-      if (nowMs - healthySinceMs < getRequiredHealthMs(nowMs)) {
+      if (nowMs - healthySinceMs < getRequiredHealthMs(status, nowMs)) {
         observations.put(
             group.getGroupId(), new Observation(targetNodeId, status.lastIndex(), healthySinceMs));
       } else {
@@ -76,8 +77,19 @@ final class LeaderBalancer {
         : fastNodeIds.get(group.getGroupId() % fastNodeIds.size());
   }
 
-  private long getRequiredHealthMs(long nowMs) {
-    return isStarting(nowMs) ? 1 : REQUIRED_HEALTH_MS;
+  private long getRequiredHealthMs(ReplicaStatus status, long nowMs) {
+    if (isStarting(nowMs)) {
+      return 1;
+    }
+    return isDegraded(status) ? Timeouts.FAILOVER_MS : REQUIRED_HEALTH_MS;
+  }
+
+  /**
+   * Returns whether a member is unreachable. Elections can then leave one node with more groups
+   * than it can serve, which is worse than a leader that is cold or lags.
+   */
+  private static boolean isDegraded(ReplicaStatus status) {
+    return !status.followers().stream().allMatch(ReplicaStatus.Follower::isReachable);
   }
 
   private static boolean hasReplicated(ReplicaStatus status, Observation last) {
@@ -86,7 +98,7 @@ final class LeaderBalancer {
             follower ->
                 follower.nodeId() == last.nodeId()
                     && follower.isReachable()
-                    && follower.matchIndex() >= last.lastIndex());
+                    && (follower.matchIndex() >= last.lastIndex() || isDegraded(status)));
   }
 
   /** The node is healthy at the next call if it has the log up to {@code lastIndex} by then. */

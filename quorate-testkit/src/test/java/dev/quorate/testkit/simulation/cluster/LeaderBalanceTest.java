@@ -48,6 +48,21 @@ class LeaderBalanceTest {
     assertThat(listLeaderIds()).containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3);
   }
 
+  @Test
+  void restartedNodeGetsItsGroupsEarlyOnlyIfAnotherNodeFails() {
+    cluster.getNodes().get(1).crash(/* isPowerLoss= */ false);
+    scheduler.runFor(2_000);
+    cluster.getNodes().get(1).start();
+    scheduler.runFor(2_000);
+    assertThat(listLeaderIds()).doesNotContain(2);
+
+    int otherNodeId = listLeaderIds().get(1) == 1 ? 3 : 1;
+    cluster.getNodes().get(otherNodeId - 1).crash(/* isPowerLoss= */ false);
+    scheduler.runFor(2_000);
+
+    assertThat(listLeaderIds()).elements(1, 4).containsOnly(2);
+  }
+
   private List<Integer> listLeaderIds() {
     return IntStream.range(0, cluster.getGroupCount())
         .mapToObj(groupId -> cluster.findLeader(groupId).orElseThrow().getId())
