@@ -41,7 +41,7 @@ class LeaderBalanceTest {
 
   @Test
   void slowMajorityKeepsItsLeaders() {
-    cluster.setSchedulingDelayUs(1, 6_000);
+    cluster.setSchedulingDelayUs(1, 3_000);
     cluster.setSchedulingDelayUs(2, 2_000);
     scheduler.runFor(12_000);
 
