@@ -82,6 +82,7 @@ public final class SessionSource {
   public FailureKind recordFailure(SQLException failure) {
     FailureKind kind = dialect.classifyFailure(failure);
     if (kind == FailureKind.CONNECTION
+        && !"25P03".equals(failure.getSQLState()) // A running server ended an idle transaction.
         && !(failure instanceof KnownOutageException)
         && !isPoolExhausted(failure)) {
       connectionFailure = failure;

@@ -36,7 +36,7 @@ class SessionSourceTest {
   }
 
   @Test
-  void poolExhaustionIsNoOutage() throws Exception {
+  void poolExhaustionAndIdleTimeoutAreNoOutage() throws Exception {
     try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
       Connection connection = database.getConnection();
       Dialect dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
@@ -45,6 +45,7 @@ class SessionSourceTest {
       SessionSource sessions = new SessionSource(closedPool, dialect, Duration.ofSeconds(10));
 
       sessions.recordFailure(new SQLTransientConnectionException("Connection is not available"));
+      sessions.recordFailure(new SQLException("idle-in-transaction timeout", "25P03"));
 
       assertThat(catchThrowable(sessions::checkAvailable)).isNull();
     }
