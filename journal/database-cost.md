@@ -86,9 +86,6 @@ So the check moved into the write, and the count into PL/pgSQL, which searches f
 - REPEATABLE READ keeps the client's plan stamps, because no function can read the current catalog there.
 - The old count locked `pg_class`, which made an open transaction notice DDL. One test relied on that to run a replaced function, and now reads a table.
 
-Not built: proving by the command counter, or by a plan-time list of a statement's functions, that no count is needed. Either would save the remaining 0.2, but the first must
-predict every foreign-key check, and the second needs a rule each for casts, policies, domains and reads.
-
 | MySQL, in random order | |
 |---|---|
 | As before | 1.57 |
@@ -101,3 +98,15 @@ predict every foreign-key check, and the second needs a rule each for casts, pol
 
 Preparing on the server was rejected: it spends `max_prepared_stmt_count` behind the user's back, and binds the application's parameters by other rules than its own statements.
 A first run in fixed order showed a gain of 0.2 from the idle timeout and the weights. It was the position in the order, which decided whose caches were warm.
+
+### The command counter, after all
+
+With those changes and the [overlapped acquire](one-acquire-per-branch.md), one run on 32 quiet cores gave 1.82 on PostgreSQL, 1.76 with the large catalog, 2.40 behind PgBouncer and 1.55 on MySQL.
+That is well above the experiment, whose four sessions stayed in the processor's caches; the services rotate through 128. In the server's log a first count took 0.11 ms and the one at the commit 0.23 ms,
+together a third of all statement time outside `COMMIT`.
+
+The command counter was rejected above because foreign-key checks advance it. But it need not replace the count, only skip it. Each write and each locking read takes at least one command id, and a
+function's write takes another. So if the undo row's `cmin` equals the number of the statements that the wrapper knows, nothing else has written. Otherwise the count runs as before, in the insert's `RETURNING`.
+Two of the checkout's three branches on PostgreSQL qualify. Its gain was measured only together with moving the overlapped acquire's lock into a function; see [the final runs](reference-checkout.md).
+
+Not built: predicting the foreign-key checks too, which would also make the first count needless. One check too many, as under `session_replication_role`, would hide a write.

@@ -65,3 +65,22 @@ with those above, because the corrected method counts about 4% more at a latency
 The databases' CPU halved, and the services' fell by only a fifth although the round trips now equal the baseline's. So the guess
 that round trips explain the services' cost was at best partly right, and the services are now the largest excess. Seata still rolled back 2 to 3% of its
 checkouts without any declined payment.
+
+## Requests without an outcome
+
+Run 3 had 4,287 of them, and the benchmark kept only the last failure's text. A later run with a limit of 1,024 open checkouts on saturated cores had 9,475, and the order service's log had one cause for all:
+the begin was refused with `OVERLOADED`. The example did not handle that exception, so it answered HTTP 500. Run 3's logs are gone, so its cause is inferred. The example now answers that the
+checkout rolled back, and the benchmark counts failures by cause.
+
+## The services' CPU
+
+| Finding, from `perf` and async-profiler on 16 cores of a shared host | Consequence |
+|---|---|
+| After 30 s of warm-up the JIT compilers took 35% of the services' CPU with Quorate, and 3% without. They count calls, and Quorate had run a quarter of the checkouts | Every mode warms up for the same number of checkouts, within a time limit, and the table shows the compilers' share. **This is a change of method, and no gain of the product** |
+| The regular expressions of implicit calls ran for every statement: 2.5% of the services' CPU | Cached per statement |
+| Composing the definition check: 0.7% | Gone with that check |
+| The rest is flat: drivers 32%, frameworks 28%, parking and waking around the coordinator's rounds 7%, and no other method of Quorate above 1.2% | Left alone, apart from a few copies and cache lookups whose gain was not measured |
+| At saturation 15% of the CPU is idle, a coordinator round takes about 30 ms, and threads queue for the stock service's pool | Wrong guess: that the pool limits the rate. Pools of 64, 128 and 160 gave 1,050 to 1,060, 1,120 and 950 checkouts/s, and 160 without client batching 1,010. The pool stays at 64 |
+
+The roofline on shared cores is the ratio of CPU per checkout. Without a coordinator that is 5.2 ms: 2.1 in the services and 3.05 in the databases. A rate of 0.55 allows 9.4 ms at equal utilization. Quorate
+took 13.3 ms before this work, and 10.9 ms in one run before the last change: 4.4 in the services, 5.8 in the databases and 0.65 in the coordinators.
