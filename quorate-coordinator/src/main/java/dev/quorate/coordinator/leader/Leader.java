@@ -67,7 +67,7 @@ public final class Leader {
     context.updateTime();
     ClientSession session = sessions.getOrCreate(connection);
     session.startRequestBatch(batch, queueDelayMs);
-    recordQueueDelay(batch, queueDelayMs);
+    recordQueueDelay(batch, queueDelayMs + home.getAdmission().computeLogQueueDelayMs());
     int requestCount =
         handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
             + handleEach(session, batch.getBeginsList(), home::handleBegin)
@@ -167,7 +167,7 @@ public final class Leader {
     for (int index = 0; index < batch.getAcquiresCount(); index++) {
       long transactionId = batch.getAcquires(index).getTransactionId();
       if (context.isWellFormed(transactionId)) {
-        context.getHomeChannel(transactionId).recordQueueDelay(delayMs);
+        context.getHomeChannel(transactionId).recordQueueDelay(delayMs, queueDelayMs);
       }
     }
   }

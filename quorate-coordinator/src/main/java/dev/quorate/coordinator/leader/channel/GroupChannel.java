@@ -122,9 +122,13 @@ public final class GroupChannel {
     branchMeter.setTargetDelayMs(Math.max(1, targetDelayMs));
   }
 
-  /** Records the wait of a lock request, which the next message reports to its home group. */
-  public void recordQueueDelay(long delayMs) {
-    branchMeter.recordDelay(delayMs, 1);
+  /**
+   * Records the wait of a lock request, which the next message reports to its home group. Its
+   * weight grows with {@code leaderDelayMs}, the part spent at this leader: one slow node delays a
+   * minority of the branches but most transactions, and no client can relieve it.
+   */
+  public void recordQueueDelay(long delayMs, long leaderDelayMs) {
+    branchMeter.recordDelay(delayMs, Math.max(1, leaderDelayMs / MAX_TARGET_DELAY_MS));
   }
 
   /** Returns whether so much awaits the target that requests which add more should be refused. */

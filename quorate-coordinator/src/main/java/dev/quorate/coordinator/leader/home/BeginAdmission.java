@@ -9,6 +9,7 @@ import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.protocol.AdmissionWindow;
 import dev.quorate.protocol.CongestionMeter;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.BeginRequest;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
@@ -87,6 +88,11 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
     return delayMs;
   }
 
+  /** Returns the latency of the log beyond that of any working disk or network: a queue. */
+  public long computeLogQueueDelayMs() {
+    return Math.max(0, logLatencyMs - Timeouts.FAILOVER_MS);
+  }
+
   void recordLateDecision() {
     completionMeter.recordLateDecision();
   }
@@ -120,6 +126,10 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
       completionMeter.raiseBase();
     }
     backlogs.adjustLimit();
+    if (logLatencies.getCount() == 0) {
+      // A group that gets no more begins must not report an old queue forever.
+      logLatencyMs -= Math.min(computeLogQueueDelayMs(), AdmissionWindow.INTERVAL_MS);
+    }
     logLatencies = new LongSummaryStatistics();
     double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
     beginMeter.setTargetDelayMs(computeTargetDelayMs());
