@@ -48,6 +48,9 @@ final class BatchTest extends UndecidedWriteTest {
           "DELETE FROM item WHERE id = i? AND amount > a?",
           "DELETE FROM item WHERE sku = s?");
 
+  /** Makes the reference driver count each entry instead of returning SUCCESS_NO_INFO. */
+  private static final String EXACT_COUNT_OPTIONS = "&useBulkStmtsForInserts=false";
+
   private record Batch(String sql, List<List<Object>> entries, boolean requestsKeys) {
     /** Returns the count of each entry, followed by the generated keys. */
     List<Integer> execute(Connection connection) throws SQLException {
@@ -74,7 +77,7 @@ final class BatchTest extends UndecidedWriteTest {
   void randomBatchesEqualBareDriver(String urlOptions) throws Exception {
     Random random = new Random(urlOptions.length());
     try (WrappedDatabase subject = WrappedDatabase.createWithUrlOptions(engine, urlOptions);
-        Connection bare = database.createDataSource(urlOptions).getConnection()) {
+        Connection bare = database.createDataSource(EXACT_COUNT_OPTIONS).getConnection()) {
       createTables(database);
       createTables(subject.getDatabase());
       List<List<String>> initialRows = database.dumpTables(TABLES);
@@ -90,12 +93,7 @@ final class BatchTest extends UndecidedWriteTest {
         subject.runInTransaction(
             transaction,
             connection ->
-                assertThat(batch.execute(connection))
-                    .as("%s", batch)
-                    .zipSatisfy(
-                        expected,
-                        (actual, reference) ->
-                            assertThat(reference).isIn(actual, Statement.SUCCESS_NO_INFO)));
+                assertThat(batch.execute(connection)).as("%s", batch).isEqualTo(expected));
       }
       // MariaDB's driver leaves gaps in generated keys unless they are requested.
       List<String> compared =
