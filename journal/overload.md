@@ -138,8 +138,22 @@ The design claimed that its signal has no disk in it. A simulated service at 75%
 The cost is a longer queue in a real overload. With the third row, on four 8-core machines, the step's p50 rose by 13 to 24%, and its goodput changed by -12 to +8%.
 With the fourth, the step's p99 was 1.66 s on 16 cores, and services refused up to 13% of the admitted transactions. So a client's delay is now excused only while the log takes over 40 ms.
 
+## One slow node
+
+In `mixed_faults.toml` on 21 machines, one node lost a quarter of its CPU to its host. For 25 s every begin was admitted, 130,000 transactions were open, and a third timed out. The rule that ignores a minority of the branches
+was meant for one database, but also ignored one node of three, which most transactions visit. A branch's sample now weighs its wait at the leader divided by 40 ms. That needs no threshold: one node of three closes
+the windows at a wait of 80 ms, and one of thirty at 1.2 s. That node's own groups refused nothing either, so its queue was probably in the network or the log. The log's latency beyond 500 ms therefore counts as such a wait.
+
+I did not reproduce that collapse. With busy loops on one of three coordinators at 40,000/s with `memory`, leaders soon left it. These are single runs:
+
+| Busy loops | p99 before, after (ms) | Goodput |
+|---|---|---|
+| 16 | 1,917; 1,298 | Lower after: two leaders stayed, and 10 to 18% was refused in the last 15 s |
+| 40 | 2,429; 1,993 | Lower after for 5 s |
+
 ## Known limits
 
+- With one node down and a third of a second node's CPU stolen, that node lost its quorum twelve times, and a run committed 1,000 to 5,000 of 40,000/s for 20 s. Admission did not prevent that.
 - A queue outside Quorate is detected only if all transactions of a home group meet it. A few fast ones that avoid it keep the window open, because refusing
   begins would refuse those too. The JDBC wrapper protects its own pool; a web server needs a bounded queue.
 - The step's goodput with SQLite fell from 31,600/s in the first design to 21,900 to 25,600/s. The JDBC wrapper, the batching and the target all changed in between; I did not separate them.
