@@ -35,7 +35,7 @@ so there is no feedback. The preferred leaders start from even counts, and a gro
 10 s of observation absorbs. Every group counts 50 kB/s more than it has, against the noise of low rates.
 
 `quorate node rebalance` moves the same number of replicas as before, but picks the group that evens out the loads too. With two to six busy groups of twelve, all six nodes then host one;
-the old order fails that test. Both parts are tested as functions, and were not measured on a running cluster.
+the old order fails that test. Both parts are tested as functions. I saw one transfer by load on a running cluster, but did not measure its gain.
 
 ## Away from a slow node
 
@@ -59,3 +59,11 @@ The trial stopped one node for 8 ms in every 40, at 2,000/s with `memory` partic
 
 The first limit was a guess, and passed the simulated test, which sets the delay directly. A fifth of the time in stalls of 8 ms makes a timer only 0.8 ms late on average.
 The 8 s with the transfers had a p99 of 82 to 127 ms. No other transfer happened in these runs.
+
+The signal misses a host that steals CPU time from a virtual machine: at 15 to 20% of steal the timer was 343 us late, against a peer's 289.
+
+## While a member is unreachable
+
+In `mixed_faults.toml` at 40,000/s on sixteen 8-core machines, one survivor won most groups of a paused node and was overloaded for longer than the 10 s of observation.
+A group whose member is unreachable now waits 0.5 s. With that, and a refusal of begins when one node is the bottleneck, the next run passed the pause; I did not try the two changes apart.
+That run still failed: at its last fault, the survivor with eight groups lost 29 to 39% of its CPU time to the host, and commits stayed below 5,300/s for 20 s. No safety check failed.
