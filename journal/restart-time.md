@@ -96,7 +96,9 @@ They looked free at that rate, but are not. In an overload with `memory` on thre
 A failover's elections end 390 to 510 ms after the injection starts, and a checkout takes about 220 ms there, so 700 ms leaves nothing for the queue. Only a shorter election timeout or a faster checkout would help.
 
 The slow restarts stay at 25,000 to 30,000 commits/s for two or three seconds. In a partial history of one run, transactions then took 1.2 to 2.1 s, so the room for the backlog is probably too large for cold nodes: their queue is not
-in the leader's request queue, which alone limits it. Limiting it by the log's latency too is the next thing to try. That needs the check of the two-second promise again.
+in the leader's request queue, which alone limits it. On 16 other machines, adding the log's latency beyond 100 ms to `recordLeaderDelay` gave 5.4 and 5.3 s against 6.7 and 6.4 s, in alternating runs.
+I did not keep that line: it still misses the bound, and the two-second promise was not checked with it. A cold start of everything took 6 to 7 s there too, so with SQLite cold code may matter after all, and
+the ahead-of-time cache deserves a second attempt.
 
 ## Not done
 
