@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -90,6 +91,29 @@ final class LockingReadTest extends UndecidedWriteTest {
     for (Map.Entry<String, String> entry : constructsByQuery.entrySet()) {
       wrapped.assertRefused("stock", entry.getKey(), entry.getValue());
       startReader(Scope.LOCAL, connection -> executeSql(connection, entry.getKey())).join();
+    }
+  }
+
+  @Test
+  void queryAfterLocksSeesEarlierCommitAlthoughDefinitionsWereLoaded() throws Exception {
+    for (Scope scope : Scope.values()) {
+      String table = "mutex_" + scope.name().toLowerCase(Locale.ROOT);
+      database.execute(
+          "CREATE TABLE " + table + " (id INT PRIMARY KEY)",
+          "INSERT INTO " + table + " VALUES (1), (2)",
+          "UPDATE stock SET quantity = 30 WHERE id = 3");
+      startReader(
+              scope,
+              inTransaction(
+                  connection -> {
+                    executeSql(connection, "SELECT id FROM stock WHERE id = 1 FOR UPDATE");
+                    executeSql(connection, "SELECT id FROM " + table + " WHERE id = 1 FOR UPDATE");
+                    database.execute("UPDATE stock SET quantity = 31 WHERE id = 3");
+                    executeSql(connection, "SELECT id FROM " + table + " WHERE id = 2 FOR UPDATE");
+                    assertThat(queryStrings(connection, "SELECT quantity FROM stock WHERE id = 3"))
+                        .containsExactly("31");
+                  }))
+          .join();
     }
   }
 

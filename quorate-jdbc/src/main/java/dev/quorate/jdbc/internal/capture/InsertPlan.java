@@ -163,7 +163,8 @@ final class InsertPlan implements Plan.Write {
     }
     Map<String, String> currentDefaults = defaults;
     if (currentDefaults == null) {
-      currentDefaults = dialect.readDefaults(session.getConnection(), table.getName());
+      currentDefaults =
+          session.readDefinitions(connection -> dialect.readDefaults(connection, table.getName()));
       defaults = currentDefaults;
     }
     for (InsertRow row : statement.rows()) {

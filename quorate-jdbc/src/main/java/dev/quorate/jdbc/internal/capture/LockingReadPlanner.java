@@ -137,7 +137,13 @@ final class LockingReadPlanner {
     String sql =
         storedCode == null
             ? sources.get(0).text()
-            : storedCode.findViewQuery(sessions.getSession().getConnection(), relation.getName());
+            : sessions
+                .getSession()
+                .readDefinitions(
+                    connection ->
+                        Optional.ofNullable(
+                            storedCode.findViewQuery(connection, relation.getName())))
+                .orElse(null);
     ViewQuery query = sql == null ? none : ViewQuery.parseQuery(sql, dialect.getSyntax());
     if (query == null) {
       refusal = "a locking read of the view " + relation + ", whose rows it cannot trace to tables";

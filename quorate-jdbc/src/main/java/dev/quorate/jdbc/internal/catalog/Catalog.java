@@ -73,7 +73,9 @@ public final class Catalog {
         Refresh pending = ensureRefresh(generation, startNanos);
         TableName name = pending.remainingTables.poll();
         if (name != null) {
-          pending.successor.schema.loadTable(sessions.getSession().getConnection(), name);
+          sessions
+              .getSession()
+              .readDefinitions(connection -> pending.successor.schema.loadTable(connection, name));
         }
         if (pending.remainingTables.isEmpty()) {
           // An invalidation in the meantime wins, because the reload may predate its cause.

@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
 import java.sql.Connection;
@@ -72,7 +73,15 @@ public final class Schema {
     Spelling spelling = new Spelling(namespace, schema, name);
     Optional<TableName> resolved = Optional.ofNullable(resolvedNames.get(spelling));
     if (resolved.isEmpty()) {
-      resolved = dialect.resolveTable(sessions.getSession().getConnection(), schema, name);
+      // The namespace of MariaDB and MySQL is one schema, and another connection may run the query.
+      Identifier qualifier =
+          schema == null && dialect.locksBeyondSnapshot()
+              ? new Identifier(namespace, true)
+              : schema;
+      resolved =
+          sessions
+              .getSession()
+              .readDefinitions(connection -> dialect.resolveTable(connection, qualifier, name));
       resolved.ifPresent(tableName -> resolvedNames.put(spelling, tableName));
     }
     return resolved;
@@ -87,7 +96,10 @@ public final class Schema {
       found =
           storedCode == null
               ? List.of()
-              : storedCode.findFunctions(sessions.getSession().getConnection(), List.of(name));
+              : sessions
+                  .getSession()
+                  .readDefinitions(
+                      connection -> storedCode.findFunctions(connection, List.of(name)));
       routines.put(name, found);
     }
     return found;
@@ -131,12 +143,14 @@ public final class Schema {
     if (cached != null) {
       return Optional.of(cached);
     }
-    Connection connection = sessions.getSession().getConnection();
+    Session session = sessions.getSession();
     callInspector.invalidateCountedTables();
     boolean isLocked = tryLockForLoad();
     try {
       cached = tables.get(name);
-      return cached != null ? Optional.of(cached) : loadTable(connection, name);
+      return cached != null
+          ? Optional.of(cached)
+          : session.readDefinitions(connection -> loadTable(connection, name));
     } finally {
       if (isLocked) {
         loadLock.unlock();

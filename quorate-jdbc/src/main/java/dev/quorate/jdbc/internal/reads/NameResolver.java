@@ -62,7 +62,10 @@ record NameResolver(Dialect dialect, Schema schema, SessionSupplier sessions, St
     for (StoredCode.Function routine : candidates) {
       // A parse tree gives no qualifier, so a routine of any schema in this resource may be meant.
       if (isInScope(routine.schema(), call, schemas)
-          || !schema.isOtherResource(sessions.getSession().getConnection(), routine.schema())) {
+          || !sessions
+              .getSession()
+              .readDefinitions(
+                  connection -> schema.isOtherResource(connection, routine.schema()))) {
         routines.add(routine);
       }
     }

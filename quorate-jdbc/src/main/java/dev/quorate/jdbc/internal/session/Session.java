@@ -62,6 +62,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private List<String> beginStatements = List.of();
 
   private @Nullable SqlBuilder deferredWrite;
+  private SessionSupplier owner = () -> this;
 
   Session(
       Connection connection,
@@ -130,6 +131,19 @@ public final class Session implements SqlExecutor, AutoCloseable {
     restoreIdleMode();
     sender.sendLeadingStatements();
     return connection;
+  }
+
+  public void setOwner(SessionSupplier owner) {
+    this.owner = owner;
+  }
+
+  /**
+   * Runs {@code query}, which must not depend on the namespace. In an open transaction of MySQL it
+   * would take the snapshot, so that reads after a later lock would miss the last holder's writes.
+   */
+  public <T> T readDefinitions(CatalogReader.CatalogQuery<T> query) throws SQLException {
+    CatalogReader reader = dialect.locksBeyondSnapshot() ? owner.findOutsideReader() : null;
+    return reader == null ? query.runQuery(getConnection()) : reader.readCatalog(query);
   }
 
   /** Returns the connection for a call that runs no statement. */

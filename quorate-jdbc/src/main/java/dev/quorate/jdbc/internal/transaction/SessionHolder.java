@@ -73,6 +73,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
       TransactionContext context = TransactionContext.getCurrent();
       current = participant.poolQueue().borrowSession(context);
       session = current;
+      current.setOwner(this);
       for (Setting setting : settings.values()) {
         setting.applyTo(current.getConnectionForSettings());
       }
