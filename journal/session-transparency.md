@@ -47,3 +47,18 @@ would repeat its parser. After any refusal the server now parses the statement w
 Its binary form holds decimals and dates that its text does not mark, and SQL cannot read that form. Enumerating types with
 `JSON_TABLE` would add a subquery to every image. Instead the image notes whether the text parses back to the same document. If not,
 `JSON_SEARCH(document, 'all', '%')` lists the true strings, and the undo casts every other string and each fraction.
+
+## The snapshot is session state too
+
+InnoDB takes a transaction's snapshot at its first plain read, so programs lock a parent row and then read its children without a lock. An audit of that
+pattern lost one credit in 64 commits, and then none in 4,600. MySQL's `information_schema` is read through InnoDB, so the wrapper's reload of a
+definition took the snapshot before the lock. Release 0.1 has the same fault. Definitions are now read on phase two's connection while a transaction is open.
+
+The lookup of a transaction's own credits was a second such query, on MariaDB too, and moved there as well. It stays in a transaction that holds a reservation, because neither alternative is safe; both were rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| Phase two's connection | An undo may be waiting there for the reserved row, while the other buyers exhaust the pool |
+| A locking read | It locks the gap in which every other branch inserts its undo record |
+
+Skipping the lookup when the grant reports no other branch would close most of the rest.

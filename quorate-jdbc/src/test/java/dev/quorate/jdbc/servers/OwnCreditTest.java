@@ -60,6 +60,24 @@ final class OwnCreditTest extends EngineTest {
   }
 
   @Test
+  void queryAfterLocksSeesEarlierCommitAlthoughCreditsWereRead() throws Exception {
+    resetWallets();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(engine == Engine.SQLITE); // It has only one writer.
+          Queries.executeSql(connection, "SELECT cents FROM wallet WHERE id = 1 FOR UPDATE");
+          database.execute("UPDATE wallet_copy SET cents = 7");
+          Queries.executeSql(connection, "SELECT cents FROM wallet WHERE id = 2 FOR UPDATE");
+          assertThat(Queries.queryString(connection, "SELECT cents FROM wallet_copy WHERE id = 1"))
+              .isEqualTo("7");
+          connection.setAutoCommit(true);
+        });
+    transaction.commit();
+  }
+
+  @Test
   void readOnlyTransactionSeesCreditOfEarlierBranch() throws Exception {
     resetWallets();
     GlobalTransaction transaction = wrapped.beginTransaction();

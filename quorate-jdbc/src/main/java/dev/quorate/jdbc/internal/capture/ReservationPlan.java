@@ -105,6 +105,9 @@ final class ReservationPlan implements Plan.Write {
     List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
     List<Tuple> keyImages = computeKeyImages(parameters);
     Reservation reservation = null;
+    if (amounts != null) {
+      capture.getSession().recordReservedRow();
+    }
     if (amounts != null
         && !(needsExactCounters && capture.getPendingCredits().applyCredits(table))) {
       WriteResult result =
