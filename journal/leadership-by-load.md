@@ -67,3 +67,4 @@ The signal misses a host that steals CPU time from a virtual machine: at 15 to 2
 In `mixed_faults.toml` at 40,000/s on sixteen 8-core machines, one survivor won most groups of a paused node and was overloaded for longer than the 10 s of observation.
 A group whose member is unreachable now waits 0.5 s. With that, and a refusal of begins when one node is the bottleneck, the next run passed the pause; I did not try the two changes apart.
 That run still failed: at its last fault, the survivor with eight groups lost 29 to 39% of its CPU time to the host, and commits stayed below 5,300/s for 20 s. No safety check failed.
+A second run, whose coordinators lost 1 to 8% on average, passed with a longest outage of 1.1 s.

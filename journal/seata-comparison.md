@@ -89,6 +89,18 @@ was not measured, and the short steps at 3,600/s, just after the start, had 83 a
 but the backlog grew in every 30 s run above 7,700/s. Quorate's branch calls cross sockets and Seata's do not.
 [Round trips](database-round-trips.md) lists the changes that preceded this.
 
+## On 8 cores, with shared threads
+
+Each of six 8-core virtual machines ran Seata for 30 s and then Quorate (faf0b382) for 20 s, both with `--saturate`, over loopback with fsync. Quorate's p99 limit was 500 ms.
+Seata had `--concurrency 1024 --batching false` with `memory`, and `--clients 2 --concurrency 256` on MariaDB, where both had `--scale 0.09`. I did not tune those again for 8 cores.
+
+| Participants | Seata, commits/s | p99, ms | Quorate, commits/s | p99, ms | Ratio on each machine |
+|---|---|---|---|---|---|
+| `memory` | 2,020, 2,070, 2,087 | 849 to 1,007 | 41,543, 40,770, 35,055 | 298 to 461 | 20.6, 19.7, 16.8 |
+| MariaDB | 760, 523, 729 | 583 to 835 | 1,861, 1,078, 1,525 | 288 to 300 | **2.4, 2.1, 2.1** |
+
+The MariaDB ratio is below the required 3. The earlier build was not run on these machines, so this does not tell a regression from an effect of the smaller machine.
+
 ## Not settled
 
 The last `memory` row had the lowest CPU per commit on the noisiest host, so `--batching false` may win on a quiet one:
