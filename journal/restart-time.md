@@ -117,3 +117,8 @@ began within 1.2 s, but one of nine probes of a single group waited **2.5 s**, 1
 
 The SDK's handshakes use the JDK. The benchmark's clients use BoringSSL, because they share the server's class path, unless
 `--jvm-option=-Dio.netty.handler.ssl.noOpenSsl=true` is given.
+
+## A node that led before it listened
+
+Once followers applied their entries only every 10 ms, "every replica has applied all it knows" was rarely true under load. In 7 of 68 restarts a node
+caught up over its outbound links, was given groups, and listened up to 5.7 s later. The wait now ends at the commit indexes known at startup, or as soon as the node leads a group.

@@ -3,6 +3,7 @@ package dev.quorate.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.core.DataDirectory;
 import dev.quorate.server.core.LoopCore;
@@ -124,15 +125,22 @@ public final class QuorateServer implements AutoCloseable {
   }
 
   /**
-   * Waits until every replica has applied what it knows to be committed, or the node has failed. A
-   * node that listened earlier could win an election and then not serve, for a time that grows with
-   * its state, and the clients' handshakes would slow the replay. See journal/restart-time.md.
+   * Waits until the replay has ended, or the node has failed. A node that listened earlier could
+   * win an election and then not serve, for a time that grows with its state, and the clients'
+   * handshakes would slow the replay. See journal/restart-time.md.
    */
   private void awaitReplay() {
+    ReplayProgress progress = new ReplayProgress();
     while (!stopRequest.isDone()) {
-      CompletableFuture<List<Boolean>> replaying = runtime.callOnEveryLoop(LoopCore::isReplaying);
-      CompletableFuture.anyOf(replaying, stopRequest).join();
-      if (!replaying.getNow(List.of()).contains(true)) {
+      var statuses = runtime.callOnEveryLoop(LoopCore::listReplicaStatuses);
+      CompletableFuture.anyOf(statuses, stopRequest).join();
+      for (List<ReplicaStatus> loopStatuses : statuses.getNow(List.of())) {
+        for (ReplicaStatus status : loopStatuses) {
+          progress.recordGroup(
+              status.groupId(), status.role(), status.commitIndex(), status.appliedIndex());
+        }
+      }
+      if (progress.mustListen()) {
         return;
       }
       LockSupport.parkNanos(MILLISECONDS.toNanos(LoopCore.TICK_INTERVAL_MS));

@@ -200,11 +200,8 @@ public final class LoopCore {
     return hasWork;
   }
 
-  /** Returns whether a replica has yet to load its snapshot or apply committed entries. */
-  public boolean isReplaying() {
-    return groups.stream()
-        .map(group -> group.getReplica().getStatus())
-        .anyMatch(status -> status.appliedIndex() < status.commitIndex());
+  public List<ReplicaStatus> listReplicaStatuses() {
+    return groups.stream().map(group -> group.getReplica().getStatus()).toList();
   }
 
   /**
