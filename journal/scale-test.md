@@ -25,3 +25,14 @@ on their node, and with 30 the busy machine batches by itself and halts its proc
 Turning the optimizing compiler off did not steady the CPU figures, and the idle cost rose from 67 to 75 ms/s to 68 to 107. It stays off so that compilation cannot be mistaken for work.
 
 Thirty initial heaps of 1 GiB fit in 32 GiB, because a node touches little of its heap at this rate: its RSS is about 350 MiB, and 19 GiB stayed available.
+
+## Three against twelve coordinators
+
+These runs of `checkout.toml` (faf0b382, `memory`, TLS, fsync) had an 8-core virtual machine for each process, four groups per coordinator, and rising steps of 6 s. I chose the coordinators' machines for their low steal.
+
+| Coordinators | Highest step with a commit share of 0.99, seeds 1 to 3 | Most commits/s in any step |
+|---|---|---|
+| 3 | 100,000, 85,000, 100,000 | 127,000, 122,000, 130,000 |
+| 12 | 300,000, 350,000, 300,000 | 403,000, 387,000, 433,000 |
+
+The ratios of the medians are 3.0 and 3.2. The steps are 15 to 20% apart, so the first is no more exact than that. An earlier pair, in which one load machine lost half its CPU time, reached under 85,000 and 250,000.

@@ -99,7 +99,8 @@ Seata had `--concurrency 1024 --batching false` with `memory`, and `--clients 2 
 | `memory` | 2,020, 2,070, 2,087 | 849 to 1,007 | 41,543, 40,770, 35,055 | 298 to 461 | 20.6, 19.7, 16.8 |
 | MariaDB | 760, 523, 729 | 583 to 835 | 1,861, 1,078, 1,525 | 288 to 300 | **2.4, 2.1, 2.1** |
 
-The MariaDB ratio is below the required 3. The earlier build was not run on these machines, so this does not tell a regression from an effect of the smaller machine.
+The MariaDB ratio is below the required 3. This is probably a regression, and not an effect of the smaller machine. Ten minutes later, dbde1d7 committed 2,708, 1,068 and 2,692/s on the same MariaDB machines,
+and 49,956 and 42,347/s on the first and third with `memory`; I stopped the second. These are single runs that did not alternate, and I did not profile them.
 
 ## Not settled
 
