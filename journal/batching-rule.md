@@ -1,5 +1,7 @@
 # One batching rule
 
+The rule below was replaced by [frame-pacing.md](frame-pacing.md) and [wake-ups.md](wake-ups.md).
+
 ## Problem
 
 A request could wait in five places, with 22 constants fitted to loopback ([pacing.md](pacing.md)) and to one slow network ([network-batching.md](network-batching.md)).
