@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import javax.net.SocketFactory;
 
@@ -112,7 +114,10 @@ final class Recording implements AutoCloseable {
     System.out.println("The load has started");
     ClientConfig config = options.config();
     SocketFactory socketFactory = BeginProbe.createSocketFactory(config.tls());
-    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+    // Idle threads never expire: an outage leaves thousands, whose exits would stall this process.
+    try (ExecutorService threads =
+        new ThreadPoolExecutor(
+            0, Integer.MAX_VALUE, Long.MAX_VALUE, TimeUnit.NANOSECONDS, new SynchronousQueue<>())) {
       for (int nodeIndex = 0; nodeIndex < config.seeds().size(); nodeIndex++) {
         for (int groupId = 0; groupId < PROBED_GROUP_COUNT; groupId++) {
           BeginProbe probe =
