@@ -8,7 +8,7 @@ new test classes by their method names only. No existing workload, file of `blac
 
 | Test | Change | Judgement |
 |---|---|---|
-| `ProposalsTest` | Deleted with its shedder | No test shows that a disk with 200 ms of latency causes no refusal. The new signal excludes the disk by design |
+| `ProposalsTest` | Deleted with its shedder | No test showed that a disk with 200 ms of latency causes no refusal. `AdmissionTest.slowDisksCauseNoRefusal` now does |
 | `FlushQueueTest` | Deleted with its intervals | `BatchingTest` has the new rule. The queue's remaining rule, peers before clients, has no direct test |
 | `ConcurrentCallChangeTest` | One pause point on PostgreSQL instead of four | The separate lookups are gone. The ledger must still be empty |
 | `CheckoutTest` | No check that a label is printed once | The example was rewritten. The starter's tests have after-commit listeners |
@@ -47,4 +47,39 @@ new test classes by their method names only. No existing workload, file of `blac
 | `LargeBranchTest` | A warm-up of 999 rows, so that neither compared run has a cached statement. The limit is the same, though its baseline is now higher |
 | `ConnectionContractTest` | The check of an unset parameter comes last |
 | Server and command-line tests | `isFullyReplicated` has the former body of `isHealthy` |
-| `restartedClusterDoesNotMoveLeadersWhileClientsReconnect` | Reversed with the [design](restart-time.md#from-the-first-begin-to-the-full-goodput): leaders must now be balanced within the same 5 s. Its author reviewed it |
+
+## Second review: dca006c to 1d2bf20
+
+A model that wrote no product code read every removed or replaced line of the tests and the simulator, four times while the work went on, so it also saw
+tests that were added and then changed. It ran none of them. No simulator invariant, safety check of the benchmark, existing workload or seed has changed, and no test was disabled.
+
+### Less strict, or with another input
+
+| Test | Change | Judgement |
+|---|---|---|
+| `BatchingTest`, the wait of a reply | Up to 20 ms instead of six round trips, which were 12 ms | Follows the new rule, and is as exact |
+| The coordinator's `TestClient` | Pings before it looks for the reply to a vote | Such a reply has no frame of its own now. `FramePacingTest.closingClientPingsForTheRepliesToItsVotes` shows that the client fetches it |
+| `LeaderBalanceTest.slowMajorityKeepsItsLeaders` | The slowest node's delay is 3 ms instead of 6, beside 2 ms | The input was changed after the test failed, because the rule's factor had deliberately become 2. It still shows that two similarly slow nodes keep their groups. The old input now moves groups, and no test asserts that |
+| `ConcurrentCallChangeTest.functionRevertedBeforeCommitIsDetected` | On PostgreSQL the call also reads a table | Its lock makes the session see the replaced function. The call without a table is no longer tested there |
+| `OverloadTrial` | A branch's context no longer has the transaction's deadline | That deadline ran on the real clock inside simulated time. The leader still enforces the timeout, and the bounds and seeds are the same. The trial does not cover a client that sheds by deadline |
+| `IndirectReadTest` | An autocommit query no longer has to fail after a view has replaced its table | It is repeated instead. A new test requires its transaction to fail if it saw an undone write |
+
+### Made strict again after the review
+
+| Test | Had become | Now |
+|---|---|---|
+| `BatchTest` | Any count passed where the driver returned `SUCCESS_NO_INFO` | The reference driver returns exact counts, and they must be equal |
+| `CombinedDebitTest` | Nothing showed that MariaDB or MySQL combined any debit | A trigger records the connection that wrote each undo record |
+
+### Changed with a required behaviour, or as strict
+
+| Test | Change |
+|---|---|
+| `restartedClusterDoesNotMoveLeadersWhileClientsReconnect` | Reversed with the [design](restart-time.md#from-the-first-begin-to-the-full-goodput): leaders must be balanced within the same 5 s. The old test protected the begin bound, which the [independent check](independent-check.md#through-jpa-and-after-the-work-on-threads-and-replication) measured after such restarts. Early transfers did expose its finding 22 |
+| `ReplicationTest`, messages per entry | 40 to 60 instead of exactly 80 |
+| Frame intervals in `RoutingTest`, `TruncatedValueTest` | Replaced by `FramePacingTest` and `ConvertedValueTest`, with more cases |
+| `VersionColumnTest` | An undeclared version is refused instead of inferred |
+| `LoopMigrationTest` | One client and 200 raw connections instead of ten clients |
+| `FastestQuorumTest` | A distant follower replaces a slow disk in one case. Another case has the slow disk |
+| `ConsoleBrowserCheck` | Drives a browser, with more assertions |
+| `black-box-check` | The reviewer's own changes. It split the recorder into classes with the same workload, limits and faults. Its thread pool now keeps idle threads (finding 23) |

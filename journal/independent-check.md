@@ -432,3 +432,90 @@ reached the leader first. No data was wrong. 5b1b307 fixed it.
 
 **18. Fourteen begins were refused after up to 1.21 s.** They started in the last 0.1 s of a minority, and got `OVERLOADED` 1.1 s after it had healed. So the refusal came from admission
 control and not from the minority, but `check_minority` counts it, and is unchanged.
+
+## Through JPA, and after the work on threads and replication
+
+A model that wrote no product code repeated the check after shared threads, the fastest quorum, combined debits, overlapped acquires and new admission rules.
+**No wrong outcome or row was found. The two-second bound is still missed at peak when one node is down and a second loses a third of its CPU** (finding 20).
+
+### How to record JPA
+
+| Option | Verdict |
+|---|---|
+| Audit triggers, as on SQLite | A trigger changes the wrapper's path, and the server's clock is not the recorder's |
+| Only the sum of all balances | It names no culprit, and cannot judge an account without a version, where a lost update is legal |
+| Each row stores the id of its last write, and each branch records the id that it read | Chosen. It shows a lost update, and a write that is based on an undone one |
+
+`check_corruptions.py` now runs after each local check. It applies 17 corruptions to a SQLite record and 20 to a JPA record, three of them for `check_conflicts`, and each is reported.
+
+I assumed that a second branch on a row would take the overlapped path. JFR's method timing counted no such commit, because that branch also inserted a ledger entry, which needs a new lock.
+Without the entry, a variant that raced a rollback against half of those branches had 4,568 overlapped commits and no wrong row. One group took 2.04 s to begin there, at a load average of 53.
+
+### Method
+
+Three coordinators, two SQLite recorders at 1,500 transactions/s each, two machines with 200 clients at 2,000/s each, and the JPA recorder at 200 transfers/s. Each has a virtual machine of 8 cores;
+TLS, fsync on, a round trip of 2 to 3 ms. PostgreSQL 15 and MySQL 9.6 run beside Hibernate 7.4, and each is killed once.
+
+- **Runs 18 and 19**, 93a0933 and 8d7d401, rehearsals of 175 and 135 s: no violation, and begins within 1.14 s.
+- **Run 20**, 6310d92, and **run 21**, 1d2bf20, 370 s each: three minorities of 6 s with clients, two series of six moving splits, two one-way splits, three pauses, two power losses of one node
+  and two of all, a wiped disk, and a destroyed and replaced machine. In run 20, whose last pause came after most of the load, every safety check held, and one recorder had late begins (finding 23).
+
+| Promise, in run 21 | SQLite | JPA |
+|---|---|---|
+| One outcome | Holds: 1,058,404 transactions, 4,178 replies unknown, 67,974 actions | Holds: 117,442 and 55; 3,069 overlapped commits, 1,157 groups of combined debits |
+| Majority before the reply | Holds: 85,231 begins in a minority, and 112,112 of the 400 clients. One false report: finding 24 | Holds: 6,735 |
+| Timeouts | Holds: 21,269 abandoned, 14,738 late commit requests | Holds: 2,365 and 1,751 |
+| Lock exclusion | Holds: 594,319 write locks, 1,584,364 reservations | Holds: 152,892 write locks |
+| Lower bound | Holds: 87,076 debits refused | Holds: 3,019 |
+| Replaced leader | Holds: 39 of 39 late batches refused | Holds: 9 of 9 |
+| Begin within 2 s | Holds: 1.45 s, and 1.53 s for the 400 clients | Holds: 1.27 s |
+| Refusal within 1 s | Holds: 742 ms, and 969 ms for the 400 clients | Holds: 721 ms |
+| Phase two | Holds | Holds |
+| No write based on an undone write | | Holds: 15,040 branches read one, and none committed |
+
+Findings 14 and 18 did not recur. `run-locally` passed on both commits, with and without `--jpa`; on 1d2bf20 begins took up to 1.64 s, at a load average of 35.
+
+The workloads ran unchanged, with SQLite and TLS, on 8-core machines that were not selected. None had a safety violation. Times are in ms.
+
+| Workload, scale, machines | Commit | Exit code | `max_begin_ms` | `max_outage_ms` | `failover_commit_share` | Other figures |
+|---|---|---|---|---|---|---|
+| `mixed_faults.toml`, 1, 21 | 1788e73 | **1** | **3,131** | 1,043 | **0.475** | Commit share **0.947** |
+| The same | 6310d92 | 0 | 1,166 | 785 | 0.995 | 0.996 |
+| The same | 1d2bf20 | **1** | **4,079** | **2,404** | **0.818** | **0.979** |
+| `repeated_failover.toml`, 0.1, 6, twice | 8d7d401 | 0, 0 | 770, 833 | 714, 715 | 1.0 | 92 and 91 of 100 trials judged |
+| The same | 6310d92 | **1**, 0 | 995, 745 | **2,114**, 716 | 0.99996, 1.0 | 84 and 87 |
+| The same | 1d2bf20 | 0, 0 | 754, 704 | 713, 701 | 1.0 | 94 and 95; refusals within 632 |
+
+The other trials began before a killed node was back, and so had no majority. After the power loss of all nodes, the first second with 90% of the goodput began about 4, 5.2 and 5.9 s after a majority listened.
+
+Not covered: the Spring starter, MariaDB, a crash of the initiator's process, a database's power loss or failover, and a lock on one row that guards a read of another. A trial by another model found a lost update
+of that last kind on MySQL, which cee1272 fixed; this check had passed with that bug.
+
+### Findings
+
+**19. `EntityManager.find` returned null for a row that exists.** The wrapper borrows its connection at the first statement, so a pool timeout surfaced inside `find`. On PostgreSQL, Hibernate then marks the transaction
+for rollback and swallows a connection error. Nothing could commit, but a service would answer "not found". bfb7664 reports it as a rollback, and 449 later timeouts returned no null.
+
+**20. At peak, a node that loses CPU time can collapse the cluster.** On 1788e73, one with 21 to 29% stolen kept four groups for 25 s. 130,000 transactions were open, and timed out instead of being refused.
+[overload.md](overload.md#one-slow-node) and [leadership-by-load.md](leadership-by-load.md#while-a-member-is-unreachable) have the fixes, after which a run with up to 20% stolen passed.
+
+**It is reduced, and not fixed.** On 1d2bf20, node 3 was paused 2 s after node 2 had begun to listen. Node 2 was cold and lost 25 to 41% of its CPU, and node 1 stepped down six times for lack of its responses.
+Goodput was under half for most of 10 s, and then recovered by itself. The documented CPU assumption excludes this case, but the brief does not. That commit lets a node listen earlier, and one run cannot show whether that contributed.
+
+**21. One branch's idle-in-transaction timeout marked PostgreSQL as unreachable**, which failed 69 branches. dc3f984 fixed it.
+
+**22. A restarted node led groups before it listened.** Its outbound links already worked, and it waited to apply its latest commit index, which under load it rarely reached. When another node was paused, groups were
+transferred to it that no client could reach: in 7 of 68 restarts, for up to 5.7 s. Begins moved to other groups, so only `max_outage_ms` showed it, in one of four runs. After 1d2bf20 it happened once in 68 restarts, for 0.16 s.
+
+**23. The recorder stalled itself a minute after an outage.** In run 20, one recorder had 1,194 late begins just as the replaced node started, which I first suspected. But both recorders started their own arrivals late, 61 s after the
+last outage. The threads that had piled up during it were expiring from a cached pool. In an experiment with one outage, two recorders had that pool and two kept their threads:
+
+| Pool | Threads, 61 to 66 s after the outage | Longest delay of an arrival | Longest begin |
+|---|---|---|---|
+| Cached | From 5,800 to 2,300, and from 5,300 to 2,000 | 2.9 s, 0.21 s | 2.9 s, 0.23 s |
+| Keeps its threads | | 0.04 s, 0.06 s | 0.11 s, 0.25 s |
+
+The recorder now keeps them, and another model reviewed that change. This may also explain findings 11 and 13. After the stall the client was refused with `OVERLOADED` for about 3 s more, as a service with such a pool would be.
+
+**24. `check_minority` reported one confirmed begin in run 21, because my fault file was wrong.** It started the interval 30 ms after the node last received a datagram, but a peer still received the node's datagrams
+15 ms after that reply. The cluster knew the transaction after that node had been destroyed, so a majority had saved it. An interval should start only when both directions are silent.
