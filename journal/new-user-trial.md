@@ -43,3 +43,34 @@ A search for repeated lines found almost nothing. The real duplicates did the sa
 | TOML as records | Server | Retained. It also writes files, and the server must not depend on the client. Parsing and its errors were later merged into `TomlReader`, in the protocol module |
 | TLS credentials | Client, server | Retained. The client uses Netty's builder and ships no Bouncy Castle; the server needs the chain for roles, expiry and its own authority |
 | Parsing `host:port` | Client, server | Merged into `AddressSyntax`. The two grammars differed: only the server accepted a hyphen in an IPv6 zone |
+
+## Second trial, from the archive
+
+Another model that wrote none of the code installed three TLS nodes in three zones from the archive of 8fcaac9, and again from that
+of a78d127. It installed the libraries into a copy of a Maven repository without Quorate's, and added the starter to two Spring Boot 4.2
+services with Flyway, gRPC and a try-confirm-cancel action. It did not use systemd or the web console.
+
+`init`, `server`, `certificates service` and `status` worked at the first attempt. It then broke a checkout in seven ways: an exception in the
+initiator, in an HTTP and in a gRPC participant, a failed try, a foreign-key violation, a lock wait timeout, and a write past the wrapper.
+On a78d127, `transactions show` named the cause of each, with the service or the row. `recover show` and `transactions resolve` repaired the last.
+
+| Problem on 8fcaac9 | On a78d127 |
+|---|---|
+| With `quorate.client-file`, every service was named `client` in a diagnosis | The application's or the resource's name |
+| A gRPC handler's exception read "HTTP status 500", and a failed try had no cause | The exception's class, and the action |
+| The archive had ten broken links, and three pages described removed limits | No broken link or anchor in the README and `docs/` |
+| Without DDL rights, the startup error was only "Access denied" | It names the tables and `quorate schema` |
+| `quorate schema` omitted the tables of try-confirm-cancel | The service starts with its output |
+| `quorate check` does not list Quorate's own missing tables | Unchanged |
+| The version is `0.1.0-SNAPSHOT`, while the changelog says 0.2.0 | Unchanged, so that existing builds resolve it |
+
+A review of dbde1d7 had called the product not adoptable. Its points now stand as follows.
+
+| Point | State |
+|---|---|
+| `@Version` loses writes; OpenFeign loses the transaction; another database takes a resource's undos | Fixed, and run again; see [orm-trial.md](orm-trial.md) |
+| No way to learn why a checkout failed | Fixed, and run again |
+| Settings leak through PgBouncer | Fixed, and run again |
+| Undo records cannot be read; no check before the first checkout | `recover show` and `quorate check` work, also with a `jdbc:mysql:` URL |
+| The cost for ORM code, the stall after `CREATE VIEW`, the rate of a flash sale, backups and adding nodes | Not tried again |
+| The libraries are local snapshots, and there is no container image | Stands |

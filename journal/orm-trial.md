@@ -100,3 +100,67 @@ in a branch. Findings 12 and 16 are open.
 
 After the trial, 9a7df2d batched an undo's consecutive writes. The 40,000-row undo then finished within 10 s on PostgreSQL and MariaDB in two of two
 runs, and on MySQL in one of two. It was not measured again with added latency.
+
+## Third trial: other frameworks, gRPC and replication
+
+A third model that wrote none of the product started at 8fcaac9, followed the speed work by reading its changes, and repeated
+everything on a78d127. It used three TLS nodes from the release archive and the same three databases, on shared cores at load averages
+of 5 to 66. Its services use Spring Boot 4.2, Hibernate 7, Spring Data JDBC, jOOQ, MyBatis, gRPC and try-confirm-cancel, with
+JDBC batching and rewritten batches. The programs are not in the repository.
+
+| Part | Method | Result on a78d127 |
+|---|---|---|
+| New services | 22 styles for 2 s on each database, and 6 through PgBouncer. Balances, operation rows and the provider's events are audited | 72 of 72 audits exact, with 2,342 commits. One had no commit, because MariaDB's driver returns one key for a multi-row insert |
+| The first trial's shop | 25 styles for 2 s on each database | 73 of 75 exact. One is finding 27. In the other, an earlier scenario had changed the email that the style selects by; it was exact without that scenario |
+| Spring | 45 new scenarios and the first trial's, on PostgreSQL | Right |
+| Hot rows | 24 threads in two instances: combined debits, credits, upsert batches and three branches on one row, also with timeouts, interrupts, racing aborts and killed connections | 15 of 15 exact |
+| SQL | 57 new cases, most aimed at batches and deferred locks, and 30 random scripts against the bare driver | 86 pass. One stored a balance before a committed credit was applied, as the manual allows |
+| Earlier scripts | 241 cases, with their version columns declared | 231 pass. Ten get 40001 for session state, as before |
+| Cases that fail on the release | 55 cases | 46 pass. The others are those of the second trial, without `keyless-sequence-table-excluded` and `large-predicate-update` |
+| Migrations | 7 schema changes against 4 writes with warm plans, in 6 configurations | 168 of 168 undone exactly, or refused for a new trigger |
+| MariaDB and MySQL replication | An asynchronous standby, a writable replica, a former primary, an outdated server, half-open connections, a switchover, a semi-synchronous failover | The first four are refused. The others are undone within 5.4 s |
+| Upgrade from dbde1d7 | As in the first trial | Exact on all three databases, with locks kept |
+
+| | Input | Result | State |
+|---|---|---|---|
+| 17 | Load, and save in a later local transaction: a Spring Data JDBC root whose only column is its version, or a version named `etag` or `rec_version` | The inference missed the column, and money was lost within 2.5 s | Fixed; the inference is replaced by [declarations](version-columns.md) |
+| 18 | A document's `version = version + 1`, which points to a history row, is rolled back | The inference left 3 instead of 1 | The same |
+| 19 | A `@Transactional` gRPC handler changes an entity and calls `onCompleted` | The response preceded the flush: 20 transfers committed, and 11 credits were lost | Fixed, also for HTTP |
+| 20 | A `NOT_SUPPORTED` method or a try runs a query inside its caller's `@Transactional` | It flushed the caller's entity as a local write, which survived the rollback | Fixed |
+| 21 | With open-in-view, an inner global transaction rolls back | It detached the outer one's entities, whose later changes were lost | Fixed |
+| 22 | After the first fix of 20, an entity is passed to or from a `NOT_SUPPORTED` method | Its change was lost | Fixed by a rollback |
+| 23 | A `BigDecimal` in a `Map<String, Object>` of an action's request | `confirm` got a rounded `Double` | Fixed by a refusal |
+| 24 | MySQL with only an asynchronous replica, and an account without `PROCESS` | Accepted | Fixed |
+| 25 | A local autocommit batch on MySQL with one duplicate key | The driver keeps the other rows; the wrapper kept none | Fixed |
+| 26 | A debit of zero on MariaDB | `IllegalStateException` | Fixed |
+| 27 | MySQL, REPEATABLE READ: `FOR UPDATE` on a parent, a plain read of a balance, and its overwrite | A committed credit was lost. Also on dbde1d7 | Fixed in cee1272 |
+
+| Needless failure | Result | State |
+|---|---|---|
+| PostgreSQL, REPEATABLE READ: a write after a column was added, dropped or renamed | "cached plan must not change result type" in 10 of 28 cases | Fixed |
+| MariaDB, MySQL: an upsert of a contended text key | 40001, because the count of its replay differed | Fixed |
+| MariaDB, MySQL, REPEATABLE READ: eight threads upsert 400 distinct ascending keys | InnoDB deadlocks: 287 and 318 outside a global transaction, 105 and 129 in one. None when bare, or in a global transaction under READ COMMITTED. dbde1d7 had 263 and 285, and 18 and 27 | Open, and in the manual |
+
+Finding 27 appeared once, in 64 commits, and not in over 10,000 further ones. Three guesses did not reproduce it: a cold cache,
+flushed tables, and schema changes under load. The server's general log did. A query of `information_schema` starts InnoDB's
+snapshot. If the cached definitions expired while a locking read waited for its global lock, the wrapper loaded them in the new
+transaction, before the row lock. The log showed that before 4 of about 2,500 locking reads, and a script with that timing loses the update
+every time. A rerun until the audit passed would have hidden it.
+
+On 6c76a00, with that fix, every part of the first table ran again: all 162 audits were exact, the 87 new cases passed, and the other
+results were the same. Six more audits, each with a killed service while the nodes were killed in turn, were exact. So were four on 46ee3a9.
+
+A control that should have failed then passed. It showed that 21 further cases for MariaDB and MySQL had an invalid product selector,
+and that the runner counts a case that runs nowhere as passed. On 46ee3a9, 12 of them pass. These are the other nine:
+
+| | Input | Result | On dbde1d7 | State |
+|---|---|---|---|---|
+| 28 | REPEATABLE READ, in a branch: `SELECT NOW()`, then as 27 with a lock by a text key | The update is lost. By reading, the preliminary read takes the snapshot | Fails too | Open |
+| 29 | As 27, after a debit that matches no row, or with a locking read of a reservable table after a debit | The update is lost | Two of the three cases pass | Open, and in the manual |
+| 30 | MariaDB's driver: `LAST_INSERT_ID()` in or after a batch of inserts | The driver stores 1, 1, 1, 1, and the wrapper 1, 2, 3, 4 | Fails too | Open |
+| 31 | MySQL's driver, rewritten batches: inserts after `SET auto_increment_increment`, or whose ids mix 0, `'0'` and `NULL` | Refused with 0A000; a local write gets other ids | The first passes | Open |
+
+The first guess was that the new batches and combined debits would hold most wrong results. Neither lost a write. Findings 19 to 22 came from
+asking when an ORM sends a write that the application has already made, which no test at the JDBC level can see.
+
+Not tried: SQLite, a rolling upgrade with mixed versions, and a commit request from another client than the initiator.
