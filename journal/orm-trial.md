@@ -155,7 +155,7 @@ and that the runner counts a case that runs nowhere as passed. On 46ee3a9, 12 of
 
 | | Input | Result | On dbde1d7 | State |
 |---|---|---|---|---|
-| 28 | REPEATABLE READ, in a branch: `SELECT NOW()`, then as 27 with a lock by a text key | The update is lost. By reading, the preliminary read takes the snapshot | Fails too | Open |
+| 28 | REPEATABLE READ, in a branch: `SELECT NOW()`, then as 27 with a lock by a text key | The update is lost. By reading, the preliminary read takes the snapshot | Fails too | Fixed; checked only by its author |
 | 29 | As 27, after a debit that matches no row, or with a locking read of a reservable table after a debit | The update is lost | Two of the three cases pass | Open, and in the manual |
 | 30 | MariaDB's driver: `LAST_INSERT_ID()` in or after a batch of inserts | The driver stores 1, 1, 1, 1, and the wrapper 1, 2, 3, 4 | Fails too | Open |
 | 31 | MySQL's driver, rewritten batches: inserts after `SET auto_increment_increment`, or whose ids mix 0, `'0'` and `NULL` | Refused with 0A000; a local write gets other ids | The first passes | Open |

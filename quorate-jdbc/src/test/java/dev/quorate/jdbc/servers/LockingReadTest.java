@@ -118,6 +118,23 @@ final class LockingReadTest extends UndecidedWriteTest {
   }
 
   @Test
+  void lockByTextKeyTakesNoSnapshotAfterQueryWithoutTable() throws Exception {
+    database.execute(
+        "CREATE TABLE mutex (code VARCHAR(9) PRIMARY KEY)", "INSERT INTO mutex VALUES ('b')");
+    startReader(
+            Scope.GLOBAL,
+            inTransaction(
+                connection -> {
+                  executeSql(connection, "SELECT NOW()");
+                  executeSql(connection, "SELECT code FROM mutex WHERE code = 'b' FOR UPDATE");
+                  database.execute("UPDATE stock SET quantity = 31 WHERE id = 3");
+                  assertThat(queryStrings(connection, "SELECT quantity FROM stock WHERE id = 3"))
+                      .containsExactly("31");
+                }))
+        .join();
+  }
+
+  @Test
   void skipLockedSkipsUndecidedRows() throws Exception {
     database.execute(
         "CREATE TABLE depot (id INT PRIMARY KEY)", "INSERT INTO depot VALUES (1), (2)");

@@ -214,6 +214,10 @@ public final class ReadTracker {
     return reads;
   }
 
+  boolean hasOwnReads() {
+    return !ownReads.listReads().isEmpty();
+  }
+
   List<RecordedRead.Request> createRequests(List<RecordedRead> reads, GlobalLocks locks)
       throws SQLException {
     List<RecordedRead.Request> requests = new ArrayList<>(reads.size());

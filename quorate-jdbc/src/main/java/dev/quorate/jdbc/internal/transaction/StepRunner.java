@@ -164,7 +164,10 @@ final class StepRunner {
   /** Ends the transaction that a preliminary read has begun, if any. */
   private void predictLocks(@Nullable Session session) throws SQLException {
     if (session != null && session.isInTransaction()) {
-      step.predictLocks(capture, !session.isWriting());
+      // A preliminary read must not take InnoDB's snapshot ahead of the application's first read.
+      boolean wouldTakeSnapshot =
+          dialect.locksBeyondSnapshot() && !holder.hasStatementSnapshots() && !reads.hasOwnReads();
+      step.predictLocks(capture, !session.isWriting() && !wouldTakeSnapshot);
       return;
     }
     try {
