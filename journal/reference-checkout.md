@@ -50,7 +50,7 @@ inside the range of the runs, and 14% of the latency. The databases' CPU, 13 of 
 
 ## After the speed work
 
-These are the three runs at 64f5973 behind [the table](../docs/performance.md#a-real-checkout). The rates are not exactly comparable
+These are the three runs at 64f5973. The rates are not exactly comparable
 with those above, because the corrected method counts about 4% more at a latency of 250 ms.
 
 | | Run 1 | Run 2 | Run 3 |
@@ -84,3 +84,21 @@ checkout rolled back, and the benchmark counts failures by cause.
 
 The roofline on shared cores is the ratio of CPU per checkout. Without a coordinator that is 5.2 ms: 2.1 in the services and 3.05 in the databases. A rate of 0.55 allows 9.4 ms at equal utilization. Quorate
 took 13.3 ms before this work, and 10.9 ms in one run before the last change: 4.4 in the services, 5.8 in the databases and 0.65 in the coordinators.
+
+## Final runs
+
+These are the three runs at 6c76a00d behind [the table](../docs/performance.md#a-real-checkout).
+
+| | Run 1 | Run 2 | Run 3 | Median at 64f5973 | Target |
+|---|---|---|---|---|---|
+| PostgreSQL CPU | 1.60 | 1.79 | 1.56 | 2.02 | 1.8 |
+| Large catalog | 2.09 | 2.10 | 2.05 | 2.39 | 1.8, **missed** |
+| PgBouncer | 2.40 | 2.26 | 2.35 | 3.75 | 2.2, **missed** |
+| MySQL CPU | 1.47 | 1.62 | 1.42 | 2.18 | 1.9 |
+| Highest rate | 0.49 | 0.42 | 0.50 | 0.40 | 0.55, **missed** |
+| Over Seata's | 3.22 | 3.27 | 3.05 | 2.05 | 2 |
+
+- The large catalog adds 0.45 ms. Before the command counter and other changes, one run added 0.09 ms and gave 1.76. The cause was not found. The catalog's reload
+  after the benchmark's DDL, which is due within 10 s, may fall into the 4 s that are measured.
+- The command counter and the stored lock together took PostgreSQL from 2.76 ms, in that one run, to 2.63, and from 5.61 to 5.32 behind PgBouncer.
+- Part of the gain over Seata is its own fall from 926 to 733 per second, with 6% rollbacks instead of 2 to 3%. The new warm-up is the only known change for it.
