@@ -3,7 +3,7 @@ package dev.quorate.protocol;
 /** A frame is a big-endian length prefix followed by one Protocol Buffers message of that size. */
 public final class Framing {
   /** The version that {@code Hello} carries. It changes only with an incompatible change. */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 3;
 
   /** The oldest version that a node accepts from a client. A peer must have the node's version. */
   public static final int MIN_CLIENT_PROTOCOL_VERSION = 1;

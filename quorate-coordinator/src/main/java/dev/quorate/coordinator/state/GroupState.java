@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupState {
   /** The version of log entries and snapshots that this code writes, and the highest it reads. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   private static final int MAX_RETAINED_RESOLUTION_COUNT = 1_000;
 

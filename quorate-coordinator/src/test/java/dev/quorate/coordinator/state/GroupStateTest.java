@@ -76,10 +76,10 @@ class GroupStateTest {
 
   @Test
   void entryOfALaterFormatIsRefused() {
-    CommandBatch entry = CommandBatch.newBuilder().setFormatVersion(3).build();
+    CommandBatch entry = CommandBatch.newBuilder().setFormatVersion(4).build();
 
     assertThatThrownBy(() -> new GroupState(0).apply(1, 1, 1, entry, CommandCallbacks.NONE))
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   /** The files were written by the first release and must never be regenerated. */
