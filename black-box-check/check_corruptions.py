@@ -153,8 +153,19 @@ def delete_undo(record):
 
 
 @expect_violation(sqlite.check_atomicity)
-def apply_credit_before_commit(record):
-    _, write = find_write(record, "CREDIT", is_committed=True)
+def delete_undo_of_credit(record):
+    _, write = find_write(record, "CREDIT", is_committed=False)
+    change_audit_row(record, write, -1, "DELETE FROM audit")
+
+
+@expect_violation(sqlite.check_lock_exclusion)
+def apply_credit_before_its_lock(record):
+    write = next(
+        write
+        for transaction in filter(record.is_committed, reversed(record.transactions))
+        for write in transaction["writes"]
+        if (write["kind"], write["itemId"]) == ("CREDIT", 0)
+    )
     change_audit_row(record, write, 1, "UPDATE audit SET time_us = 0")
 
 

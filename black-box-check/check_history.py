@@ -131,15 +131,13 @@ def check_outcome_agreement(record, evidence):
 
 
 def check_atomicity(record, evidence):
-    """A committed write is applied once. Any other is undone once or absent, and a credit absent."""
+    """A committed write is applied once. Any other is undone once or absent."""
     unexplained_keys = set(record.changes)
     for transaction in record.transactions:
         for write in transaction["writes"]:
             sign = get_sign(write)
             if record.is_committed(transaction):
                 expected_signs = [[sign]]
-            elif write["kind"] == "CREDIT":
-                expected_signs = [[]]
             else:
                 expected_signs = [[sign, -sign]] + ([] if write["result"] == "OK" else [[]])
             signs = [change[1] for change in record.get_changes(write)]
@@ -147,9 +145,6 @@ def check_atomicity(record, evidence):
             unexplained_keys.discard(get_write_key(write))
             if signs not in expected_signs:
                 yield f"amount {write['amount']} has the changes {signs}: {transaction}"
-            elif write["kind"] == "CREDIT" and signs:
-                if record.get_changes(write)[0][0] < transaction["replies"][-1]["startUs"]:
-                    yield f"credit {write['amount']} preceded the commit request: {transaction}"
     yield from (f"no write explains the change {key}" for key in unexplained_keys)
 
 
@@ -215,8 +210,6 @@ def get_lock_interval(record, transaction, write):
     times_us = [change[0] for change in record.get_changes(write)]
     if not times_us:
         return None
-    if write["kind"] == "CREDIT":
-        return write["endUs"], times_us[0]
     if record.is_committed(transaction):
         return times_us[0], transaction["replies"][-1]["startUs"]
     return times_us[0], times_us[-1]
@@ -228,7 +221,7 @@ def check_lock_exclusion(record, evidence):
     for transaction in record.transactions:
         for write in transaction["writes"]:
             if interval := get_lock_interval(record, transaction, write):
-                is_exclusive = write["kind"] == "EXCLUSIVE"
+                is_exclusive = write["kind"] != "DEBIT"
                 intervals[write["database"], write["itemId"]].append(
                     (*interval, is_exclusive, transaction["id"])
                 )
@@ -321,12 +314,12 @@ def check_begin_time(record, evidence):
 
 
 def is_settled_before(record, transaction, database_name, time_us):
-    """Returns whether each undo and credit of the transaction in the database preceded time_us."""
+    """Returns whether each change of the transaction in the database preceded time_us."""
     is_committed = record.is_committed(transaction)
     for write in transaction["writes"]:
         changes = record.get_changes(write)
         if write["database"] == database_name and (changes or write["result"] == "OK"):
-            expected_count = 1 if is_committed else 0 if write["kind"] == "CREDIT" else 2
+            expected_count = 1 if is_committed else 2
             if sum(change_us < time_us for change_us, _ in changes) != expected_count:
                 return False
     return True

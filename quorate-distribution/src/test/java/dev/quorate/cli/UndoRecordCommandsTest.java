@@ -11,13 +11,19 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.UndoEncoding;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,8 +73,8 @@ class UndoRecordCommandsTest {
   }
 
   private void checkCommittedRecords() throws Exception {
-    String credit = "UPDATE stock SET quantity = quantity + 5 WHERE id = 1";
-    String id = createOrphan(credit, GlobalTransaction::commit);
+
+    String id = createDeferredCreditOrphan();
     assertThat(runRecover(0, "undo-records", "stock", url)).contains(id, "COMMITTED");
     assertThat(runRecover(0, "show", "stock", url, id))
         .contains("Deferred addition of 5 to quantity");
@@ -77,8 +83,7 @@ class UndoRecordCommandsTest {
         .contains("belongs to resource stock");
     runRecover(0, "resolve", "stock", url, id, "commit");
     runRecover(1, "resolve", "stock", url, id, "commit");
-    runRecover(
-        0, "resolve", "stock", url, createOrphan(credit, GlobalTransaction::commit), "discard");
+    runRecover(0, "resolve", "stock", url, createDeferredCreditOrphan(), "discard");
     assertThat(readQuantity()).isEqualTo("15");
   }
 
@@ -116,6 +121,26 @@ class UndoRecordCommandsTest {
           .until(() -> runRecover(0, "undo-records", "stock", url).contains(id));
       return id;
     }
+  }
+
+  /** Stores the record that release 0.2 wrote for a committed credit of 5. */
+  private String createDeferredCreditOrphan() throws Exception {
+    String id =
+        createOrphan(
+            "UPDATE stock SET quantity = quantity - 5 WHERE id = 1", GlobalTransaction::commit);
+    byte[] payload =
+        Queries.queryRows(database, "SELECT payload FROM quorate_undo", row -> row.getBytes(1))
+            .get(0);
+    CounterChange debit =
+        UndoEncoding.decodeRecord(payload).listChanges(CounterChange.class).get(0);
+    Change credit = new CounterChange(debit.layout(), debit.key(), BigDecimal.valueOf(5), true);
+    try (PreparedStatement update =
+        database.prepareStatement("UPDATE quorate_undo SET payload = ?")) {
+      update.setBytes(1, UndoEncoding.encodeRecord(new UndoRecord(List.of(List.of(credit)))));
+      update.executeUpdate();
+    }
+    Queries.executeSql(database, "UPDATE stock SET quantity = quantity + 5");
+    return id;
   }
 
   private String readQuantity() throws SQLException {

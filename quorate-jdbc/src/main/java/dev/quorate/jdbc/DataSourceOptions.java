@@ -81,12 +81,12 @@ public record DataSourceOptions(
 
     /**
      * Lets {@code SET column = column - ?} on a primary key take a shared reservation instead of
-     * the row's write lock. A debit below {@code lowerBound} fails with SQLSTATE 23514, and a
-     * credit becomes visible only after the global commit.
+     * the row's write lock. A debit below {@code lowerBound} fails with SQLSTATE 23514. A credit
+     * takes the write lock.
      *
      * <p>It lifts a hot row's limit of one commit per lock hold time. It is off by default because
-     * it changes when credits are visible; declare it for counters with over a hundred writes per
-     * second. See journal/reservable-columns.md.
+     * a debit can fail for an amount that a rollback then returns; declare it for counters with
+     * over a hundred writes per second. See journal/reservable-columns.md.
      */
     public Builder addReservableColumn(String table, String column, long lowerBound) {
       reservableColumns.add(new ReservableColumn(table, column, BigDecimal.valueOf(lowerBound)));

@@ -201,7 +201,7 @@ final class NonTransactionalWriteTest extends EngineTest {
     assertLedgerIsUnchanged();
   }
 
-  /** A locking read first applies the transaction's own credits. */
+  /** Neither a locking read nor the commit writes a credit again. */
   @Test
   void newTriggerDoesNotFireForPendingCredit() throws SQLException {
     GlobalTransaction transaction = wrapped.beginTransaction();
@@ -210,7 +210,8 @@ final class NonTransactionalWriteTest extends EngineTest {
 
     wrapped.execute(transaction, "SELECT * FROM stock WHERE id = 1 FOR UPDATE");
 
-    wrapped.rollBack(transaction);
+    transaction.commit();
+    wrapped.waitUntilSettled();
     assertLedgerIsUnchanged();
   }
 

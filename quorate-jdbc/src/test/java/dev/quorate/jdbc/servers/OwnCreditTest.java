@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A transaction observes its deferred credits as if they had been applied at once. */
+/** A transaction observes its own credits. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class OwnCreditTest extends EngineTest {
   private static final String CREDIT = "UPDATE wallet SET cents = cents + 50 WHERE id = 1";

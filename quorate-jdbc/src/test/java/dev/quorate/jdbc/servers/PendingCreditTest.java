@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A debit that would fail waits for the row's deferred credits, and not for its other debits. */
+/** A debit waits for the row's undecided credits, and not for its other debits. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class PendingCreditTest extends UndecidedWriteTest {
   private static final String CREDIT = "UPDATE wallet SET cents = cents + 5 WHERE id = 1";

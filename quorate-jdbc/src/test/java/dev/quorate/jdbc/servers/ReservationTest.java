@@ -10,6 +10,14 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.UndoEncoding;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
@@ -102,7 +110,7 @@ final class ReservationTest extends EngineTest {
 
   @Test
   void creditCannotBeSpentBeforeCommit() throws Exception {
-    GlobalTransaction committed = executeInNewTransaction(CREDIT);
+    executeInNewTransaction(CREDIT).commit();
     GlobalTransaction undone = executeInNewTransaction(CREDIT);
     CompletableFuture<Void> debit =
         wrapped.executeAsync(
@@ -110,9 +118,8 @@ final class ReservationTest extends EngineTest {
     WrappedDatabase.createWait()
         .until(() -> debit.isDone() || wrapped.readStatus().waiterCount() > 0);
     assertThat(debit).isNotDone();
-    assertThat(readCents()).isEqualTo(10);
+    assertThat(readCents()).isEqualTo(210);
 
-    committed.commit();
     wrapped.rollBack(undone);
     assertThatThrownBy(debit::join).cause().extracting("SQLState").isEqualTo("23514");
     assertThat(readCents()).isEqualTo(110);
@@ -121,7 +128,8 @@ final class ReservationTest extends EngineTest {
   @Test
   void repeatedConfirmAppliesCreditOnce() throws Exception {
     wrapped.getInstance().stopClusterDeliveries();
-    List<Long> transactionIds = List.of(executeInNewTransaction(CREDIT, CREDIT).getId());
+    List<Long> transactionIds = List.of(executeInNewTransaction(DEBIT, DEBIT).getId());
+    replaceDebitsByDeferredCredits();
     PhaseTwoBatch batch =
         new PhaseTwoBatch(1_000, List.of(), transactionIds, List.of(), List.of(), false);
 
@@ -141,7 +149,9 @@ final class ReservationTest extends EngineTest {
     wrapped.assertWaits(DEBIT, "UPDATE wallet SET cents = 0 WHERE id = 1");
     wrapped.assertWaits(CREDIT, "UPDATE wallet SET cents = cents - 1, note = 1 WHERE id = 1");
     wrapped.assertWaits("UPDATE wallet SET note = 1 WHERE id = 1", DEBIT);
-    wrapped.assertDoesNotWait(CREDIT, DEBIT);
+    wrapped.assertWaits(CREDIT, DEBIT);
+    wrapped.assertWaits(DEBIT, CREDIT);
+    wrapped.assertDoesNotWait(DEBIT, DEBIT);
     assertThat(readCents()).isEqualTo(10);
   }
 
@@ -159,7 +169,7 @@ final class ReservationTest extends EngineTest {
   }
 
   @Test
-  void lockingReadSeesCreditOfSameBranchAndSavepointDefersItAgain() throws Exception {
+  void lockingReadSeesCreditOfSameBranchAndLaterSavepointKeepsIt() throws Exception {
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,
@@ -172,7 +182,7 @@ final class ReservationTest extends EngineTest {
           connection.rollback(savepoint);
           connection.commit();
         });
-    assertThat(readCents()).isEqualTo(10);
+    assertThat(readCents()).isEqualTo(110);
     transaction.commit();
     wrapped.waitUntilSettled();
     assertThat(readCents()).isEqualTo(110);
@@ -199,11 +209,12 @@ final class ReservationTest extends EngineTest {
     String sale = debit.formatted("sold = sold + 1, updated_at = CURRENT_TIMESTAMP");
     GlobalTransaction undone = executeInNewTransaction(sale);
     GlobalTransaction committed = executeInNewTransaction(sale);
-    GlobalTransaction hold = executeInNewTransaction(debit.formatted("held = held + 1"));
-    assertThat(database.queryRows("SELECT used, held, sold FROM quota")).containsExactly("7,0,2");
-    hold.commit();
+    assertThat(database.queryRows("SELECT used, held, sold FROM quota")).containsExactly("8,0,2");
     committed.commit();
     wrapped.rollBack(undone);
+    String hold = debit.formatted("held = held + 1");
+    wrapped.assertWaits(sale, hold);
+    executeInNewTransaction(hold).commit();
 
     wrapped.assertWaits(sale, debit.formatted("expires_at = CURRENT_TIMESTAMP"));
     wrapped.assertWaits(sale, debit.formatted("sold = sold - 1"));
@@ -214,14 +225,14 @@ final class ReservationTest extends EngineTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void saveDoesNotOverwriteCreditThatItsReadMissed(boolean isAppliedBeforeSave) throws Exception {
+  void saveDoesNotRestoreUndoneCredit(boolean isUndoneBeforeSave) throws Exception {
     GlobalTransaction credit = executeInNewTransaction(CREDIT);
     assertStale(
         "SELECT cents FROM wallet WHERE id = 1",
-        "UPDATE wallet SET note = 1, cents = 10 WHERE id = 1",
-        credit::commit,
-        isAppliedBeforeSave);
-    assertThat(readCents()).isEqualTo(110);
+        "UPDATE wallet SET note = 1, cents = 110 WHERE id = 1",
+        credit::rollback,
+        isUndoneBeforeSave);
+    assertThat(readCents()).isEqualTo(10);
   }
 
   @Test
@@ -238,14 +249,14 @@ final class ReservationTest extends EngineTest {
   }
 
   @Test
-  void deleteDoesNotDiscardCreditThatItsReadMissed() throws Exception {
+  void deleteDoesNotFollowReadOfUndoneCredit() throws Exception {
     GlobalTransaction credit = executeInNewTransaction(CREDIT);
     assertStale(
         "SELECT cents FROM wallet WHERE id = 1",
         "DELETE FROM wallet WHERE id = 1",
-        credit::commit,
+        credit::rollback,
         true);
-    assertThat(readCents()).isEqualTo(110);
+    assertThat(readCents()).isEqualTo(10);
   }
 
   private void assertStale(
@@ -309,6 +320,23 @@ final class ReservationTest extends EngineTest {
 
     assertThat(saleCount.get()).isBetween(5, 25);
     assertThat(readCents()).isEqualTo(100 - 4L * saleCount.get());
+  }
+
+  /** Stores what release 0.2 recorded for {@link #CREDIT} in place of each debit. */
+  private void replaceDebitsByDeferredCredits() throws SQLException {
+    Connection connection = database.getConnection();
+    byte[] payload =
+        Queries.queryRows(connection, "SELECT payload FROM quorate_undo", row -> row.getBytes(1))
+            .get(0);
+    CounterChange debit =
+        UndoEncoding.decodeRecord(payload).listChanges(CounterChange.class).get(0);
+    Change credit = new CounterChange(debit.layout(), debit.key(), BigDecimal.valueOf(100), true);
+    try (PreparedStatement update =
+        connection.prepareStatement("UPDATE quorate_undo SET payload = ?")) {
+      update.setBytes(1, UndoEncoding.encodeRecord(new UndoRecord(List.of(List.of(credit)))));
+      update.executeUpdate();
+    }
+    database.execute("UPDATE wallet SET cents = 10");
   }
 
   private GlobalTransaction executeInNewTransaction(String... statements) throws SQLException {

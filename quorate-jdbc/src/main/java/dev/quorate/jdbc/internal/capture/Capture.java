@@ -38,9 +38,6 @@ public final class Capture implements SessionSupplier {
     UndoRecord getUndoRecord();
 
     boolean holdsWriteLock(LockKey key);
-
-    /** Reads the committed records of the same global transaction in this database. */
-    List<UndoRecord> readSiblingRecords(Session session) throws SQLException;
   }
 
   private final SessionSupplier sessions;
@@ -48,7 +45,6 @@ public final class Capture implements SessionSupplier {
   private final @Nullable BranchState branch;
   private final LockSet locks = new LockSet();
   private final List<Change> changes = new ArrayList<>();
-  private @Nullable PendingCredits pendingCredits;
   private @Nullable List<Change> statementChanges;
   private @Nullable Action previewCheck;
   private boolean hasWritten;
@@ -182,18 +178,6 @@ public final class Capture implements SessionSupplier {
   WriteResult deferWrite(SqlBuilder write) throws SQLException {
     getSession().deferWrite(write);
     return new WriteResult(1, null);
-  }
-
-  /** Must follow a truncation of the undo record. */
-  public void discardCachedCredits() {
-    pendingCredits = null;
-  }
-
-  PendingCredits getPendingCredits() {
-    if (pendingCredits == null) {
-      pendingCredits = new PendingCredits(this);
-    }
-    return pendingCredits;
   }
 
   /** Starts a new group of changes in the undo record. */

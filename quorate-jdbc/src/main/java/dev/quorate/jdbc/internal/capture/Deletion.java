@@ -119,9 +119,6 @@ final class Deletion {
     if (reason != null && !images.isEmpty() && capture.getBranch() != null) {
       throw createRefusal(foreignKey, reason);
     }
-    if (capture.getPendingCredits().applyCredits(child, images)) {
-      images = child.lockRows(capture.getSession(), child.selectKeys(images));
-    }
     capture.countWrittenRows(images.size());
     addRows(child, images, isCascade, parents);
   }

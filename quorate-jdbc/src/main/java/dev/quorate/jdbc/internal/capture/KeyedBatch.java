@@ -57,7 +57,7 @@ record KeyedBatch(KeyedWrite plan, Table table, ColumnList key, Map<Integer, Ope
       KeyedWrite plan, Map<Integer, Operand> operands, Assignments assignments) {
     Table table = plan.getTable();
     if (!table.getPolicy().lowerBounds().isEmpty()) {
-      return null; // Each entry must first apply the pending credits of its row.
+      return null; // Each entry needs its own check of the lower bounds.
     }
     Predicate<ColumnList> isUnchanged =
         columns ->

@@ -68,17 +68,6 @@ public final class LockingReadPlan implements Plan {
     }
   }
 
-  /** Runs before the query, so that it returns the transaction's own deferred credits. */
-  public void applyPendingCredits(Capture capture, Parameters parameters) throws SQLException {
-    for (RowSelector selector : selectors) {
-      Table table = selector.getTable();
-      if (capture.getBranch() != null && !table.getPolicy().lowerBounds().isEmpty()) {
-        capture.beginStatement();
-        capture.getPendingCredits().applyCredits(table, queryRows(capture, selector, parameters));
-      }
-    }
-  }
-
   /**
    * Runs after the query, whose database locks keep its rows among the matching ones.
    *

@@ -31,9 +31,6 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
     Table table = getTable();
     capture.beginStatement();
     List<Tuple> matched = selector.lockRows(session, parameters);
-    if (capture.getPendingCredits().applyCredits(table, matched)) {
-      return execute(capture, parameters, keyRequest);
-    }
     Deletion affectedRows = new Deletion(capture);
     affectedRows.addLockedRows(table, matched, statement.mayDelete());
     Set<String> writtenVersions = readRowVersions(session, matched);

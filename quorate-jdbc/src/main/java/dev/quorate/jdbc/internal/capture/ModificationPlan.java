@@ -82,9 +82,6 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
       return executeAsWritten(capture, keys, parameters, keyRequest);
     }
     List<Tuple> images = lockRows(session, keys, parameters);
-    if (capture.getPendingCredits().applyCredits(table, images)) {
-      return execute(capture, parameters, keyRequest);
-    }
     if (keys != null && keys.size() != images.size()) {
       selector.addKeyLocks(capture, keys);
     }

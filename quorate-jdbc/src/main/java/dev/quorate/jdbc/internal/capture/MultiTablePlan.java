@@ -34,9 +34,6 @@ record MultiTablePlan(Modification statement, List<RowSelector> selectors) imple
       Table table = selector.getTable();
       capture.prepareWrite(table);
       List<Tuple> images = selector.lockRows(session, parameters);
-      if (capture.getPendingCredits().applyCredits(table, images)) {
-        return execute(capture, parameters, keyRequest);
-      }
       affectedRows.addLockedRows(table, images, statement.kind() == WriteKind.DELETE);
       ColumnList key = table.getKey();
       // An outer join may have no row of the table.

@@ -2,14 +2,15 @@ package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.capture.Capture.BranchState;
 import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
-import dev.quorate.jdbc.internal.catalog.CreditMarks;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.catalog.VersionColumn;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.Operand.Delta;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
@@ -18,6 +19,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
+import dev.quorate.jdbc.internal.undo.Change.VersionChange;
 import dev.quorate.jdbc.internal.undo.Counters;
 import dev.quorate.jdbc.internal.undo.Versions;
 import dev.quorate.protocol.LockKey;
@@ -29,9 +31,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@code UPDATE ... SET counter = counter ± amount WHERE ...} on one row under a reservation.
- * A debit applies now, within the lower bound. A credit waits for the global commit, so that nobody
- * spends an amount that may be undone. Any other execution takes the write lock.
+ * Runs {@code UPDATE ... SET counter = counter - amount WHERE ...} on one row under a reservation,
+ * within the lower bound. Any other execution, including a credit, takes the write lock.
  */
 final class ReservationPlan implements Plan.Write {
   record Reservation(Tuple image, Tuple key, LockKey lockKey, List<Amount> amounts) {}
@@ -40,7 +41,6 @@ final class ReservationPlan implements Plan.Write {
   private final RowSelector selector;
   private final Table table;
   private final ReservationShape shape;
-  private final boolean needsExactCounters;
   private final boolean selectsOneRow;
   private final boolean isCombinable;
   private final ModificationPlan exclusivePlan;
@@ -53,8 +53,7 @@ final class ReservationPlan implements Plan.Write {
     table = selector.getTable();
     shape = new ReservationShape(original, table);
     statement = shape.addsToReservableColumn() ? addVersionIncrement(original, table) : original;
-    // A guard without a key could match further rows after a credit.
-    needsExactCounters =
+    boolean needsExactCounters =
         (shape.selectsByCounter() && !shape.namesUniqueKey())
             || !shape.hasOnlyLowerBoundGuards()
             || !original.returningList().isEmpty();
@@ -106,10 +105,7 @@ final class ReservationPlan implements Plan.Write {
     List<Tuple> keyImages = computeKeyImages(parameters);
     Reservation reservation = null;
     if (amounts != null) {
-      capture.getSession().recordReservedRow();
-    }
-    if (amounts != null
-        && !(needsExactCounters && capture.getPendingCredits().applyCredits(table))) {
+
       WriteResult result =
           keyImages == null ? tryDebitByUniqueKey(capture, amounts, parameters, keyRequest) : null;
       if (result != null) {
@@ -124,18 +120,7 @@ final class ReservationPlan implements Plan.Write {
     }
     capture.beginStatement();
     addLocks(capture, reservation);
-    if (writesRow(reservation)) {
-      return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
-    }
-    // A locking read, since a local writer that has passed its lock check may yet delete the row.
-    List<Tuple> keys =
-        keyImages == null
-            ? List.of(reservation.key)
-            : table.selectKeys(selector.lockRows(capture.getSession(), parameters));
-    for (Tuple key : keys) {
-      recordAmounts(capture, key, reservation.amounts);
-    }
-    return new WriteResult(keys.size(), null);
+    return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
   }
 
   /** Returns null unless another branch's transaction could run this execution. */
@@ -192,8 +177,7 @@ final class ReservationPlan implements Plan.Write {
   }
 
   private static boolean isDebit(List<Amount> amounts) {
-    return amounts.stream().noneMatch(Amount::isCredit)
-        && amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
+    return amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
   }
 
   /** Saves a round trip under the row's database lock. Returns null if nothing was written. */
@@ -221,7 +205,7 @@ final class ReservationPlan implements Plan.Write {
       }
       addLocks(capture, new Reservation(image, key, lockKey, amounts));
       recordAmounts(capture, key, amounts);
-      capture.getPendingCredits().incrementSharedVersion(table, key);
+      incrementSharedVersion(capture, key);
     }
     return outcome.images().isEmpty() ? null : outcome.result();
   }
@@ -260,31 +244,18 @@ final class ReservationPlan implements Plan.Write {
 
   private WriteResult executeExclusively(
       Capture capture, Parameters parameters, KeyRequest keyRequest) throws SQLException {
-    if (shape.selectsByCounter()) {
-      capture.getPendingCredits().applyCredits(table);
-    }
     if (shape.addsToReservableColumn() && Versions.isSecondaryTable(table)) {
       for (Tuple key : table.selectKeys(selector.lockRows(capture.getSession(), parameters))) {
-        capture.getPendingCredits().incrementSharedVersion(table, key);
+        incrementSharedVersion(capture, key);
       }
     }
     return exclusivePlan.execute(capture, parameters, keyRequest);
-  }
-
-  /** Returns false for a statement that consists of credits. */
-  private boolean writesRow(Reservation reservation) {
-    return shape.assignsOtherColumn()
-        || reservation.amounts.stream().noneMatch(Amount::isCredit)
-        || reservation.amounts.stream().anyMatch(amount -> amount.value().signum() < 0);
   }
 
   private void addLocks(Capture capture, Reservation reservation) {
     capture.getLocks().addReservationKey(reservation.lockKey);
     Tuple image = shape.selectStableValues(reservation.image);
     table.getMarkFormat().addDebitMarks(image, capture.getLocks());
-    if (reservation.amounts.stream().anyMatch(Amount::isCredit)) {
-      CreditMarks.addMarks(table, image, capture.getLocks());
-    }
     if (shape.addsToOtherColumn()) {
       table.getMarkFormat().addAdditionMarks(image, capture.getLocks());
     }
@@ -329,20 +300,13 @@ final class ReservationPlan implements Plan.Write {
     SqlFragment returningList =
         WriteExecutor.getReturningList(
             capture.getSession().getDialect(), statement.returningList(), keyRequest);
-    List<Amount> credits = reservation.amounts.stream().filter(Amount::isCredit).toList();
     WriteResult result =
-        returningList.isEmpty()
-                && credits.isEmpty()
-                && debitedIndex >= 0
-                && capture.mayDeferWrite(table)
+        returningList.isEmpty() && debitedIndex >= 0 && capture.mayDeferWrite(table)
             ? capture.deferWrite(sql)
             : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
                 .result();
     if (result.updateCount() == 0) {
-      if (capture.getPendingCredits().applyCredits(table)) {
-        return executeExclusively(capture, parameters, keyRequest);
-      } else if (debitedIndex >= 0
-          && !selector.lockRows(capture.getSession(), parameters).isEmpty()) {
+      if (debitedIndex >= 0 && !selector.lockRows(capture.getSession(), parameters).isEmpty()) {
         if (namesKey) {
           // An undo or a credit may have replenished the row before it was locked.
           return applyDebit(capture, reservation, false, parameters, keyRequest);
@@ -351,33 +315,40 @@ final class ReservationPlan implements Plan.Write {
       }
       return result;
     }
-    // The statement has added its credits too, and the row is still locked.
-    for (Amount credit : credits) {
-      Counters.addAmount(
-          capture.getSession(),
-          table,
-          credit.counter().columnIndex(),
-          reservation.key,
-          credit.value().negate(),
-          -1);
-      capture.countWrittenRows(1);
-    }
     recordAmounts(capture, reservation.key, reservation.amounts);
-    capture.getPendingCredits().incrementSharedVersion(table, reservation.key);
+    incrementSharedVersion(capture, reservation.key);
     return result;
   }
 
   private void recordAmounts(Capture capture, Tuple key, List<Amount> amounts) {
     capture.markWritten();
+    VersionChange version = Versions.createChange(table, key);
     for (Amount amount : amounts) {
       if (amount.value().signum() != 0) {
-        capture
-            .getPendingCredits()
-            .recordAmount(
-                table,
-                new CounterChange(
-                    amount.counter().layout(), key, amount.value(), amount.isCredit()));
+        capture.addChange(new CounterChange(amount.counter().layout(), key, amount.value(), false));
+        if (version != null) {
+          capture.addChange(version);
+        }
       }
+    }
+  }
+
+  /** Accompanies an addition to a row whose version is in another table. */
+  private void incrementSharedVersion(Capture capture, Tuple key) throws SQLException {
+    VersionColumn version = table.getPolicy().version();
+    if (version != null && Versions.isSecondaryTable(table)) {
+      Table owner =
+          capture
+              .getSchema()
+              .findTable(capture, version.table())
+              .orElseThrow(() -> new StaleSchemaException(version.table()));
+      capture.prepareWrite(owner);
+      Versions.incrementVersion(
+          capture.getSession(),
+          owner,
+          owner.getColumnIndex(new Identifier(version.name(), true)),
+          version.selectKey(key));
+      capture.countWrittenRows(1);
     }
   }
 }

@@ -42,18 +42,13 @@ final class ReservationShape {
   record Counter(int columnIndex, Delta delta, Layout layout, @Nullable BigDecimal lowerBound) {}
 
   /** What one execution adds to a counter. */
-  record Amount(Counter counter, BigDecimal value) {
-    boolean isCredit() {
-      return counter.lowerBound != null && value.signum() > 0;
-    }
-  }
+  record Amount(Counter counter, BigDecimal value) {}
 
   private final Modification statement;
   private final Table table;
   private final List<Counter> counters = new ArrayList<>();
   private final Set<Integer> assignedColumns;
   private final boolean assignsReservableColumn;
-  private boolean assignsOtherColumn;
   private @Nullable String exclusionReason;
 
   ReservationShape(Modification statement, Table table) throws SQLException {
@@ -78,11 +73,6 @@ final class ReservationShape {
 
   boolean addsToOtherColumn() {
     return counters.stream().anyMatch(counter -> counter.lowerBound == null);
-  }
-
-  /** Returns whether the statement must run now, even if it has no debit. */
-  boolean assignsOtherColumn() {
-    return assignsOtherColumn;
   }
 
   /** Returns whether a reservable column may decide which rows the statement selects. */
@@ -132,7 +122,9 @@ final class ReservationShape {
         || table.getColumn(index).hasTrait(Trait.AUTO_UPDATED);
   }
 
-  /** Returns whether a row that matches would also match after a credit, as with {@code n >= ?}. */
+  /**
+   * Returns whether a row that matches also matches with a higher counter, as with {@code n >= ?}.
+   */
   boolean hasOnlyLowerBoundGuards() {
     String predicate = statement.selection().predicate().text();
     return streamPredicateCounters()
@@ -158,16 +150,8 @@ final class ReservationShape {
         reason = "its amount for " + name + " is not a number that the column stores exactly";
       } else if (counter.lowerBound == null && value.signum() < 0) {
         reason = "it subtracts from " + name + ", which is not reservable";
-      } else if (new Amount(counter, value).isCredit() && addsToOtherColumn()) {
-        reason =
-            "its credit to "
-                + name
-                + " would follow its addition to a column that is not reservable";
-      } else if (new Amount(counter, value).isCredit()
-          && (!statement.returningList().isEmpty()
-              || streamPredicateCounters().anyMatch(each -> each == counter.columnIndex))) {
-        reason =
-            "it is a credit to " + name + " with RETURNING or with that column in its predicate";
+      } else if (counter.lowerBound != null && value.signum() > 0) {
+        return null; // The write lock keeps others from spending a credit that may be undone.
       } else {
         amounts.add(new Amount(counter, value));
       }
@@ -191,7 +175,6 @@ final class ReservationShape {
   private void addAssignment(int columnIndex, Operand value) {
     Column column = table.getColumn(columnIndex);
     BigDecimal lowerBound = table.getPolicy().lowerBounds().get(columnIndex);
-    assignsOtherColumn |= lowerBound == null;
     if (columnIndex == Versions.findOwnColumn(table)
         || (column.isModificationTime() && !TablePolicy.isInKey(table.getMetadata(), column))) {
       return;

@@ -96,9 +96,6 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
           .execute(capture, evaluated.parameters(), keyRequest);
     }
     List<Tuple> before = conflicts.findConflicts(session, rows, dialect.getLockingClause(null));
-    if (capture.getPendingCredits().applyCredits(table, before)) {
-      return execute(capture, parameters, keyRequest);
-    }
     Deletion deletion = null;
     if (isReplace) {
       // REPLACE has no clause for a guard.

@@ -89,7 +89,6 @@ final class LockingReadStep implements Step {
     Parameters parameters = command.parameters();
     Set<LockKey> previousKeys = lockedKeys;
     lockedKeys = null;
-    plan.applyPendingCredits(capture, parameters);
     SkipLockedQuery confined = plan.selectsRows() ? skipLockedQuery : null;
     SqlFragment replacement =
         confined == null

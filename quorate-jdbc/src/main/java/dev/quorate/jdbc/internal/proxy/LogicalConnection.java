@@ -4,7 +4,6 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.QuorateConnection;
 import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -12,7 +11,6 @@ import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.DeclarationStep;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
-import dev.quorate.jdbc.internal.transaction.OwnCredits;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.SavepointStep;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
@@ -161,20 +159,6 @@ public final class LogicalConnection extends JdbcProxy {
       case ENABLE_AUTOCOMMIT -> setAutoCommit(true);
       case DISABLE_AUTOCOMMIT -> setAutoCommit(false);
       case SAVEPOINT, OTHER -> throw new IllegalArgumentException("kind is " + kind);
-    }
-  }
-
-  /** Precedes a statement with {@code reads}, so that it sees the credits of {@code context}. */
-  void applyOwnCredits(TransactionContext context, ReadPlan reads) throws SQLException {
-    OwnCredits credits =
-        new OwnCredits(participant, holder, getTransaction(), context.getTransactionId());
-    if (isReadOnly) {
-      credits.applySeparately(reads, isAutoCommit || isReadCommitted());
-      return;
-    }
-    Step step = credits.findStep(reads);
-    if (step != null) {
-      runStep(step);
     }
   }
 

@@ -99,7 +99,6 @@ record StatementRouter(
     SessionHolder holder = connection.getHolder();
     PlannedStatement first = statements.get(0);
     for (int index = 0; index < statements.size(); index++) {
-      applyOwnCredits(statements.get(index), commands.get(index));
       recordSessionEffects(statements.get(index));
     }
     try {
@@ -136,17 +135,6 @@ record StatementRouter(
     // A query in autocommit mode may run without a transaction, which would then not end.
     if (!connection.isAutoCommit() || !(planned.plan() instanceof Plan.Unmodified)) {
       connection.getTransaction().getLog().recordSessionEffects(effects);
-    }
-  }
-
-  /** The plan of a write applies the credits of its own rows. */
-  private void applyOwnCredits(PlannedStatement planned, Command command) throws SQLException {
-    TransactionContext context = TransactionContext.getCurrent();
-    if (context != null && connection.getParticipant().catalog().hasReservableColumns()) {
-      ReadPlan reads = planReads(command);
-      if (reads.readsBeyondTarget() || !(planned.plan() instanceof Plan.Write)) {
-        connection.applyOwnCredits(context, reads);
-      }
     }
   }
 

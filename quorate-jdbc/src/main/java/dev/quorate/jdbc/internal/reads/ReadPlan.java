@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,24 +96,9 @@ public final class ReadPlan {
     return reads.capturedTables;
   }
 
-  /** Returns whether it may read a table with a reservable column. */
-  public boolean mayReadCounters() {
-    return mayRead(table -> !table.getPolicy().lowerBounds().isEmpty());
-  }
-
-  public boolean mayReadTable(TableName name) {
-    return mayRead(table -> table.getName().equals(name));
-  }
-
   /** Returns whether it reads anything but the rows that it selects to write or to lock. */
   public boolean readsBeyondTarget() {
     return !reads.others.isEmpty();
-  }
-
-  private boolean mayRead(Predicate<Table> isMatch) {
-    return reads.others.getUnknownCause() != null
-        || (reads.target != null && isMatch.test(reads.target.table()))
-        || reads.others.getReads().stream().map(TableRead::table).anyMatch(isMatch);
   }
 
   /** Returns whether an execution must be followed by {@link #computeRedefinitionKeys}. */

@@ -62,7 +62,6 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private List<String> beginStatements = List.of();
 
   private @Nullable SqlBuilder deferredWrite;
-  private boolean hasReservedRow;
   private SessionSupplier owner = () -> this;
 
   Session(
@@ -145,21 +144,6 @@ public final class Session implements SqlExecutor, AutoCloseable {
   public <T> T readDefinitions(CatalogReader.CatalogQuery<T> query) throws SQLException {
     CatalogReader reader = dialect.locksBeyondSnapshot() ? owner.findOutsideReader() : null;
     return reader == null ? query.runQuery(getConnection()) : reader.readCatalog(query);
-  }
-
-  /** Notes that the transaction may lock a row that an undo needs at the same time. */
-  public void recordReservedRow() {
-    hasReservedRow = true;
-  }
-
-  /**
-   * Returns another reader if a plain query of a table could take the snapshot early. The holder of
-   * a reserved row gets none, because that reader may be waiting for the row.
-   */
-  public @Nullable CatalogReader findOutsideRowReader() {
-    return dialect.locksBeyondSnapshot() && isWriting() && !hasReservedRow
-        ? owner.findOutsideRowReader()
-        : null;
   }
 
   /** Returns the connection for a call that runs no statement. */
@@ -448,7 +432,6 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
     state = State.IDLE;
     hasBegunWithSql = false;
-    hasReservedRow = false;
     sender.discardLeadingStatements();
     try {
       idleTimeout.endTransaction();

@@ -13,11 +13,6 @@ public interface SessionSupplier {
     return null;
   }
 
-  /** Returns another reader unless each statement of the session has its own snapshot. */
-  default @Nullable CatalogReader findOutsideRowReader() {
-    return null;
-  }
-
   /** Returns whether the application depends on the session, so that no other may replace it. */
   default boolean isPinned() {
     return false;

@@ -158,10 +158,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   /** Returns the vote for after the commit. */
   BranchVote getCommitVote() {
-    if (undoRecord.statements().isEmpty()) {
-      return BranchVote.READ_ONLY;
-    }
-    return undoRecord.hasDeferredChanges() ? BranchVote.PREPARED_DEFERRED : BranchVote.PREPARED;
+    return undoRecord.statements().isEmpty() ? BranchVote.READ_ONLY : BranchVote.PREPARED;
   }
 
   /** Notes whether {@code insert} may supply the value of an auto-increment column. */
@@ -209,7 +206,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   @Override
   public void reportEnd(BranchVote vote) {
-    if (vote == BranchVote.PREPARED || vote == BranchVote.PREPARED_DEFERRED) {
+    if (vote == BranchVote.PREPARED) {
       contextReads
           .getEarlierBranches()
           .addBranch(branch.getBranchId(), grantNanosByKey, held.getMarks());
@@ -237,11 +234,6 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   @Override
   public boolean holdsWriteLock(LockKey key) {
     return held.getWriteKeys().contains(key);
-  }
-
-  @Override
-  public List<UndoRecord> readSiblingRecords(Session session) throws SQLException {
-    return undoTable.readRecords(session, getTransactionId());
   }
 
   /** The undo insert may include the commit, at which PostgreSQL checks deferred unique keys. */

@@ -100,7 +100,6 @@ public final class SavepointStep implements Step, Savepoint {
       BranchState branch = capture.getBranch();
       if (isRollback && branch != null) {
         branch.getUndoRecord().truncateStatements(statementCount);
-        capture.discardCachedCredits();
       }
     }
 

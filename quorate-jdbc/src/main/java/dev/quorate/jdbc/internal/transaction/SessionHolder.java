@@ -176,11 +176,6 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return isHidden ? participant.outsideReader() : null;
   }
 
-  @Override
-  public @Nullable CatalogReader findOutsideRowReader() {
-    return hasStatementSnapshots() ? null : participant.outsideReader();
-  }
-
   public void applySetting(String name, Setting setting) throws SQLException {
     Session current = session;
     if (current != null) {

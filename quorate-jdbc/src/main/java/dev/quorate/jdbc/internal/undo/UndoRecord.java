@@ -89,10 +89,6 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     return versions;
   }
 
-  public boolean hasDeferredChanges() {
-    return listChanges(CounterChange.class).stream().anyMatch(CounterChange::isDeferred);
-  }
-
   /**
    * Adds what the undo needs beside the row images. It runs after the branch's last statement,
    * where its queries cannot fix a snapshot for the application's reads.

@@ -11,11 +11,9 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.BranchPredicate;
-import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
@@ -179,18 +177,8 @@ public final class UndoTable {
 
   /** Returns a transaction's records in the order of their writes. */
   public List<UndoRecord> readRecords(Session session, long transactionId) throws SQLException {
-    CatalogReader outsideReader = session.findOutsideRowReader();
-    if (outsideReader == null) {
-      return session.executeQuery(
-          new SqlBuilder(selectRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
-    }
-    return outsideReader.readCatalog(
-        connection -> {
-          try (PreparedStatement query = connection.prepareStatement(selectRecordsSql)) {
-            query.setLong(1, transactionId);
-            return decodeRecords(query.executeQuery());
-          }
-        });
+    return session.executeQuery(
+        new SqlBuilder(selectRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
   }
 
   /** Locks a transaction's rows, so that one instance at a time applies its records. */
