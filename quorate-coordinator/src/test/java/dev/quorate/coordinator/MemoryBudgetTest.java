@@ -7,6 +7,7 @@ import dev.quorate.coordinator.format.MemoryReport;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,36 @@ class MemoryBudgetTest {
     assertThat(requestBegin().getDetail()).contains("Node 3", "memory budget of 5 MiB");
     cluster.runFor(1_000);
     assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void waitingReadsAreBudgetedUntilTheyEndOrTheLeaderChanges() {
+    long holder = cluster.begin();
+    lockNewRows(stock, holder);
+    long initialBytes = cluster.memoryBudget.getUsedBytes();
+
+    for (boolean isLeaderReplaced : List.of(false, true)) {
+      List<TestClient.Call> waits =
+          IntStream.range(0, 50).mapToObj(_ -> awaitLockedRows()).toList();
+
+      assertThat(waits.getFirst().isAnswered()).isFalse();
+      assertThat(waits.getLast().getStatus()).isEqualTo(Status.LOCK_QUEUE_FULL);
+      assertThat(waits.getLast().getReply().getDetail()).contains("memory budget of 2 MiB");
+      assertThat(cluster.memoryBudget.getUsedBytes()).isBetween(BUDGET_BYTES / 4, BUDGET_BYTES / 2);
+      assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
+
+      if (isLeaderReplaced) {
+        stock.group.electLeader();
+      }
+      cluster.runFor(200);
+      assertThat(cluster.memoryBudget.getUsedBytes()).isBetween(initialBytes / 2, 2 * initialBytes);
+    }
+  }
+
+  private TestClient.Call awaitLockedRows() {
+    TestReads reads = new TestReads(stock);
+    int[] rows = IntStream.range(0, nextRow).toArray();
+    return reads.checkRead(reads.createRead().addAllLockKeys(TestInstance.createKeys(rows)), 100);
   }
 
   private Reply requestBegin() {

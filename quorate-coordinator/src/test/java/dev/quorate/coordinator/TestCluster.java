@@ -1,6 +1,8 @@
 package dev.quorate.coordinator;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
+import dev.quorate.coordinator.format.GroupMessage;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -20,6 +22,7 @@ final class TestCluster {
   final MemoryBudget memoryBudget;
   long timeMs = 1_000;
   int roundTripUs;
+  int sentProbeCount;
   final DiagnosticLog diagnostics = new DiagnosticLog(1 << 16, () -> Instant.ofEpochMilli(timeMs));
 
   /** Messages to these groups are held back. */
@@ -87,6 +90,11 @@ final class TestCluster {
   }
 
   void send(int groupId, byte[] content) {
+    try {
+      sentProbeCount += GroupMessage.parseFrom(content).getProbesCount();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
     messages.add(new Message(groupId, content));
   }
 

@@ -48,6 +48,7 @@ public final class Leader {
   }
 
   public void close() {
+    context.memory.releaseLeaderBytes();
     context.state.setObservers(HomeObserver.NONE, ResourceObserver.NONE, DeliveryObserver.NONE);
   }
 

@@ -22,9 +22,32 @@ public final class LockTable {
   private final SharedKeys marks = new SharedKeys();
   private final MarkIndex markIndex = new MarkIndex();
   private final WaitQueues queues = new WaitQueues();
+  private final GrantCandidates candidates = new GrantCandidates(this);
+  private long keyCheckCount;
 
   public WaitQueues getQueues() {
     return queues;
+  }
+
+  GrantCandidates getCandidates() {
+    return candidates;
+  }
+
+  /** Returns how often a key was tested for a grant, which measures the work of this table. */
+  public long getKeyCheckCount() {
+    return keyCheckCount;
+  }
+
+  void addWaiter(Waiter waiter) {
+    queues.add(waiter);
+    candidates.addWaiter(waiter);
+  }
+
+  void removeWaiter(Waiter waiter) {
+    queues.remove(waiter);
+    candidates.removeWaiter(waiter);
+    candidates.updateReleasedKeys(waiter.request().writeKeys());
+    candidates.updateReleasedKeys(waiter.request().reservationKeys());
   }
 
   public int getLockedKeyCount() {
@@ -118,21 +141,26 @@ public final class LockTable {
 
   /** Takes write locks, which must be grantable, and returns the keys that were not held yet. */
   long[] lock(long transactionId, long[] keys) {
-    return LongArraySets.filter(
-        keys,
-        key -> {
-          long previous = writerByKey.put(key, transactionId);
-          if (previous != NO_TRANSACTION && previous != transactionId) {
-            throw new IllegalStateException(
-                "Key " + key + " was granted to both " + previous + " and " + transactionId);
-          }
-          return previous == NO_TRANSACTION;
-        });
+    long[] newKeys =
+        LongArraySets.filter(
+            keys,
+            key -> {
+              long previous = writerByKey.put(key, transactionId);
+              if (previous != NO_TRANSACTION && previous != transactionId) {
+                throw new IllegalStateException(
+                    "Key " + key + " was granted to both " + previous + " and " + transactionId);
+              }
+              return previous == NO_TRANSACTION;
+            });
+    candidates.updateGrantedKeys(transactionId, newKeys);
+    return newKeys;
   }
 
   /** Takes reservations, which must be grantable, and returns the keys that were not held yet. */
   long[] reserve(long transactionId, long[] keys) {
-    return LongArraySets.filter(keys, key -> reservations.addHolder(key, transactionId));
+    long[] newKeys = LongArraySets.filter(keys, key -> reservations.addHolder(key, transactionId));
+    candidates.updateGrantedKeys(transactionId, newKeys);
+    return newKeys;
   }
 
   /** Takes marks, and returns those that were not held yet. */
@@ -155,9 +183,12 @@ public final class LockTable {
         markIndex.removeMark(mark);
       }
     }
+    candidates.updateReleasedKeys(holder.writeKeys());
+    candidates.updateReleasedKeys(holder.reservationKeys());
   }
 
   private boolean isGrantable(long key, boolean isWrite, long transactionId, long position) {
+    keyCheckCount++;
     long writer = writerByKey.get(key);
     if (writer != NO_TRANSACTION) {
       return writer == transactionId;

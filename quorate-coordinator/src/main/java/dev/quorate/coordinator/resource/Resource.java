@@ -95,7 +95,7 @@ public final class Resource {
 
   /** Adds a waiter that was read from a snapshot, after those that arrived before it. */
   public void restore(Waiter waiter) {
-    queues.add(waiter);
+    locks.addWaiter(waiter);
   }
 
   /** Registers the branch, and grants, queues or refuses {@code request}. */
@@ -122,7 +122,7 @@ public final class Resource {
       return new Answer(request.mayWait() ? Status.LOCK_QUEUE_FULL : Status.LOCK_CONFLICT);
     }
     Waiter waiter = new Waiter(nextWaiterId++, request);
-    queues.add(waiter);
+    locks.addWaiter(waiter);
     if (request.priority() > 0) {
       // It may have passed the only waiters that blocked it.
       markChanged(request);
@@ -364,7 +364,7 @@ public final class Resource {
   }
 
   private void endWait(Waiter waiter, WaitResult result) {
-    queues.remove(waiter);
+    locks.removeWaiter(waiter);
     markChanged(waiter.request());
     observer.onWaitEnded(this, waiter, result);
   }
@@ -387,7 +387,7 @@ public final class Resource {
     while (!changedKeys.isEmpty()) {
       long key = changedKeys.dequeueLong();
       grantWaitersOf(locks.getSoleReserver(key));
-      if (findGrantableWaiter(key) instanceof Waiter waiter) {
+      if (locks.getCandidates().findGrantableForKey(key) instanceof Waiter waiter) {
         grantWaiter(waiter);
         grantWaitersOf(waiter.getTransactionId());
       }
@@ -396,15 +396,9 @@ public final class Resource {
 
   /** Lets a holder pass the queues of its keys, with a repeated request or an upgrade. */
   private void grantWaitersOf(long transactionId) {
-    if (queues.isEmpty()) {
-      return;
-    }
-    for (Waiter waiter : queues.copyWaitersOf(transactionId)) {
-      if (locks.isGrantable(waiter.request(), waiter.getPosition())) {
-        grantWaiter(waiter);
-        grantWaitersOf(transactionId);
-        return;
-      }
+    while (locks.getCandidates().findGrantableOfTransaction(transactionId)
+        instanceof Waiter waiter) {
+      grantWaiter(waiter);
     }
   }
 
@@ -412,21 +406,6 @@ public final class Resource {
     grant(requireNonNull(open.get(waiter.getTransactionId())), waiter.request());
     // This marks the waiter's keys, so the next in each queue is considered too.
     endWait(waiter, WaitResult.GRANTED);
-  }
-
-  private @Nullable Waiter findGrantableWaiter(long key) {
-    if (locks.getWriter(key) != LockTable.NO_TRANSACTION) {
-      return null;
-    }
-    for (WaitQueues.Slot slot : queues.getQueue(key)) {
-      if (locks.isGrantable(slot.waiter().request(), slot.waiter().getPosition())) {
-        return slot.waiter();
-      }
-      if (slot.isWrite()) {
-        break;
-      }
-    }
-    return null;
   }
 
   private void addBarrierCleanup(long transactionId, long branchId) {

@@ -11,11 +11,16 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
  * and differs between replicas, so no applied result may depend on it.
  */
 public final class UndoHistory {
+  /** The keys in the undo histories of all resources of a group together. */
+  public static final int MAX_UNDONE_KEY_COUNT = 100_000;
+
   /** Oldest first. A lock and a mark with equal hashes can only make a read needlessly stale. */
   private final Long2LongLinkedOpenHashMap logIndexByKey = new Long2LongLinkedOpenHashMap();
 
   private final MarkIndex markIndex = new MarkIndex();
   private long floorIndex;
+  private long lastUndoIndex;
+  private long lastEntryKeyCount;
 
   public int getKeyCount() {
     return logIndexByKey.size();
@@ -62,12 +67,26 @@ public final class UndoHistory {
   }
 
   void recordUndo(Participation undone, long logIndex) {
+    if (logIndex != lastUndoIndex) {
+      lastUndoIndex = logIndex;
+      lastEntryKeyCount = 0;
+    }
+    if (lastEntryKeyCount > MAX_UNDONE_KEY_COUNT) {
+      raiseFloor(logIndex); // Eviction would reach this entry anyway.
+      return;
+    }
     for (long key : undone.writeKeys()) {
-      logIndexByKey.putAndMoveToLast(key, logIndex);
+      recordKey(key, logIndex);
     }
     for (long mark : undone.marks()) {
-      logIndexByKey.putAndMoveToLast(mark, logIndex);
+      recordKey(mark, logIndex);
       markIndex.addMark(mark);
+    }
+  }
+
+  private void recordKey(long key, long logIndex) {
+    if (logIndexByKey.putAndMoveToLast(key, logIndex) != logIndex) {
+      lastEntryKeyCount++;
     }
   }
 }

@@ -2,9 +2,6 @@ package dev.quorate.coordinator.resource;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +15,11 @@ public final class WaitQueues {
   static final long LAST_POSITION = Long.MAX_VALUE;
 
   private final Long2ObjectMap<Waiter> waitersById = new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectMap<List<Waiter>> waitersByTransaction = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectMap<List<Slot>> slotsByKey = new Long2ObjectOpenHashMap<>();
+  private final WaiterSets<Long> waitersByTransaction = WaiterSets.createInArrivalOrder();
+  private final WaiterSets<Long> writersByKey = WaiterSets.createInPositionOrder();
+  private final WaiterSets<Long> reserversByKey = WaiterSets.createInPositionOrder();
 
   private long slotCount;
-
-  record Slot(Waiter waiter, boolean isWrite) {}
 
   public boolean isEmpty() {
     return waitersById.isEmpty();
@@ -44,7 +40,11 @@ public final class WaitQueues {
 
   /** Returns a copy, in the order of arrival. */
   public List<Waiter> copyWaitersOf(long transactionId) {
-    return List.copyOf(waitersByTransaction.getOrDefault(transactionId, List.of()));
+    return waitersByTransaction.copyWaiters(transactionId);
+  }
+
+  boolean hasWaiterOf(long transactionId) {
+    return waitersByTransaction.findFirst(transactionId) != null;
   }
 
   /**
@@ -52,8 +52,8 @@ public final class WaitQueues {
    * LockTable#NO_TRANSACTION}.
    */
   public long findFirstTransaction(long key) {
-    List<Slot> queue = slotsByKey.get(key);
-    return queue == null ? LockTable.NO_TRANSACTION : queue.getFirst().waiter().getTransactionId();
+    Waiter first = findConflictAhead(key, true, LAST_POSITION);
+    return first == null ? LockTable.NO_TRANSACTION : first.getTransactionId();
   }
 
   long estimateSizeBytes() {
@@ -62,70 +62,33 @@ public final class WaitQueues {
 
   void add(Waiter waiter) {
     waitersById.put(waiter.id(), waiter);
-    waitersByTransaction
-        .computeIfAbsent(waiter.getTransactionId(), _ -> new ArrayList<>(1))
-        .add(waiter);
-    addSlots(waiter.request().writeKeys(), new Slot(waiter, true));
-    addSlots(waiter.request().reservationKeys(), new Slot(waiter, false));
+    waitersByTransaction.add(waiter.getTransactionId(), waiter);
+    slotCount += waiter.getKeyCount();
+    for (int index = 0; index < waiter.getKeyCount(); index++) {
+      (waiter.isWriteKey(index) ? writersByKey : reserversByKey).add(waiter.getKey(index), waiter);
+    }
   }
 
   void remove(Waiter waiter) {
-    waitersById.remove(waiter.id());
-    removeElement(waitersByTransaction, waiter.getTransactionId(), waiter);
-    removeSlots(waiter.request().writeKeys(), new Slot(waiter, true));
-    removeSlots(waiter.request().reservationKeys(), new Slot(waiter, false));
-  }
-
-  /** Returns a live view of the queue of {@code key}. */
-  Collection<Slot> getQueue(long key) {
-    List<Slot> queue = slotsByKey.get(key);
-    return queue == null ? List.of() : queue;
+    if (waitersById.remove(waiter.id()) == null) {
+      throw new IllegalStateException(waiter + " is not queued");
+    }
+    waitersByTransaction.remove(waiter.getTransactionId(), waiter);
+    slotCount -= waiter.getKeyCount();
+    for (int index = 0; index < waiter.getKeyCount(); index++) {
+      (waiter.isWriteKey(index) ? writersByKey : reserversByKey)
+          .remove(waiter.getKey(index), waiter);
+    }
   }
 
   /** Returns the first waiter for {@code key} before {@code position} that conflicts with it. */
   @Nullable Waiter findConflictAhead(long key, boolean isWrite, long position) {
-    List<Slot> queue = slotsByKey.get(key);
-    if (queue != null) {
-      for (Slot slot : queue) {
-        if (slot.waiter().getPosition() >= position) {
-          break;
-        }
-        if (isWrite || slot.isWrite()) {
-          return slot.waiter();
-        }
-      }
+    Waiter first = writersByKey.findFirst(key);
+    if (isWrite
+        && reserversByKey.findFirst(key) instanceof Waiter reserver
+        && (first == null || reserver.getPosition() < first.getPosition())) {
+      first = reserver;
     }
-    return null;
-  }
-
-  private void addSlots(long[] keys, Slot slot) {
-    slotCount += keys.length;
-    for (long key : keys) {
-      List<Slot> queue = slotsByKey.computeIfAbsent(key, _ -> new ArrayList<>(2));
-      int index = queue.size();
-      while (index > 0
-          && queue.get(index - 1).waiter().getPosition() > slot.waiter().getPosition()) {
-        index--;
-      }
-      queue.add(index, slot);
-    }
-  }
-
-  private void removeSlots(long[] keys, Slot slot) {
-    slotCount -= keys.length;
-    for (long key : keys) {
-      removeElement(slotsByKey, key, slot);
-    }
-  }
-
-  private static <T> void removeElement(
-      Long2ObjectMap<? extends Collection<T>> collections, long key, T element) {
-    Collection<T> collection = collections.get(key);
-    if (collection == null || !collection.remove(element)) {
-      throw new IllegalStateException(element + " is not queued under " + key);
-    }
-    if (collection.isEmpty()) {
-      collections.remove(key);
-    }
+    return first != null && first.getPosition() < position ? first : null;
   }
 }

@@ -52,9 +52,6 @@ public final class GroupState {
 
   private static final int MAX_RETAINED_RESOLUTION_COUNT = 1_000;
 
-  /** The keys in the undo histories of all resources together. */
-  private static final int MAX_UNDONE_KEY_COUNT = 100_000;
-
   private static final int UNDONE_KEY_BYTES = 56;
 
   private final TransactionTable transactions;
@@ -68,7 +65,7 @@ public final class GroupState {
   private long snapshotIndex;
   private long lastRetirementIndex;
   private int undoneKeyCount;
-  private long maxUndoneKeyCount = MAX_UNDONE_KEY_COUNT;
+  private long maxUndoneKeyCount = UndoHistory.MAX_UNDONE_KEY_COUNT;
 
   /** Creates the state of a group before its first entry. */
   public GroupState(int groupId) {
@@ -124,7 +121,7 @@ public final class GroupState {
   }
 
   public void limitUndoHistories(long maxBytes) {
-    maxUndoneKeyCount = Math.min(MAX_UNDONE_KEY_COUNT, maxBytes / UNDONE_KEY_BYTES);
+    maxUndoneKeyCount = Math.min(UndoHistory.MAX_UNDONE_KEY_COUNT, maxBytes / UNDONE_KEY_BYTES);
   }
 
   public long getAppliedIndex() {

@@ -29,6 +29,7 @@ public final class MemoryAdmission {
   private final MemoryBudget budget;
   private MemoryReport followerReport = MemoryReport.getDefaultInstance();
   private long reportExpiryMs = Long.MIN_VALUE;
+  private long leaderBytes;
 
   MemoryAdmission(LeaderContext context, MemoryBudget budget) {
     this.context = context;
@@ -72,6 +73,31 @@ public final class MemoryAdmission {
       return false;
     }
     return freeBytes > 0 || checkShare(acquire, 1, /* reservedBytes= */ 0);
+  }
+
+  /**
+   * Refuses {@code request} and returns false, unless its resource's waits for dependencies may use
+   * {@code waitBytes} in total. They get no more than what stays free for other resources.
+   */
+  public boolean checkWait(Request request, long waitBytes) {
+    boolean hasFreeMemory = computeFreeBytes(BEGIN_SHARE) > waitBytes;
+    if (!hasFreeMemory) {
+      context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
+      request.refuse(
+          Status.LOCK_QUEUE_FULL,
+          describeLimit(BEGIN_SHARE) + ", so no more reads of this resource can wait");
+    }
+    return hasFreeMemory;
+  }
+
+  /** Counts heap that only this leader holds, until {@link #releaseLeaderBytes}. */
+  public void addLeaderBytes(long changeBytes) {
+    leaderBytes += changeBytes;
+    budget.addUsedBytes(changeBytes);
+  }
+
+  public void releaseLeaderBytes() {
+    addLeaderBytes(-leaderBytes);
   }
 
   private boolean checkShare(Request request, double share, long reservedBytes) {

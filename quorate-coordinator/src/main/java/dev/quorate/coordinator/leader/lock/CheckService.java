@@ -66,7 +66,7 @@ public final class CheckService {
         new Check(nextCheckId++, context.nowMs + waitMs, request, message, locks, validation);
     if (waitMs == 0 || !validation.hasDependencies() || validation.isAnyReadStale()) {
       finishCheck(check);
-    } else if (RequestLimits.checkWaitCount(request, resource)) {
+    } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
       validation.startWait(() -> decidedChecks.add(check));
       waitingChecks.put(check, findBlocker(check));
       session.reportWait(request.id());

@@ -9,10 +9,11 @@ import dev.quorate.coordinator.leader.context.SliceBudget;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -29,14 +30,8 @@ public final class DeadlockDetector {
 
   private static final long AGE_RESOLUTION_MS = 1_000;
 
-  /**
-   * The youngest transaction comes first. Probes measure ages at different moments, so only large
-   * differences count; every probe of one cycle then picks the same victim.
-   */
-  private static final Comparator<WaitStep> VICTIM_COMPARATOR =
-      Comparator.comparingInt(
-              (WaitStep step) -> -Long.numberOfLeadingZeros(step.getAgeMs() / AGE_RESOLUTION_MS))
-          .thenComparingLong(step -> HashCommon.murmurHash3(step.getTransactionId()));
+  /** Forgetting a visit costs only a repeated message. */
+  private static final int MAX_VISIT_COUNT = 8_192;
 
   private final LeaderContext context;
   private final AttachedResources resources;
@@ -44,14 +39,24 @@ public final class DeadlockDetector {
   /** Bounds the work when shared holders make probes multiply. */
   private final SliceBudget budget = new SliceBudget();
 
+  /** Hashes of a probe's id and a transaction that it was sent to, oldest first. */
+  private final LongLinkedOpenHashSet blockerVisits = new LongLinkedOpenHashSet();
+
+  private final LongLinkedOpenHashSet memberVisits = new LongLinkedOpenHashSet();
+  private long probeCount;
+
   public DeadlockDetector(LeaderContext context, AttachedResources resources) {
     this.context = context;
     this.resources = resources;
   }
 
   void startProbe(PendingAcquire waiter) {
+    long leaderHash = HashCommon.murmurHash3(context.term * context.groupCount + context.groupId);
     sendToBlockers(
-        waiter, Probe.newBuilder().setOriginTransactionId(waiter.message.getTransactionId()));
+        waiter,
+        Probe.newBuilder()
+            .setId(leaderHash + ++probeCount)
+            .setOriginTransactionId(waiter.message.getTransactionId()));
   }
 
   public void handleProbe(Probe probe) {
@@ -61,13 +66,22 @@ public final class DeadlockDetector {
     if (!probe.hasTargetResourceId()) {
       sendToMembers(probe);
     } else if (resources.find(probe.getTargetResourceId()) instanceof AttachedResource resource) {
-      resource.listWaits(probe.getTargetTransactionId()).forEach(each -> followWait(each, probe));
+      // Each further wait of the target counts as a probe.
+      Iterator<PendingAcquire> waits =
+          resource.listWaits(probe.getTargetTransactionId()).iterator();
+      for (boolean hasNext = waits.hasNext();
+          hasNext;
+          hasNext = waits.hasNext() && budget.tryConsume(context.nowMs)) {
+        followWait(waits.next(), probe);
+      }
     }
   }
 
   private void sendToMembers(Probe probe) {
     Transaction target = context.state.getTransactions().find(probe.getTargetTransactionId());
-    if (target == null || target.isDecided()) {
+    if (target == null
+        || target.isDecided()
+        || !recordVisit(memberVisits, probe.getId(), probe.getTargetTransactionId())) {
       return;
     }
     LongSet visitedResourceIds = new LongOpenHashSet();
@@ -97,21 +111,43 @@ public final class DeadlockDetector {
                     .setResourceId(waiter.resource.id)
                     .setWaiterId(waiter.id));
     if (probe.getTargetTransactionId() == probe.getOriginTransactionId()) {
-      WaitStep victim = Collections.min(extended.getPathList(), VICTIM_COMPARATOR);
+      WaitStep victim = selectVictim(extended.getPathList());
       context.channels.get(victim.getGroupId()).getMessage().addDeadlockVictims(victim);
     } else if (extended.getPathCount() < MAX_PATH_LENGTH) {
       sendToBlockers(waiter, extended);
     }
   }
 
+  /**
+   * Selects among the youngest transactions by hash. Probes measure ages at different moments, so
+   * small differences are ignored; every probe of one cycle then picks the same victim.
+   */
+  private static WaitStep selectVictim(List<WaitStep> cycle) {
+    long minAgeMs = cycle.stream().mapToLong(WaitStep::getAgeMs).min().orElseThrow();
+    return cycle.stream()
+        .filter(step -> step.getAgeMs() - minAgeMs < AGE_RESOLUTION_MS)
+        .min(Comparator.comparingLong(step -> HashCommon.murmurHash3(step.getTransactionId())))
+        .orElseThrow();
+  }
+
+  /** Returns false if the probe has reached the transaction before, along another path. */
+  private static boolean recordVisit(
+      LongLinkedOpenHashSet visits, long probeId, long transactionId) {
+    if (visits.size() > MAX_VISIT_COUNT) {
+      visits.removeFirstLong();
+    }
+    return visits.add(HashCommon.murmurHash3(probeId) ^ transactionId);
+  }
+
   private void sendToBlockers(PendingAcquire waiter, Probe.Builder probe) {
     AttachedResource resource = waiter.resource;
     Resource state = resource.state;
     List<WaitStep> path = probe.getPathList();
-    for (long blocker : waiter.findBlockers(MAX_BLOCKER_COUNT).toLongArray()) {
+    for (long blocker : waiter.findProbeTargets(MAX_BLOCKER_COUNT)) {
       if (state.find(blocker) instanceof Participation.Pending) {
         resource.dispatcher.expedite(blocker);
-      } else if (path.stream().noneMatch(step -> step.getTransactionId() == blocker)) {
+      } else if (path.stream().noneMatch(step -> step.getTransactionId() == blocker)
+          && recordVisit(blockerVisits, probe.getId(), blocker)) {
         context
             .getHomeChannel(blocker)
             .getMessage()

@@ -1,17 +1,15 @@
 package dev.quorate.coordinator.leader.lock;
 
+import dev.quorate.coordinator.leader.context.MemoryAdmission;
+import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Participation;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongIterator;
+import dev.quorate.protocol.MarkHashes;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The requests of one resource that wait for the transactions which held a key on their arrival
@@ -20,44 +18,41 @@ import java.util.Set;
  */
 public final class DependencyWaits {
   private final LockTable locks;
+  private final MemoryAdmission memory;
   private final Map<HeldKey, AwaitedKey> awaitedKeys = new HashMap<>();
 
-  /** The number of started waits, which orders them among the grants. */
+  /** The number of awaited dependencies, which orders them among the grants. */
   private long sequence;
 
   private int waitCount;
+  private long usedBytes;
 
   record HeldKey(KeyMode mode, long hash) {}
 
   interface Listener {
-    /** Reports the release of one awaited holder. It may end waits. */
-    void onHolderReleased(boolean isUndone, boolean isLastHolder);
+    /** Reports that phase two of an awaited holder has changed rows. It may end waits. */
+    void onRowsChanged(boolean isUndone);
+
+    /** Reports the release of the last holder of one dependency. It may end waits. */
+    void onDependencyEnded();
   }
 
   /** The holders of one key, other than {@code readerId}, at the start of a wait. */
   static final class Dependency {
     private final HeldKey key;
-    private final long readerId;
+    final long readerId;
     private final Listener listener;
-    private int holderCount;
-    private long sequence;
+    long sequence;
 
-    Dependency(HeldKey key, long readerId, int holderCount, Listener listener) {
+    Dependency(HeldKey key, long readerId, Listener listener) {
       this.key = key;
       this.readerId = readerId;
-      this.holderCount = holderCount;
       this.listener = listener;
-    }
-
-    private boolean includesHolder(long holderId, long grantSequence) {
-      return holderId != readerId && grantSequence < sequence;
     }
   }
 
-  /** {@code grantSequences} omits, and so returns 0 for, the holders that precede every wait. */
-  private record AwaitedKey(Set<Dependency> dependencies, Long2LongMap grantSequences) {}
-
-  DependencyWaits(LockTable locks) {
+  DependencyWaits(LockTable locks, MemoryAdmission memory) {
+    this.memory = memory;
     this.locks = locks;
   }
 
@@ -65,44 +60,50 @@ public final class DependencyWaits {
     return waitCount;
   }
 
-  void startWait(List<Dependency> dependencies) {
+  /** Refuses {@code request} and returns false, unless a wait of {@code sizeBytes} fits. */
+  boolean checkMemory(Request request, long sizeBytes) {
+    return memory.checkWait(request, usedBytes + sizeBytes);
+  }
+
+  void startWait(List<Dependency> dependencies, long sizeBytes) {
+    addUsedBytes(sizeBytes);
     waitCount++;
-    sequence++;
     for (Dependency dependency : dependencies) {
-      dependency.sequence = sequence;
+      dependency.sequence = ++sequence;
+      LongSet holders = getHolders(dependency);
       awaitedKeys
-          .computeIfAbsent(
-              dependency.key,
-              _ -> new AwaitedKey(new LinkedHashSet<>(), new Long2LongOpenHashMap(1)))
-          .dependencies()
-          .add(dependency);
+          .computeIfAbsent(dependency.key, _ -> new AwaitedKey(holders.size()))
+          .addDependency(dependency, holders.contains(dependency.readerId));
     }
   }
 
-  void endWait(List<Dependency> dependencies) {
+  private void addUsedBytes(long changeBytes) {
+    usedBytes += changeBytes;
+    memory.addLeaderBytes(changeBytes);
+  }
+
+  void endWait(List<Dependency> dependencies, long sizeBytes) {
+    addUsedBytes(-sizeBytes);
     waitCount--;
     for (Dependency dependency : dependencies) {
       awaitedKeys.computeIfPresent(
           dependency.key,
           (_, awaited) -> {
-            awaited.dependencies().remove(dependency);
-            return awaited.dependencies().isEmpty() ? null : awaited;
+            awaited.removeDependency(dependency);
+            return awaited.hasDependencies() ? awaited : null;
           });
     }
   }
 
   /** Adds the remaining holders to {@code holders}, until it has {@code maxCount} elements. */
   void addHolders(Dependency dependency, LongSet holders, int maxCount) {
-    if (dependency.holderCount > 0
-        && awaitedKeys.get(dependency.key) instanceof AwaitedKey awaited) {
-      LongIterator each = locks.getHolders(dependency.key.mode(), dependency.key.hash()).iterator();
-      while (holders.size() < maxCount && each.hasNext()) {
-        long holderId = each.nextLong();
-        if (dependency.includesHolder(holderId, awaited.grantSequences().get(holderId))) {
-          holders.add(holderId);
-        }
-      }
+    if (awaitedKeys.get(dependency.key) instanceof AwaitedKey awaited) {
+      awaited.addIncludedHolders(dependency, getHolders(dependency), holders, maxCount);
     }
+  }
+
+  private LongSet getHolders(Dependency dependency) {
+    return locks.getHolders(dependency.key.mode(), dependency.key.hash());
   }
 
   public void onKeysGranted(long holderId, long[] writeKeys, long[] reservationKeys, long[] marks) {
@@ -112,29 +113,32 @@ public final class DependencyWaits {
   }
 
   public void onKeysReleased(Participation holder, boolean isUndone) {
-    long holderId = holder.transactionId();
-    reportReleases(holderId, KeyMode.WRITE, holder.writeKeys(), isUndone);
-    reportReleases(holderId, KeyMode.RESERVATION, holder.reservationKeys(), isUndone);
-    reportReleases(holderId, KeyMode.MARK, holder.marks(), isUndone);
+    reportReleases(holder, KeyMode.WRITE, holder.writeKeys(), isUndone);
+    reportReleases(holder, KeyMode.RESERVATION, holder.reservationKeys(), isUndone);
+    reportReleases(holder, KeyMode.MARK, holder.marks(), isUndone);
   }
 
   private void recordGrants(long holderId, KeyMode mode, long[] keys) {
     for (int index = 0; waitCount > 0 && index < keys.length; index++) {
       if (awaitedKeys.get(new HeldKey(mode, keys[index])) instanceof AwaitedKey awaited) {
-        awaited.grantSequences().put(holderId, sequence);
+        awaited.addHolder(holderId, sequence);
       }
     }
   }
 
-  private void reportReleases(long holderId, KeyMode mode, long[] keys, boolean isUndone) {
+  private void reportReleases(Participation holder, KeyMode mode, long[] keys, boolean isUndone) {
+    boolean mayConfirmCounters = mode == KeyMode.MARK && holder instanceof Participation.Pending;
     for (int index = 0; waitCount > 0 && index < keys.length; index++) {
-      if (awaitedKeys.get(new HeldKey(mode, keys[index])) instanceof AwaitedKey awaited) {
-        long grantSequence = awaited.grantSequences().remove(holderId);
-        for (Dependency dependency : List.copyOf(awaited.dependencies())) {
-          if (dependency.includesHolder(holderId, grantSequence)) {
-            dependency.listener.onHolderReleased(isUndone, --dependency.holderCount == 0);
-          }
+      HeldKey key = new HeldKey(mode, keys[index]);
+      if (awaitedKeys.get(key) instanceof AwaitedKey awaited) {
+        if (isUndone || (mayConfirmCounters && MarkHashes.isCounter(key.hash()))) {
+          awaited
+              .listObservers(holder.transactionId(), isUndone)
+              .forEach(dependency -> dependency.listener.onRowsChanged(isUndone));
         }
+        awaited
+            .removeHolder(holder.transactionId())
+            .forEach(dependency -> dependency.listener.onDependencyEnded());
       }
     }
   }

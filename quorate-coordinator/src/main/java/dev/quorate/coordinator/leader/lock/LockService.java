@@ -64,7 +64,7 @@ public final class LockService {
     } else if (acquire.getWaitMs() == 0 || validation.isAnyReadStale()) {
       context.runtime.runLinearizableRead(() -> pending.setLockStatus(Status.LOCK_CONFLICT));
       sendEnlistment(pending);
-    } else if (RequestLimits.checkWaitCount(request, resource)) {
+    } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
       validation.startWait(pending::answerIfComplete);
       waitMonitor.watch(pending);
       requestKeys(pending);

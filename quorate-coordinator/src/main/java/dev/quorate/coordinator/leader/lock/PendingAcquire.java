@@ -7,6 +7,7 @@ import dev.quorate.coordinator.leader.lock.QueueAdmission.HotKey;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.LockTable;
+import dev.quorate.coordinator.resource.LongArraySets;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.wire.AcquireRequest;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * or the branch's vote could overtake its enlistment and be dropped.
  */
 public final class PendingAcquire {
+  /** The rate at which deadlock probes may scan the keys and dependencies of one request. */
+  private static final int PROBED_KEYS_PER_MS = 100;
+
   /** Unique within the leader's term. */
   final long id;
 
@@ -50,6 +54,8 @@ public final class PendingAcquire {
   private final LeaderContext context;
   private final Request request;
   private @Nullable Status lockStatus;
+  private long[] probeTargets = LongArraySets.EMPTY;
+  private long probeTargetsExpiryMs = Long.MIN_VALUE;
   private boolean isAccepted;
   private boolean isWatched;
   private boolean isAnswered;
@@ -178,7 +184,21 @@ public final class PendingAcquire {
     return blockers;
   }
 
+  /** Returns {@link #findBlockers}, which is cached for a time that grows with the key count. */
+  long[] findProbeTargets(int maxCount) {
+    if (context.nowMs >= probeTargetsExpiryMs) {
+      probeTargets = findBlockers(maxCount).toLongArray();
+      int stepCount =
+          message.getWriteKeysCount()
+              + message.getReservationKeysCount()
+              + (validation == null ? 0 : validation.countScanSteps());
+      probeTargetsExpiryMs = context.nowMs + stepCount / PROBED_KEYS_PER_MS;
+    }
+    return probeTargets;
+  }
+
   void recordWaitStart() {
+    probeTargetsExpiryMs = Long.MIN_VALUE;
     blocker = findCurrentBlocker();
   }
 

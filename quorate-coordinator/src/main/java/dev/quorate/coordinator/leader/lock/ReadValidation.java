@@ -24,6 +24,11 @@ import java.util.List;
  * request is validated again from the same positions.
  */
 final class ReadValidation {
+  /** The heap that a wait retains for each read or key, and for each dependency. */
+  private static final long KEY_BYTES = 192;
+
+  private static final long DEPENDENCY_BYTES = 768;
+
   private final GroupState group;
   private final AttachedResource resource;
   private final long transactionId;
@@ -33,6 +38,8 @@ final class ReadValidation {
   /** The dependencies of a check's keys, which have no result of their own. */
   private final ReadState keyHolders = new ReadState(Read.getDefaultInstance());
 
+  private int keyCount;
+  private int initialDependencyCount;
   private int dependencyCount;
   private boolean isAnyReadStale;
   private boolean isWaiting;
@@ -57,8 +64,18 @@ final class ReadValidation {
 
   /** Makes a later wait cover the transactions that hold or reserve {@code key} now. */
   void addKeyHolders(long key) {
+    keyCount++;
     keyHolders.addDependency(KeyMode.WRITE, key);
     keyHolders.addDependency(KeyMode.RESERVATION, key);
+  }
+
+  long estimateWaitBytes() {
+    return KEY_BYTES * keyCount + DEPENDENCY_BYTES * initialDependencyCount;
+  }
+
+  /** Returns the number of reads and dependencies that {@link #addBlockers} visits. */
+  int countScanSteps() {
+    return reads.size() + initialDependencyCount;
   }
 
   boolean hasDependencies() {
@@ -83,14 +100,14 @@ final class ReadValidation {
   void startWait(Runnable action) {
     onDecided = action;
     isWaiting = true;
-    resource.dependencies.startWait(listDependencies());
+    resource.dependencies.startWait(listDependencies(), estimateWaitBytes());
   }
 
   /** Stops following the dependencies, if a wait is in progress. */
   void endWait() {
     if (isWaiting) {
       isWaiting = false;
-      resource.dependencies.endWait(listDependencies());
+      resource.dependencies.endWait(listDependencies(), estimateWaitBytes());
     }
   }
 
@@ -118,6 +135,10 @@ final class ReadValidation {
   }
 
   private ReadState validateRead(Read read) {
+    keyCount +=
+        1
+            + read.getLockKeysCount()
+            + Math.ceilDiv(read.getMarkPatternsCount() * Long.BYTES, (int) KEY_BYTES);
     long position = read.getPosition();
     ReadState state = new ReadState(read);
     UndoHistory history = resource.state.getUndoHistory();
@@ -160,7 +181,8 @@ final class ReadValidation {
     void addDependency(KeyMode mode, long key) {
       int holderCount = resource.state.getLocks().countOtherHolders(mode, key, transactionId);
       if (holderCount > 0) {
-        dependencies.add(new Dependency(new HeldKey(mode, key), transactionId, holderCount, this));
+        dependencies.add(new Dependency(new HeldKey(mode, key), transactionId, this));
+        initialDependencyCount++;
         undecidedCount++;
         dependencyCount++;
       }
@@ -175,7 +197,16 @@ final class ReadValidation {
     }
 
     @Override
-    public void onHolderReleased(boolean isUndone, boolean isLastHolder) {
+    public void onRowsChanged(boolean isUndone) {
+      onHolderReleased(isUndone, /* isLastHolder= */ false);
+    }
+
+    @Override
+    public void onDependencyEnded() {
+      onHolderReleased(/* isUndone= */ false, /* isLastHolder= */ true);
+    }
+
+    private void onHolderReleased(boolean isUndone, boolean isLastHolder) {
       if (isStale || !isWaiting) {
         return;
       }

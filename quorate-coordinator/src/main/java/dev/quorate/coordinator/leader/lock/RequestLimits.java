@@ -31,11 +31,13 @@ final class RequestLimits {
   }
 
   /** Checks that one more request may wait for dependencies. */
-  static boolean checkWaitCount(Request request, AttachedResource resource) {
+  static boolean checkWaitCount(
+      Request request, AttachedResource resource, ReadValidation validation) {
     boolean hasCapacity = resource.dependencies.getWaitCount() < Resource.MAX_WAITER_COUNT;
     if (!hasCapacity) {
       request.refuse(Status.LOCK_QUEUE_FULL, WAITER_LIMIT_DETAIL);
     }
-    return hasCapacity;
+    return hasCapacity
+        && resource.dependencies.checkMemory(request, validation.estimateWaitBytes());
   }
 }
