@@ -7,36 +7,41 @@ import java.util.List;
  *
  * @param term the fencing token: refuse the batch if the resource has stored a higher one
  * @param cleanupTransactionIds committed: delete their undo records, and leave their barriers
- * @param confirmTransactionIds committed: apply the deferred work in their records and delete those
+ * @param confirms committed: apply the deferred work in their records and delete those
  * @param undos rolled back
  * @param endedBranches branches that start no local commit: delete their barriers, never a record
- * @param isFirstDelivery true if no order of the batch can have been delivered before
+ * @param verifications committed: change nothing, and report those that lack a record
  * @param binding for a handler that has called {@link QuorateClient#claimDatabase}
  */
 public record PhaseTwoBatch(
     long term,
     List<Long> cleanupTransactionIds,
-    List<Long> confirmTransactionIds,
+    List<Confirm> confirms,
     List<Undo> undos,
     List<EndedBranch> endedBranches,
-    boolean isFirstDelivery,
+    List<Verification> verifications,
     Binding binding) {
-  /** Creates a batch of a resource that is bound to no database. */
+
+  /** Creates a batch without a binding, in which each confirm expects one branch. */
   public PhaseTwoBatch(
       long term,
       List<Long> cleanupTransactionIds,
       List<Long> confirmTransactionIds,
       List<Undo> undos,
-      List<EndedBranch> endedBranches,
-      boolean isFirstDelivery) {
+      List<EndedBranch> endedBranches) {
     this(
         term,
         cleanupTransactionIds,
-        confirmTransactionIds,
+        confirmTransactionIds.stream().map(id -> new Confirm(id, 1, List.of())).toList(),
         undos,
         endedBranches,
-        isFirstDelivery,
+        List.of(),
         Binding.NONE);
+  }
+
+  /** Returns the transaction id of each of {@link #confirms}. */
+  public List<Long> confirmTransactionIds() {
+    return confirms.stream().map(Confirm::transactionId).toList();
   }
 
   /**
@@ -46,7 +51,6 @@ public record PhaseTwoBatch(
    * @param serverId see {@link DatabaseIdentity#computeId}
    * @param newCheckpoint to be stored durably before the orders, if it is above the stored one
    * @param finalCheckpoint to be stored likewise between the orders and their report
-   * @param additionalRecordIds repeats each cleanup id once per record after its first
    * @param isBacklogRecent true if no order that awaits a report is a minute old, so that no older
    *     barrier stands for an applied record
    */
@@ -55,15 +59,14 @@ public record PhaseTwoBatch(
       long minCheckpoint,
       long newCheckpoint,
       long finalCheckpoint,
-      List<Long> additionalRecordIds,
       boolean isBacklogRecent) {
-    public static final Binding NONE = new Binding(0, 0, 0, 0, List.of(), false);
+    public static final Binding NONE = new Binding(0, 0, 0, 0, false);
 
     /** Returns the binding to apply after the orders. */
     public Binding createFinalBinding() {
       return finalCheckpoint == 0
           ? NONE
-          : new Binding(serverId, minCheckpoint, finalCheckpoint, 0, List.of(), false);
+          : new Binding(serverId, minCheckpoint, finalCheckpoint, 0, false);
     }
   }
 
@@ -72,9 +75,34 @@ public record PhaseTwoBatch(
    *
    * @param unvotedBranchIds each needs a barrier first, unless its undo record exists
    * @param preparedBranchCount the number of branches that voted PREPARED or PREPARED_DEFERRED
+   * @param preparedBranchIds their ids; empty if a release before 0.3 logged the outcome
+   * @param conflictFingerprint that of the {@link PhaseTwoReport.Conflict} which {@code mode}
+   *     resolves
    */
   public record Undo(
-      long transactionId, List<Long> unvotedBranchIds, int preparedBranchCount, UndoMode mode) {}
+      long transactionId,
+      List<Long> unvotedBranchIds,
+      int preparedBranchCount,
+      UndoMode mode,
+      List<Long> preparedBranchIds,
+      long conflictFingerprint) {
+
+    /** Creates an order that names neither its prepared branches nor a conflict. */
+    public Undo(
+        long transactionId, List<Long> unvotedBranchIds, int preparedBranchCount, UndoMode mode) {
+      this(transactionId, unvotedBranchIds, preparedBranchCount, mode, List.of(), 0);
+    }
+  }
+
+  /** Applies the deferred work of one transaction. The components are those of {@link Undo}. */
+  public record Confirm(
+      long transactionId, int preparedBranchCount, List<Long> preparedBranchIds) {}
+
+  /**
+   * A committed transaction that must have {@code recordCount} records. Its cleanup is ordered only
+   * after the report is logged, so every delivery finds the same records.
+   */
+  public record Verification(long transactionId, int recordCount) {}
 
   /** What an undo does with a row that differs from its after image. */
   public enum UndoMode {

@@ -31,24 +31,22 @@ public sealed interface PhaseTwoReport {
     }
   }
 
-  /**
-   * The batch failed as a whole, as when the database is unreachable.
-   *
-   * @param isUnapplied true if it certainly changed nothing
-   */
-  record Failed(String description, boolean isUnapplied) implements PhaseTwoReport {
-    public Failed(String description) {
-      this(description, /* isUnapplied= */ false);
-    }
-  }
+  /** The batch failed as a whole, as when the database is unreachable. */
+  record Failed(String description) implements PhaseTwoReport {}
 
   /** The batch was refused because the resource has stored the higher {@code storedTerm}. */
   record Fenced(long storedTerm) implements PhaseTwoReport {}
 
   /**
-   * An undo or a confirm that changed nothing because a row differs from its after image.
+   * An undo or a confirm that changed nothing because a row differs from its after image, or that
+   * applied its records and lacks others.
    *
    * @param description for the operator: the row and its before, after and current versions
+   * @param fingerprint identifies the reported state of the rows, or is 0
    */
-  record Conflict(long transactionId, String description) {}
+  record Conflict(long transactionId, String description, long fingerprint) {
+    public Conflict(long transactionId, String description) {
+      this(transactionId, description, 0);
+    }
+  }
 }

@@ -100,6 +100,7 @@ class DatabaseBindingTest {
   void copyThatLacksASettledOrderIsRefused() {
     long checkpoint = bindDatabase();
     cluster.commit(stock.prepare(1));
+    stock.applyOrders();
     OrderBatch deletion = stock.applyOrders();
     assertThat(deletion.getCleanupTransactionIdsList()).hasSize(1);
     assertThat(claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
@@ -115,7 +116,7 @@ class DatabaseBindingTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void unreportedDeletionIsAFirstDeliveryOnAServerThatLacksItsCheckpoint(boolean hasCheckpoint) {
+  void unreportedVerificationIsRepeatedOnTheServerThatTakesOver(boolean hasCheckpoint) {
     long checkpoint = bindDatabase();
     cluster.commit(stock.prepare(1));
     long batchCheckpoint = stock.receiveOrders().getNewCheckpoint();
@@ -125,9 +126,8 @@ class DatabaseBindingTest {
     cluster.runFor(2_100);
     other.applyOrders();
 
-    OrderBatch deletion = other.applyOrders();
-    assertThat(deletion.getCleanupTransactionIdsList()).hasSize(1);
-    assertThat(deletion.getIsFirstDelivery()).isEqualTo(!hasCheckpoint);
+    assertThat(other.applyOrders().getVerificationRecordCountsList()).containsExactly(1);
+    assertThat(other.applyOrders().getCleanupTransactionIdsList()).hasSize(1);
   }
 
   @Test
@@ -167,15 +167,13 @@ class DatabaseBindingTest {
   }
 
   @Test
-  void batchThatChangedNothingIsStillAFirstDelivery() {
+  void verificationOfAFailedBatchIsRepeated() {
     cluster.commit(stock.prepare(1));
 
-    stock.report(
-        stock.receiveOrders(), OrderReport.newBuilder().setFailure("reset").setIsUnapplied(true));
+    stock.report(stock.receiveOrders(), OrderReport.newBuilder().setFailure("reset"));
     stock.applyOrders();
 
-    assertThat(stock.receiveOrders())
-        .matches(batch -> batch.getCleanupTransactionIdsCount() == 1 && batch.getIsFirstDelivery());
+    assertThat(stock.receiveOrders().getVerificationRecordCountsList()).containsExactly(1);
   }
 
   @Test

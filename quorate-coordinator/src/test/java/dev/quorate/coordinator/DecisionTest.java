@@ -139,6 +139,8 @@ class DecisionTest {
     cluster.getGroup(0).electLeader();
     cluster.runFor(200);
 
+    assertThat(stock.applyOrders().getVerificationTransactionIdsList())
+        .containsExactly(transactionId);
     assertThat(stock.applyOrders().getCleanupTransactionIdsList()).containsExactly(transactionId);
     assertThat(cluster.getGroup(0).coordinator.getStatistics().resolvingTransactionCount())
         .isZero();

@@ -113,7 +113,8 @@ class MembershipTest {
     assertThat(stock.getStatistics().lockedKeyCount()).isZero();
     OrderBatch orders = stock.applyOrders();
     assertThat(orders.getUndosList()).isEmpty();
-    assertThat(orders.getCleanupTransactionIdsList()).containsExactly(transactionId);
+    assertThat(orders.getVerificationTransactionIdsList()).containsExactly(transactionId);
+    assertThat(stock.applyOrders().getCleanupTransactionIdsList()).containsExactly(transactionId);
   }
 
   @Test

@@ -7,10 +7,12 @@ import dev.quorate.coordinator.TestClient.Call;
 import dev.quorate.protocol.wire.BranchReference;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.PreparedBranches;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoConflict;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
+import dev.quorate.protocol.wire.VoteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +54,11 @@ class PhaseTwoTest {
 
     assertThat(stock.applyOrders().getUndosList())
         .containsExactlyInAnyOrder(
-            UndoOrder.newBuilder().setTransactionId(voted).setPreparedBranchCount(1).build(),
+            UndoOrder.newBuilder()
+                .setTransactionId(voted)
+                .setPreparedBranchCount(1)
+                .addPreparedBranchIds(stock.getBranchId())
+                .build(),
             UndoOrder.newBuilder()
                 .setTransactionId(unvoted)
                 .addUnvotedBranchIds(stock.getBranchId())
@@ -80,12 +86,12 @@ class PhaseTwoTest {
     cluster.commit(stock.prepare(2));
     OrderBatch first = stock.receiveOrders();
 
-    OrderBatch second = cluster.connectInstance(1).applyOrders();
+    TestInstance other = cluster.connectInstance(1);
+    OrderBatch second = other.applyOrders();
 
-    assertThat(first.getIsFirstDelivery()).isTrue();
-    assertThat(second.getIsFirstDelivery()).isFalse();
     assertThat(second.getUndosList()).hasSize(1).isEqualTo(first.getUndosList());
-    assertThat(second.getCleanupTransactionIdsList()).hasSize(1);
+    assertThat(second.getVerificationTransactionIdsList()).hasSize(1);
+    assertThat(other.applyOrders().getCleanupTransactionIdsList()).hasSize(1);
     assertThat(stock.getStatistics().backlogCount()).isZero();
   }
 
@@ -121,7 +127,7 @@ class PhaseTwoTest {
     while (stock.getStatistics().backlogCount() > 0) {
       batchSizes.add(stock.applyOrders().getCleanupTransactionIdsCount());
     }
-    assertThat(batchSizes).containsExactly(0, 128, 160, 200, 250, 312, 390, 487, 73);
+    assertThat(batchSizes).containsExactly(0, 0, 128, 160, 200, 250, 312, 390, 487, 0, 73);
   }
 
   @Test
@@ -179,8 +185,8 @@ class PhaseTwoTest {
 
     OrderBatch next = otherPoll.getReply().getOrders();
     assertThat(listUndoIds(next)).containsExactly(blockedUndo);
-    assertThat(next.getCleanupTransactionIdsList()).containsExactly(blockedCleanup);
-    assertThat(next.getIsFirstDelivery()).isFalse();
+    assertThat(next.getVerificationTransactionIdsList()).containsExactly(blockedCleanup);
+    assertThat(next.getCleanupTransactionIdsList()).isEmpty();
   }
 
   @Test
@@ -279,6 +285,66 @@ class PhaseTwoTest {
     assertThat(full.lock(small.begin(), 3).getStatus()).isEqualTo(Status.BACKLOG_FULL);
     assertThat(full.lock(inProgress, 3).getStatus()).isEqualTo(Status.OK);
     assertThat(small.connectInstance(2).lock(small.begin(), 3).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void commitIsVerifiedByEveryLeaderUntilAReportIsLoggedAndDeletedOnlyThen() {
+    long transactionId = prepareBranches(1, 2, Vote.PREPARED);
+    cluster.commit(transactionId);
+    OrderBatch unreported = stock.receiveOrders();
+    stock.group.electLeader();
+    OrderBatch repeated = cluster.connectInstance(1).applyOrders();
+    stock.group.electLeader();
+    OrderBatch deletion = cluster.connectInstance(1).applyOrders();
+
+    for (OrderBatch batch : List.of(unreported, repeated)) {
+      assertThat(batch.getVerificationTransactionIdsList()).containsExactly(transactionId);
+      assertThat(batch.getVerificationRecordCountsList()).containsExactly(2);
+      assertThat(batch.getCleanupTransactionIdsList()).isEmpty();
+    }
+    assertThat(deletion.getVerificationTransactionIdsList()).isEmpty();
+    assertThat(deletion.getCleanupTransactionIdsList()).containsExactly(transactionId);
+  }
+
+  @Test
+  void confirmNamesItsBranches() {
+    cluster.commit(prepareBranches(1, 2, Vote.PREPARED_DEFERRED));
+
+    assertThat(stock.applyOrders().getConfirmBranchesList())
+        .containsExactly(
+            PreparedBranches.newBuilder()
+                .setBranchCount(2)
+                .addBranchIds(1)
+                .addBranchIds(2)
+                .build());
+  }
+
+  @Test
+  void batchIsLimitedByItsBranches() {
+    IntStream.range(0, 12)
+        .forEach(row -> cluster.rollBack(prepareBranches(row, 1_000, Vote.PREPARED)));
+
+    assertThat(stock.applyOrders().getUndosCount()).isEqualTo(9);
+    assertThat(stock.applyOrders().getUndosCount()).isEqualTo(3);
+  }
+
+  private long prepareBranches(int row, int branchCount, Vote vote) {
+    long transactionId = cluster.begin();
+    for (long branchId = 1; branchId <= branchCount; branchId++) {
+      stock.acquire(
+          stock
+              .createAcquire(transactionId)
+              .setBranchId(branchId)
+              .addAllWriteKeys(TestInstance.createKeys(row)));
+      VoteRequest.Builder request =
+          VoteRequest.newBuilder()
+              .setResourceId(stock.resource.computeId())
+              .setTransactionId(transactionId)
+              .setBranchId(branchId)
+              .setVote(vote);
+      stock.call((batch, id) -> batch.addVotes(request.setRequestId(id)));
+    }
+    return transactionId;
   }
 
   private static List<Long> listUndoIds(OrderBatch batch) {

@@ -1,6 +1,9 @@
 package dev.quorate.client.tcc;
 
 import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoBatch.Confirm;
+import dev.quorate.client.PhaseTwoBatch.Undo;
+import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.internal.participant.BatchExecution;
@@ -8,6 +11,7 @@ import dev.quorate.client.internal.participant.ReportBuilder;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,34 +106,33 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
     if (storedTerm > term) {
       return new PhaseTwoReport.Fenced(storedTerm);
     }
-    var unused =
-        applyPart(
-            new PhaseTwoBatch(
-                term,
-                batch.cleanupTransactionIds(),
-                List.of(),
-                List.of(),
-                batch.endedBranches(),
-                false));
+    store.deleteBarriers(batch.endedBranches());
+    // An action is parked only if branches are lost. The operator's `keep`, which turns a confirm
+    // into a cleanup, accepts that loss and drops no callback of a stored branch.
+    List<Confirm> confirms = new ArrayList<>(batch.confirms());
+    batch.cleanupTransactionIds().forEach(id -> confirms.add(new Confirm(id, 0, List.of())));
     Map<Long, CompletableFuture<PhaseTwoReport>> results = new LinkedHashMap<>();
-    for (long id : batch.confirmTransactionIds()) {
-      results.put(id, startTask(id, () -> applyOrder(term, List.of(id), List.of())));
+    for (Confirm confirm : confirms) {
+      long id = confirm.transactionId();
+      results.put(id, startTask(id, () -> applyOrder(term, List.of(confirm), List.of())));
     }
-    for (PhaseTwoBatch.Undo undo : batch.undos()) {
+    for (Undo undo : batch.undos()) {
       long id = undo.transactionId();
-      results.put(id, startTask(id, () -> applyOrder(term, List.of(), List.of(undo))));
+      Undo cancel =
+          undo.mode() == UndoMode.KEEP
+              ? new Undo(id, undo.unvotedBranchIds(), 0, UndoMode.VERIFY)
+              : undo;
+      results.put(id, startTask(id, () -> applyOrder(term, List.of(), List.of(cancel))));
     }
     PhaseTwoReport report = mergeResults(results, deadlineNanos);
     store.applyBinding(batch.binding().createFinalBinding());
     return report;
   }
 
-  private PhaseTwoReport applyOrder(
-      long term, List<Long> confirmIds, List<PhaseTwoBatch.Undo> undos) {
-    return applyPart(new PhaseTwoBatch(term, List.of(), confirmIds, undos, List.of(), false));
-  }
-
-  private PhaseTwoReport applyPart(PhaseTwoBatch part) {
+  private PhaseTwoReport applyOrder(long term, List<Confirm> confirms, List<Undo> undos) {
+    PhaseTwoBatch part =
+        new PhaseTwoBatch(
+            term, List.of(), confirms, undos, List.of(), List.of(), PhaseTwoBatch.Binding.NONE);
     return BatchExecution.applyBatch(
         new TccBranchStore(store, finisher, part.term()), part, System::nanoTime);
   }

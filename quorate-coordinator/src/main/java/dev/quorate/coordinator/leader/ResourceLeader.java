@@ -131,16 +131,9 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   @Override
-  public void onOrderPending(Resource state, long transactionId, boolean isFirstDelivery) {
+  public void onOrderPending(Resource state, long transactionId) {
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
-      resource.dispatcher.onOrderPending(transactionId, isFirstDelivery);
-    }
-  }
-
-  @Override
-  public void onRecordsQueued(Resource state, int recordCount) {
-    if (resources.find(state.getId()) instanceof AttachedResource resource) {
-      resource.dispatcher.onRecordsQueued(recordCount);
+      resource.dispatcher.onOrderPending(transactionId);
     }
   }
 

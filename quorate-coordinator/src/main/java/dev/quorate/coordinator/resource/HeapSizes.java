@@ -10,7 +10,7 @@ final class HeapSizes {
   /** A participation without its keys. A pending one includes its order in the leader. */
   static final long OPEN_PARTICIPATION = 176;
 
-  static final long PENDING_PARTICIPATION = 144;
+  static final long PENDING_PARTICIPATION = 168;
 
   /** A key or a mark in its participation's array and in a table of the holders by key. */
   static final long HELD_KEY = 48;

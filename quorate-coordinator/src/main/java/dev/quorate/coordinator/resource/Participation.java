@@ -83,7 +83,11 @@ public sealed interface Participation {
           grantedBranchIds);
     }
 
-    Pending toPending(boolean isCommitted, int preparedBranchCount, long[] unvotedBranchIds) {
+    Pending toPending(
+        boolean isCommitted,
+        int preparedBranchCount,
+        long[] preparedBranchIds,
+        long[] unvotedBranchIds) {
       return new Pending(
           transactionId,
           firstGrantMs,
@@ -93,16 +97,20 @@ public sealed interface Participation {
           endedBranchIds,
           isCommitted,
           preparedBranchCount,
+          preparedBranchIds,
           unvotedBranchIds,
           UndoOrder.Mode.VERIFY,
-          null);
+          null,
+          0);
     }
   }
 
   /**
    * Keeps its locks until the database has applied an undo, or the deferred work of a commit (R4).
    *
+   * @param preparedBranchIds empty if the outcome was logged before format version 3
    * @param conflict not null while it is parked for an operator
+   * @param conflictFingerprint that of the latest conflict, which a restore must match
    */
   record Pending(
       long transactionId,
@@ -113,23 +121,29 @@ public sealed interface Participation {
       long[] endedBranchIds,
       boolean isCommitted,
       int preparedBranchCount,
+      long[] preparedBranchIds,
       long[] unvotedBranchIds,
       UndoOrder.Mode mode,
-      @Nullable String conflict)
+      @Nullable String conflict,
+      long conflictFingerprint)
       implements Participation {
     Pending withEndedBranch(long branchId) {
-      return copy(LongArraySets.add(endedBranchIds, branchId), mode, conflict);
+      return copy(LongArraySets.add(endedBranchIds, branchId), mode, conflict, conflictFingerprint);
     }
 
-    Pending toParked(String description) {
-      return copy(endedBranchIds, mode, description);
+    Pending toParked(String description, long fingerprint) {
+      return copy(endedBranchIds, mode, description, fingerprint);
     }
 
     Pending toResumed(UndoOrder.Mode newMode) {
-      return copy(endedBranchIds, newMode, null);
+      return copy(endedBranchIds, newMode, null, conflictFingerprint);
     }
 
-    private Pending copy(long[] newEndedIds, UndoOrder.Mode newMode, @Nullable String newConflict) {
+    private Pending copy(
+        long[] newEndedIds,
+        UndoOrder.Mode newMode,
+        @Nullable String newConflict,
+        long newFingerprint) {
       return new Pending(
           transactionId,
           firstGrantMs,
@@ -139,9 +153,11 @@ public sealed interface Participation {
           newEndedIds,
           isCommitted,
           preparedBranchCount,
+          preparedBranchIds,
           unvotedBranchIds,
           newMode,
-          newConflict);
+          newConflict,
+          newFingerprint);
     }
   }
 }

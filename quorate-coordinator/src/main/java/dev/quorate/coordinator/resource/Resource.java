@@ -18,7 +18,9 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.ArrayList;
@@ -35,6 +37,9 @@ public final class Resource {
   /** It decides applied results, so it is part of the stored format. */
   public static final int MAX_WAITER_COUNT = 50_000;
 
+  /** From this format version on, an order names its branches, and a commit is verified. */
+  private static final int BRANCH_IDS_FORMAT_VERSION = 3;
+
   private final ResourceName name;
   private final long id;
   private final EntryClock clock;
@@ -44,6 +49,7 @@ public final class Resource {
   private final Long2ObjectOpenHashMap<Pending> pending = new Long2ObjectOpenHashMap<>();
   private final LongSortedSet parkedIds = new LongRBTreeSet();
   private final UndoHistory undoHistory = new UndoHistory();
+  private final LongQueue verificationQueue;
   private final LongQueue cleanupQueue;
   private final LongQueue barrierCleanupQueue;
 
@@ -53,17 +59,20 @@ public final class Resource {
   private ResourceObserver observer = ResourceObserver.NONE;
   private DatabaseBinding binding = DatabaseBinding.getDefaultInstance();
   private long nextWaiterId;
+  private long pendingBranchCount;
 
   public Resource(
       ResourceName name,
       EntryClock clock,
       long nextWaiterId,
+      long verificationPosition,
       long cleanupPosition,
       long barrierCleanupPosition) {
     this.name = name;
     this.id = name.computeId();
     this.clock = clock;
     this.nextWaiterId = nextWaiterId;
+    this.verificationQueue = new LongQueue(verificationPosition);
     this.cleanupQueue = new LongQueue(cleanupPosition);
     this.barrierCleanupQueue = new LongQueue(barrierCleanupPosition);
   }
@@ -139,26 +148,34 @@ public final class Resource {
   }
 
   /** Applies the outcome. Locks stay held while the rows still have to change (R4). */
-  public void resolve(Resolve outcome) {
+  public void resolve(Resolve outcome, int formatVersion) {
     Open closed = close(outcome.transactionId());
     if (closed == null) {
       return;
     }
     // A branch that was never granted anything wrote nothing, and needs no undo or barrier (R3).
     long[] granted = closed.grantedBranchIds();
-    int preparedCount = LongArraySets.intersect(outcome.preparedBranchIds(), granted).length;
+    long[] preparedIds = LongArraySets.intersect(outcome.preparedBranchIds(), granted);
     long[] unvotedIds = LongArraySets.intersect(outcome.unvotedBranchIds(), granted);
-    if (preparedCount == 0 && unvotedIds.length == 0) {
+    boolean namesBranches = formatVersion >= BRANCH_IDS_FORMAT_VERSION;
+    if (preparedIds.length == 0 && unvotedIds.length == 0) {
       release(closed);
     } else if (outcome.isCommitted() && !outcome.hasDeferredWork()) {
-      cleanupQueue.add(closed.transactionId());
-      if (preparedCount > 1) {
-        observer.onRecordsQueued(this, preparedCount);
+      if (namesBranches) {
+        verificationQueue.add(closed.transactionId());
+        verificationQueue.add(preparedIds.length);
+      } else {
+        cleanupQueue.add(closed.transactionId());
       }
       release(closed);
     } else {
-      putPending(closed.toPending(outcome.isCommitted(), preparedCount, unvotedIds));
-      observer.onOrderPending(this, closed.transactionId(), /* isFirstDelivery= */ true);
+      putPending(
+          closed.toPending(
+              outcome.isCommitted(),
+              preparedIds.length,
+              namesBranches ? preparedIds : LongArraySets.EMPTY,
+              unvotedIds));
+      observer.onOrderPending(this, closed.transactionId());
     }
     advanceQueues();
   }
@@ -187,15 +204,17 @@ public final class Resource {
     for (int index = 0; index < result.getSettledTransactionIdsCount(); index++) {
       if (pending.remove(result.getSettledTransactionIds(index)) instanceof Pending settled) {
         parkedIds.remove(settled.transactionId());
+        pendingBranchCount -= settled.preparedBranchIds().length;
         release(settled);
       }
     }
     for (Conflict conflict : result.getConflictsList()) {
       if (pending.get(conflict.getTransactionId()) instanceof Pending conflicting) {
-        putPending(conflicting.toParked(conflict.getDescription()));
+        putPending(conflicting.toParked(conflict.getDescription(), conflict.getFingerprint()));
       }
     }
     applyProgress(cleanupQueue, result.getCleanup());
+    completeVerifications(result.getVerification());
     applyProgress(barrierCleanupQueue, result.getBarrierCleanup());
     advanceQueues();
     observer.onPhaseTwoDone(this, result);
@@ -206,7 +225,7 @@ public final class Resource {
     boolean wasParked = parkedIds.remove(transactionId);
     if (wasParked) {
       putPending(requireNonNull(pending.get(transactionId)).toResumed(mode));
-      observer.onOrderPending(this, transactionId, /* isFirstDelivery= */ false);
+      observer.onOrderPending(this, transactionId);
     }
     return wasParked;
   }
@@ -272,6 +291,14 @@ public final class Resource {
     return LongSortedSets.unmodifiable(parkedIds);
   }
 
+  /**
+   * Returns the committed transactions whose undo records are still to be counted, as pairs of a
+   * transaction id and the expected count. They enter the cleanup queue after that.
+   */
+  public LongQueue getVerificationQueue() {
+    return verificationQueue;
+  }
+
   /** Returns the committed transactions whose undo records are still to be deleted. */
   public LongQueue getCleanupQueue() {
     return cleanupQueue;
@@ -292,7 +319,10 @@ public final class Resource {
 
   /** Returns the number of phase-two orders that the database has not applied. */
   public long getBacklogCount() {
-    return pending.size() + cleanupQueue.getSize() + barrierCleanupQueue.getSize() / 2;
+    return pending.size()
+        + verificationQueue.getSize() / 2
+        + cleanupQueue.getSize()
+        + barrierCleanupQueue.getSize() / 2;
   }
 
   public long estimateSizeBytes() {
@@ -314,12 +344,16 @@ public final class Resource {
   private long estimateOrderBytes() {
     return HeapSizes.PENDING_PARTICIPATION * pending.size()
         + (long) Limits.MAX_DESCRIPTION_LENGTH * parkedIds.size()
+        + Long.BYTES * pendingBranchCount
+        + verificationQueue.estimateSizeBytes()
         + cleanupQueue.estimateSizeBytes()
         + barrierCleanupQueue.estimateSizeBytes();
   }
 
   private void putPending(Pending participation) {
-    pending.put(participation.transactionId(), participation);
+    if (pending.put(participation.transactionId(), participation) == null) {
+      pendingBranchCount += participation.preparedBranchIds().length;
+    }
     if (participation.conflict() != null) {
       parkedIds.add(participation.transactionId());
     }
@@ -411,6 +445,22 @@ public final class Resource {
   private void addBarrierCleanup(long transactionId, long branchId) {
     barrierCleanupQueue.add(transactionId);
     barrierCleanupQueue.add(branchId);
+  }
+
+  private void completeVerifications(QueueProgress progress) {
+    LongSet requeuedIds = new LongOpenHashSet();
+    for (int index = 0; index < progress.getRequeuedElementsCount(); index += 2) {
+      requeuedIds.add(progress.getRequeuedElements(index));
+    }
+    long endPosition = Math.min(progress.getEndPosition(), verificationQueue.getEndPosition());
+    for (long position = verificationQueue.getStartPosition();
+        position < endPosition;
+        position += 2) {
+      if (!requeuedIds.contains(verificationQueue.get(position))) {
+        cleanupQueue.add(verificationQueue.get(position));
+      }
+    }
+    applyProgress(verificationQueue, progress);
   }
 
   private static void applyProgress(LongQueue queue, QueueProgress progress) {

@@ -25,10 +25,7 @@ public interface ResourceObserver {
   default void onKeysReleased(Resource resource, Participation holder, boolean isUndone) {}
 
   /** An undo or a confirm awaits delivery. */
-  default void onOrderPending(Resource resource, long transactionId, boolean isFirstDelivery) {}
-
-  /** The transaction at the end of the cleanup queue has {@code recordCount} records, over one. */
-  default void onRecordsQueued(Resource resource, int recordCount) {}
+  default void onOrderPending(Resource resource, long transactionId) {}
 
   default void onPhaseTwoDone(Resource resource, PhaseTwoDone result) {}
 

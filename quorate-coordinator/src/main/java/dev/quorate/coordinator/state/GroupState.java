@@ -104,7 +104,7 @@ public final class GroupState {
       transactions.addMembers(list.transactionId(), list.members(), list.isComplete());
     }
     for (Delivery delivery : commands.getDeliveriesList()) {
-      applyDelivery(delivery);
+      applyDelivery(delivery, commands.getFormatVersion());
     }
     applyHomeCommands(commands, callbacks);
     applyResourceCommands(commands, callbacks);
@@ -148,7 +148,7 @@ public final class GroupState {
   public Resource prepareResource(ResourceName name) {
     Resource resource =
         preparedResources.computeIfAbsent(
-            name.computeId(), _ -> new Resource(name, clock, 0, 0, 0));
+            name.computeId(), _ -> new Resource(name, clock, 0, 0, 0, 0));
     // A retired resource of this name took its undo history with it.
     resource.getUndoHistory().raiseFloor(lastRetirementIndex);
     return resource;
@@ -203,7 +203,7 @@ public final class GroupState {
     }
   }
 
-  private void applyDelivery(Delivery delivery) {
+  private void applyDelivery(Delivery delivery, int formatVersion) {
     WordReader enlistments = new WordReader(delivery.getEnlistments());
     for (int index = 0; enlistments.hasNext(); index++) {
       Enlistment enlistment = Enlistment.readFrom(enlistments);
@@ -229,7 +229,7 @@ public final class GroupState {
       Resolve outcome = Resolve.readFrom(resolves);
       // An enlistment precedes the commit of its entry, which may be lost with the registration.
       if (findResource(outcome.resourceId()) instanceof Resource resource) {
-        resource.resolve(outcome);
+        resource.resolve(outcome, formatVersion);
       }
     }
     deliveryObserver.onDeliveryApplied(delivery);
@@ -331,7 +331,7 @@ public final class GroupState {
   private Resource getResource(long resourceId) {
     Resource resource = resources.get(resourceId);
     if (resource == null) {
-      resource = new Resource(new ResourceName("retired"), clock, 0, 0, 0);
+      resource = new Resource(new ResourceName("retired"), clock, 0, 0, 0, 0);
       resource.setObserver(resourceObserver);
     }
     return resource;

@@ -80,12 +80,14 @@ public final class SnapshotReader {
         new ResourceName(stored.getName()),
         clock,
         stored.getNextWaiterId(),
+        stored.getVerificationPosition(),
         stored.getCleanupPosition(),
         stored.getBarrierCleanupPosition());
   }
 
   private static void restoreQueues(Resource resource, SnapshotPage page) {
     page.getWaitersList().forEach(each -> resource.restore(SnapshotRecords.decode(each)));
+    page.getVerificationElementsList().forEach(resource.getVerificationQueue()::add);
     page.getCleanupElementsList().forEach(resource.getCleanupQueue()::add);
     page.getBarrierCleanupElementsList().forEach(resource.getBarrierCleanupQueue()::add);
   }

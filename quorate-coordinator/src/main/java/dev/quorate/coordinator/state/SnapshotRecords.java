@@ -88,6 +88,8 @@ final class SnapshotRecords {
                 .setIsCommitted(pending.isCommitted())
                 .setPreparedBranchCount(pending.preparedBranchCount())
                 .addAllUnvotedBranchIds(LongArrayList.wrap(pending.unvotedBranchIds()))
+                .addAllPreparedBranchIds(LongArrayList.wrap(pending.preparedBranchIds()))
+                .setConflictFingerprint(pending.conflictFingerprint())
                 .setMode(pending.mode().getNumber());
         stored.setPending(
             pending.conflict() == null ? state : state.setConflict(pending.conflict()));
@@ -156,9 +158,11 @@ final class SnapshotRecords {
         endedBranchIds,
         pending.getIsCommitted(),
         pending.getPreparedBranchCount(),
+        copyElements(pending.getPreparedBranchIdsCount(), pending::getPreparedBranchIds),
         copyElements(pending.getUnvotedBranchIdsCount(), pending::getUnvotedBranchIds),
         requireNonNull(UndoOrder.Mode.forNumber(pending.getMode())),
-        pending.hasConflict() ? pending.getConflict() : null);
+        pending.hasConflict() ? pending.getConflict() : null,
+        pending.getConflictFingerprint());
   }
 
   static Waiter decode(StoredWaiter stored) {

@@ -33,6 +33,7 @@ public final class SnapshotWriter {
       StoredResource stored,
       List<Object[]> participations,
       List<Waiter> waiters,
+      LongQueue verificationQueue,
       LongQueue cleanupQueue,
       LongQueue barrierCleanupQueue) {}
 
@@ -76,11 +77,13 @@ public final class SnapshotWriter {
             .setName(resource.getName().value())
             .setBinding(resource.getBinding())
             .setNextWaiterId(resource.getNextWaiterId())
+            .setVerificationPosition(resource.getVerificationQueue().getStartPosition())
             .setCleanupPosition(resource.getCleanupQueue().getStartPosition())
             .setBarrierCleanupPosition(resource.getBarrierCleanupQueue().getStartPosition())
             .build(),
         resource.copyParticipations(),
         resource.getLocks().getQueues().copyWaiters(),
+        resource.getVerificationQueue().copy(),
         resource.getCleanupQueue().copy(),
         resource.getBarrierCleanupQueue().copy());
   }
@@ -99,6 +102,7 @@ public final class SnapshotWriter {
         output,
         resource.waiters().size(),
         (page, index) -> page.addWaiters(SnapshotRecords.encode(resource.waiters().get(index))));
+    writeQueue(output, resource.verificationQueue(), SnapshotPage.Builder::addVerificationElements);
     writeQueue(output, resource.cleanupQueue(), SnapshotPage.Builder::addCleanupElements);
     writeQueue(
         output, resource.barrierCleanupQueue(), SnapshotPage.Builder::addBarrierCleanupElements);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.format.PhaseTwoDone;
+import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.ResourceName;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,7 +117,8 @@ class LockTableTest {
     PhaseTwoDone.Builder report = PhaseTwoDone.newBuilder();
     for (long id = 1; id <= 5; id++) {
       requestKeys(id, LongStream.range(id * keyCount, (id + 1) * keyCount).toArray(), EMPTY, 0);
-      resource.resolve(new Resolve(0, id, false, false, new long[] {1}, EMPTY));
+      resource.resolve(
+          new Resolve(0, id, false, false, new long[] {1}, EMPTY), GroupState.FORMAT_VERSION);
       report.addSettledTransactionIds(id);
     }
 
@@ -161,7 +163,7 @@ class LockTableTest {
   }
 
   private Resource createResource(long nextWaiterId) {
-    Resource created = new Resource(new ResourceName("stock"), clock, nextWaiterId, 0, 0);
+    Resource created = new Resource(new ResourceName("stock"), clock, nextWaiterId, 0, 0, 0);
     created.setObserver(
         new ResourceObserver() {
           @Override

@@ -54,8 +54,10 @@ class LargeSnapshotTest {
         false,
         1,
         NONE,
+        NONE,
         UndoOrder.Mode.VERIFY,
-        null);
+        null,
+        0);
   }
 
   private static long getThreadCpuNanos() {

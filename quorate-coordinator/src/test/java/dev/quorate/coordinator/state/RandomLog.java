@@ -158,6 +158,11 @@ final class RandomLog {
     PhaseTwoDone.Builder result =
         PhaseTwoDone.newBuilder()
             .setResourceId(RESOURCE_ID)
+            .setVerification(
+                QueueProgress.newBuilder()
+                    .setEndPosition(
+                        state.findResource(RESOURCE_ID).getVerificationQueue().getStartPosition()
+                            + 2 * (transactionId % 2)))
             .setCleanup(
                 QueueProgress.newBuilder().setEndPosition(position + random.nextInt(4) / 3));
     return random.nextInt(4) == 0

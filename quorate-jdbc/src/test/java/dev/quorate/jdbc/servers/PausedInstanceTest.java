@@ -224,7 +224,7 @@ class PausedInstanceTest {
   }
 
   private static PhaseTwoBatch createBatch(long term, PhaseTwoBatch.Undo... undos) {
-    return new PhaseTwoBatch(term, List.of(), List.of(), List.of(undos), List.of(), false);
+    return new PhaseTwoBatch(term, List.of(), List.of(), List.of(undos), List.of());
   }
 
   private void waitUntilApplied(PhaseTwoBatch batch) {

@@ -48,7 +48,7 @@ final class PhaseTwoTest extends EngineTest {
       wrapped.execute(transaction, "UPDATE stock SET quantity = quantity - 1 WHERE id = 1");
     }
 
-    assertThat(applyUndo(instance, createUndo(transaction, branchCount), true).join())
+    assertThat(applyUndo(instance, createUndo(transaction, branchCount)).join())
         .isEqualTo(createReportOfBarriers(branchCount));
     assertThat(readQuantity()).isEqualTo("10");
   }
@@ -62,7 +62,7 @@ final class PhaseTwoTest extends EngineTest {
     wrapped.execute(transaction, "DELETE FROM stock WHERE id = 1");
 
     List<CompletableFuture<PhaseTwoReport>> reports =
-        instances.stream().map(each -> applyUndo(each, createUndo(transaction, 1), false)).toList();
+        instances.stream().map(each -> applyUndo(each, createUndo(transaction, 1))).toList();
 
     // A delivery may time out behind another one, and is then repeated.
     reports.forEach(CompletableFuture::join);
@@ -84,7 +84,7 @@ final class PhaseTwoTest extends EngineTest {
         connection -> {
           connection.setAutoCommit(false);
           connection.unwrap(QuorateConnection.class).lockRows(List.of(RowKey.of("stock", 1)));
-          applyUndo(instance, createUnvotedUndo(transaction), true).join();
+          applyUndo(instance, createUnvotedUndo(transaction)).join();
           executeSql(connection, "UPDATE stock SET quantity = 0 WHERE id = 1");
           assertThatThrownBy(connection::commit)
               .hasMessageContaining("rolled back before this branch");
@@ -105,7 +105,7 @@ final class PhaseTwoTest extends EngineTest {
     applyCleanup(
         TERM, List.of(), List.of(new EndedBranch(transaction.getId(), instance.getLastBranchId())));
 
-    assertThat(applyUndo(instance, createUnvotedUndo(transaction), true).join())
+    assertThat(applyUndo(instance, createUnvotedUndo(transaction)).join())
         .isEqualTo(createReportOfBarriers(1));
     assertThat(readQuantity()).isEqualTo("10");
   }
@@ -117,34 +117,67 @@ final class PhaseTwoTest extends EngineTest {
     applyCleanup(TERM + 1, List.of(), List.of());
 
     PhaseTwoReport fenced = new PhaseTwoReport.Fenced(TERM + 1);
-    assertThat(applyUndo(instance, createUnvotedUndo(transaction), true).join()).isEqualTo(fenced);
+    assertThat(applyUndo(instance, createUnvotedUndo(transaction)).join()).isEqualTo(fenced);
     assertThat(applyCleanup(TERM, List.of(transaction.getId()), List.of())).isEqualTo(fenced);
     assertThat(readQuantity()).isEqualTo("0");
     assertThat(listUndoRecords()).singleElement().matches(entry -> !entry.isBarrier());
   }
 
   @Test
-  void missingRecordsAreReportedAndPreventEveryDeliveryOfAnUndo() throws Exception {
+  void everyDeliveryReportsMissingRecordsAndSurvivingRecordsAreUndone() throws Exception {
     GlobalTransaction committed = wrapped.beginTransaction();
     GlobalTransaction undone = wrapped.beginTransaction();
     wrapped.execute(committed, "DELETE FROM stock WHERE id = 2");
     wrapped.execute(undone, "DELETE FROM stock WHERE id = 3");
     List<Long> unknownIds = LongStream.rangeClosed(1, 600).map(index -> -index).boxed().toList();
 
-    assertThat(
-            applyCleanup(
-                TERM,
-                Stream.concat(unknownIds.stream(), Stream.of(committed.getId())).toList(),
-                List.of()))
-        .isEqualTo(new PhaseTwoReport.Applied(List.of(), List.of(), unknownIds));
-    for (boolean isFirstDelivery : List.of(true, false)) {
-      var report =
-          (PhaseTwoReport.Applied)
-              applyUndo(instance, createUndo(undone, 2), isFirstDelivery).join();
+    List<PhaseTwoBatch.Verification> verifications =
+        Stream.concat(unknownIds.stream(), Stream.of(committed.getId()))
+            .map(id -> new PhaseTwoBatch.Verification(id, 1))
+            .toList();
+    PhaseTwoBatch batch =
+        new PhaseTwoBatch(
+            TERM,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            verifications,
+            PhaseTwoBatch.Binding.NONE);
+
+    for (int delivery = 0; delivery < 2; delivery++) {
+      assertThat(instance.applyBatch(batch).join())
+          .isEqualTo(new PhaseTwoReport.Applied(List.of(), List.of(), unknownIds));
+      var report = (PhaseTwoReport.Applied) applyUndo(instance, createUndo(undone, 2)).join();
       assertThat(report.missingRecordTransactionIds()).containsExactly(undone.getId());
       assertThat(report.conflicts()).singleElement().asString().contains("has 1 of 2 branches");
     }
-    assertThat(listUndoRecords()).singleElement().matches(entry -> !entry.isBarrier());
+    assertThat(database.queryRows("SELECT id FROM stock ORDER BY id")).containsExactly("1", "3");
+  }
+
+  @Test
+  void conflictOfASurvivingRecordAlsoReportsTheLostOne() throws Exception {
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 0 WHERE id = 1");
+    database.execute("UPDATE stock SET quantity = 7 WHERE id = 1");
+
+    var report = (PhaseTwoReport.Applied) applyUndo(instance, createUndo(transaction, 2)).join();
+
+    assertThat(report.missingRecordTransactionIds()).containsExactly(transaction.getId());
+    assertThat(report.conflicts())
+        .singleElement()
+        .asString()
+        .contains("has 1 of 2 branches", "outside Quorate");
+  }
+
+  @Test
+  void secondUndoDoesNotReportTheBarrierOfAnotherBranch() {
+    long transactionId = wrapped.beginTransaction().getId();
+
+    for (long branchId = 1; branchId <= 2; branchId++) {
+      Undo undo = new Undo(transactionId, List.of(branchId), 0, UndoMode.VERIFY);
+      assertThat(applyUndo(instance, undo).join()).isEqualTo(PhaseTwoReport.ALL_APPLIED);
+    }
   }
 
   @Test
@@ -175,7 +208,7 @@ final class PhaseTwoTest extends EngineTest {
     PhaseTwoReport.Applied report =
         (PhaseTwoReport.Applied)
             instance
-                .applyBatch(new PhaseTwoBatch(TERM, List.of(), List.of(), undos, List.of(), true))
+                .applyBatch(new PhaseTwoBatch(TERM, List.of(), List.of(), undos, List.of()))
                 .join();
 
     assertThat(report.conflicts())
@@ -207,17 +240,15 @@ final class PhaseTwoTest extends EngineTest {
     return new Undo(transaction.getId(), List.of(instance.getLastBranchId()), 0, UndoMode.VERIFY);
   }
 
-  private static CompletableFuture<PhaseTwoReport> applyUndo(
-      ServiceInstance target, Undo undo, boolean isFirstDelivery) {
+  private static CompletableFuture<PhaseTwoReport> applyUndo(ServiceInstance target, Undo undo) {
     return target.applyBatch(
-        new PhaseTwoBatch(TERM, List.of(), List.of(), List.of(undo), List.of(), isFirstDelivery));
+        new PhaseTwoBatch(TERM, List.of(), List.of(), List.of(undo), List.of()));
   }
 
   private PhaseTwoReport applyCleanup(
       long term, List<Long> transactionIds, List<EndedBranch> endedBranches) {
     return instance
-        .applyBatch(
-            new PhaseTwoBatch(term, transactionIds, List.of(), List.of(), endedBranches, true))
+        .applyBatch(new PhaseTwoBatch(term, transactionIds, List.of(), List.of(), endedBranches))
         .join();
   }
 

@@ -130,8 +130,7 @@ final class ReservationTest extends EngineTest {
     wrapped.getInstance().stopClusterDeliveries();
     List<Long> transactionIds = List.of(executeInNewTransaction(DEBIT, DEBIT).getId());
     replaceDebitsByDeferredCredits();
-    PhaseTwoBatch batch =
-        new PhaseTwoBatch(1_000, List.of(), transactionIds, List.of(), List.of(), false);
+    PhaseTwoBatch batch = new PhaseTwoBatch(1_000, List.of(), transactionIds, List.of(), List.of());
 
     assertThat(wrapped.getInstance().applyBatch(batch).join())
         .usingRecursiveComparison()

@@ -329,13 +329,23 @@ class TccParticipantTest {
   }
 
   private PhaseTwoReport deliverConfirm(TccInstance receiver, long term) {
-    return deliverConfirms(receiver, term, List.of(transaction.getId()));
+    List<Long> branchIds = readRecords().stream().map(BranchRecord::branchId).toList();
+    var confirm = new PhaseTwoBatch.Confirm(transaction.getId(), branchIds.size(), branchIds);
+    PhaseTwoBatch batch =
+        new PhaseTwoBatch(
+            term,
+            List.of(),
+            List.of(confirm),
+            List.of(),
+            List.of(),
+            List.of(),
+            PhaseTwoBatch.Binding.NONE);
+    return receiver.phaseTwoHandler.applyBatch(batch).toCompletableFuture().join();
   }
 
   private static PhaseTwoReport deliverConfirms(
       TccInstance receiver, long term, List<Long> transactionIds) {
-    PhaseTwoBatch batch =
-        new PhaseTwoBatch(term, List.of(), transactionIds, List.of(), List.of(), false);
+    PhaseTwoBatch batch = new PhaseTwoBatch(term, List.of(), transactionIds, List.of(), List.of());
     return receiver.phaseTwoHandler.applyBatch(batch).toCompletableFuture().join();
   }
 

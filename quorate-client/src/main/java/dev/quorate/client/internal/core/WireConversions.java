@@ -9,17 +9,22 @@ import dev.quorate.client.TransactionRolledBackException.Reason;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.PreparedBranches;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.UndoConflict;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Maps between wire messages and the public API, which exposes no Protocol Buffers type. */
 final class WireConversions {
   /** Keeps a report far below the frame limit. Further conflicts are delivered again. */
   private static final int MAX_CONFLICT_COUNT = 256;
+
+  /** Likewise, for records that no order names. Further barriers are deleted by their age. */
+  private static final int MAX_APPLIED_BRANCH_COUNT = 65_536;
 
   private WireConversions() {}
 
@@ -65,7 +70,9 @@ final class WireConversions {
     return new PhaseTwoBatch(
         orders.getTerm(),
         orders.getCleanupTransactionIdsList(),
-        orders.getConfirmTransactionIdsList(),
+        IntStream.range(0, orders.getConfirmTransactionIdsCount())
+            .mapToObj(index -> convertConfirm(orders, index))
+            .toList(),
         orders.getUndosCount() == 0
             ? List.of()
             : orders.getUndosList().stream().map(WireConversions::convertUndo).toList(),
@@ -75,13 +82,18 @@ final class WireConversions {
                 .map(
                     end -> new PhaseTwoBatch.EndedBranch(end.getTransactionId(), end.getBranchId()))
                 .toList(),
-        orders.getIsFirstDelivery(),
+        IntStream.range(0, orders.getVerificationTransactionIdsCount())
+            .mapToObj(
+                index ->
+                    new PhaseTwoBatch.Verification(
+                        orders.getVerificationTransactionIds(index),
+                        orders.getVerificationRecordCounts(index)))
+            .toList(),
         new PhaseTwoBatch.Binding(
             orders.getServerId(),
             orders.getMinCheckpoint(),
             orders.getNewCheckpoint(),
             orders.getFinalCheckpoint(),
-            orders.getAdditionalRecordIdsList(),
             orders.getIsBacklogRecent()));
   }
 
@@ -91,7 +103,8 @@ final class WireConversions {
       builder
           .addAllBlockedTransactionIds(applied.blockedTransactionIds())
           .addAllMissingRecordTransactionIds(applied.missingRecordTransactionIds());
-      for (PhaseTwoBatch.EndedBranch branch : applied.appliedBranches()) {
+      int branchCount = Math.min(applied.appliedBranches().size(), MAX_APPLIED_BRANCH_COUNT);
+      for (PhaseTwoBatch.EndedBranch branch : applied.appliedBranches().subList(0, branchCount)) {
         builder
             .addAppliedBranchesBuilder()
             .setTransactionId(branch.transactionId())
@@ -106,7 +119,7 @@ final class WireConversions {
       // An empty failure would read as success.
       PhaseTwoReport.Failed failed = (PhaseTwoReport.Failed) report;
       String description = failed.description();
-      builder.setIsUnapplied(failed.isUnapplied());
+
       builder.setFailure(
           description == null || description.isEmpty()
               ? "The handler failed"
@@ -120,10 +133,19 @@ final class WireConversions {
       report.addConflicts(
           UndoConflict.newBuilder()
               .setTransactionId(conflict.transactionId())
+              .setFingerprint(conflict.fingerprint())
               .setDescription(truncateDescription(conflict.description())));
     } else {
       report.addBlockedTransactionIds(conflict.transactionId());
     }
+  }
+
+  private static PhaseTwoBatch.Confirm convertConfirm(OrderBatch orders, int index) {
+    PreparedBranches branches = orders.getConfirmBranches(index);
+    return new PhaseTwoBatch.Confirm(
+        orders.getConfirmTransactionIds(index),
+        branches.getBranchCount(),
+        branches.getBranchIdsList());
   }
 
   private static PhaseTwoBatch.Undo convertUndo(UndoOrder undo) {
@@ -137,7 +159,9 @@ final class WireConversions {
         undo.getTransactionId(),
         undo.getUnvotedBranchIdsList(),
         undo.getPreparedBranchCount(),
-        mode);
+        mode,
+        undo.getPreparedBranchIdsList(),
+        undo.getConflictFingerprint());
   }
 
   private static String truncateDescription(String description) {

@@ -4,6 +4,7 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
 import dev.quorate.client.PhaseTwoBatch.UndoMode;
+import dev.quorate.client.PhaseTwoBatch.Verification;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.PhaseTwoReport.Conflict;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
@@ -11,6 +12,7 @@ import dev.quorate.client.internal.participant.BranchStoreException.Kind;
 import dev.quorate.protocol.TransactionIds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * those after it.
  *
  * <p>An applied record stays as a barrier until the coordinator has logged the report. So a branch
- * that voted and has no row was never in this store, and its order is a conflict.
+ * that voted and has no row is lost. Its order applies the other records, and is then a conflict.
  */
 public final class BatchExecution<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchExecution.class);
@@ -53,19 +55,24 @@ public final class BatchExecution<R> {
     }
   }
 
-  private record Confirm(long transactionId) implements Order {
+  private record Confirm(PhaseTwoBatch.Confirm confirm) implements Order {
     @Override
     public List<Long> listTransactionIds() {
-      return List.of(transactionId);
+      return List.of(confirm.transactionId());
     }
   }
 
-  /** All deletions of the batch. They touch no row of the application, so they fail together. */
-  private record Deletions(List<Long> transactionIds, List<EndedBranch> branches) implements Order {
+  /**
+   * All deletions and verifications. They touch no row of the application, so they fail together.
+   */
+  private record Deletions(
+      List<Long> transactionIds, List<EndedBranch> branches, List<Verification> verifications)
+      implements Order {
     @Override
     public List<Long> listTransactionIds() {
       List<Long> ids = new ArrayList<>(transactionIds);
       branches.forEach(branch -> ids.add(branch.transactionId()));
+      verifications.forEach(verification -> ids.add(verification.transactionId()));
       return ids;
     }
   }
@@ -78,8 +85,11 @@ public final class BatchExecution<R> {
   private final LongSupplier nanoClock;
   private final long startNanos;
   private final ReportBuilder report = new ReportBuilder();
+
+  /** By transaction id, what the latest attempt of an order has found to be lost. */
+  private final Map<Long, String> lossDescriptions = new HashMap<>();
+
   private long storedTerm;
-  private boolean hasStartedCommit;
 
   private BatchExecution(BranchStore<R> store, PhaseTwoBatch batch, LongSupplier nanoClock) {
     this.store = store;
@@ -106,7 +116,7 @@ public final class BatchExecution<R> {
       applyOrders(listOrders());
     } catch (BranchStoreException failure) {
       LOGGER.debug("A phase-two batch failed", failure);
-      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()), !hasStartedCommit);
+      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
     }
     return storedTerm > batch.term() ? new PhaseTwoReport.Fenced(storedTerm) : report.buildReport();
   }
@@ -118,9 +128,13 @@ public final class BatchExecution<R> {
         orders.add(new Rollback(undo));
       }
     }
-    batch.confirmTransactionIds().forEach(id -> orders.add(new Confirm(id)));
-    if (!batch.cleanupTransactionIds().isEmpty() || !batch.endedBranches().isEmpty()) {
-      orders.add(new Deletions(batch.cleanupTransactionIds(), batch.endedBranches()));
+    batch.confirms().forEach(confirm -> orders.add(new Confirm(confirm)));
+    if (!batch.cleanupTransactionIds().isEmpty()
+        || !batch.endedBranches().isEmpty()
+        || !batch.verifications().isEmpty()) {
+      orders.add(
+          new Deletions(
+              batch.cleanupTransactionIds(), batch.endedBranches(), batch.verifications()));
     }
     return orders;
   }
@@ -168,7 +182,14 @@ public final class BatchExecution<R> {
     } else if (kind == Kind.CONFLICT) {
       LOGGER.error(
           "Transaction {} has a conflict and awaits an operator", formattedId, failure.cause);
-      report.conflicts.add(new Conflict(transactionId, String.valueOf(failure.cause.getMessage())));
+      String description = String.valueOf(failure.cause.getMessage());
+      String loss = lossDescriptions.get(transactionId);
+      if (loss != null) {
+        report.missingIds.add(transactionId);
+        description = loss + ". The others have a conflict. " + description;
+      }
+      report.conflicts.add(
+          new Conflict(transactionId, description, failure.cause.getConflictFingerprint()));
     } else {
       LOGGER.warn(
           "Phase two of transaction {} failed and will be retried", formattedId, failure.cause);
@@ -189,7 +210,7 @@ public final class BatchExecution<R> {
       for (; orderIndex < orders.size(); orderIndex++) {
         applyOrder(orders.get(orderIndex), results);
       }
-      hasStartedCommit = true;
+
       store.commitTransaction();
       report.addReport(results.buildReport());
       return null;
@@ -210,23 +231,28 @@ public final class BatchExecution<R> {
     } else if (order instanceof Rollback rollback) {
       applyUndo(rollback.undo, results);
     } else if (order instanceof Confirm confirm) {
-      long id = confirm.transactionId;
-      applyRecords(id, List.of(), 1, records -> store.confirmRecords(id, records), results);
+      long id = confirm.confirm.transactionId();
+      applyRecords(
+          id,
+          confirm.confirm.preparedBranchCount(),
+          confirm.confirm.preparedBranchIds(),
+          List.of(),
+          records -> store.confirmRecords(id, records),
+          results);
     } else if (order instanceof Deletions deletions) {
+      results.missingIds.addAll(findMissingIds(deletions.verifications));
       store.deleteBarriers(deletions.branches);
-      List<Long> deletedIds = store.deleteRecords(deletions.transactionIds);
-      if (batch.isFirstDelivery()) {
-        results.missingIds.addAll(findMissingIds(deletedIds));
-      }
+      store.deleteRecords(deletions.transactionIds);
     }
   }
 
-  /** Returns the committed transactions that had fewer records than prepared branches. */
-  private Set<Long> findMissingIds(List<Long> deletedIds) {
+  /** Returns the committed transactions that have fewer records than prepared branches. */
+  private Set<Long> findMissingIds(List<Verification> verifications) {
     Map<Long, Integer> missingCounts = new LinkedHashMap<>();
-    batch.cleanupTransactionIds().forEach(id -> missingCounts.put(id, 1));
-    batch.binding().additionalRecordIds().forEach(id -> missingCounts.merge(id, 1, Integer::sum));
-    deletedIds.forEach(id -> missingCounts.merge(id, -1, Integer::sum));
+    verifications.forEach(each -> missingCounts.put(each.transactionId(), each.recordCount()));
+    store
+        .listRecords(List.copyOf(missingCounts.keySet()))
+        .forEach(id -> missingCounts.merge(id, -1, Integer::sum));
     missingCounts.values().removeIf(count -> count <= 0);
     return missingCounts.keySet();
   }
@@ -234,48 +260,61 @@ public final class BatchExecution<R> {
   private void applyUndo(Undo undo, ReportBuilder results) {
     if (undo.mode() == UndoMode.KEEP) {
       // The records are not read, so this also resolves one that is unreadable.
-      store.deleteRecords(List.of(undo.transactionId()));
+      int recordCount = store.deleteRecords(List.of(undo.transactionId())).size();
+      LOGGER.info(
+          "Deleting {} records of transaction {} without an undo, by an operator's choice",
+          recordCount,
+          TransactionIds.format(undo.transactionId()));
       return;
     }
     applyRecords(
         undo.transactionId(),
+        undo.preparedBranchCount(),
+        undo.preparedBranchIds(),
         undo.unvotedBranchIds(),
-        undo.mode() == UndoMode.VERIFY ? undo.preparedBranchCount() : 0,
         records -> store.undoRecords(undo, records),
         results);
   }
 
   private void applyRecords(
       long transactionId,
+      int preparedBranchCount,
+      List<Long> preparedBranchIds,
       List<Long> unvotedBranchIds,
-      int expectedCount,
       Consumer<List<R>> action,
       ReportBuilder results) {
+    Set<Long> preparedIds = Set.copyOf(preparedBranchIds);
     List<R> records = new ArrayList<>();
-    List<EndedBranch> appliedBranches = new ArrayList<>();
-    int votedCount = 0;
+    int foundCount = 0;
     for (StoredBranch<R> branch : store.claimBranches(transactionId)) {
-      boolean hasVoted = !unvotedBranchIds.contains(branch.branchId());
-      votedCount += hasVoted ? 1 : 0;
+      boolean isPrepared = preparedIds.contains(branch.branchId());
+      // An order without ids can only count the rows that may be those of prepared branches.
+      if (preparedIds.isEmpty() ? !unvotedBranchIds.contains(branch.branchId()) : isPrepared) {
+        foundCount++;
+      }
       if (branch.record() != null) {
         records.add(branch.record());
       }
-      if (branch.record() != null || hasVoted) {
-        appliedBranches.add(new EndedBranch(transactionId, branch.branchId()));
+      // Any other barrier, also one of an earlier order, may still have a local commit to refuse
+      // (R3).
+      if (branch.record() != null || isPrepared) {
+        results.appliedBranches.add(new EndedBranch(transactionId, branch.branchId()));
       }
     }
-    if (votedCount < expectedCount) {
+    lossDescriptions.remove(transactionId);
+    if (foundCount < preparedBranchCount) {
+      String loss =
+          "The database has %d of %d branches that were committed in it, so it has lost data"
+              .formatted(foundCount, preparedBranchCount);
+      lossDescriptions.put(transactionId, loss);
       results.missingIds.add(transactionId);
       results.conflicts.add(
           new Conflict(
               transactionId,
-              "The database has %d of %d branches that were committed in it, so it has lost data"
-                  .formatted(votedCount, expectedCount)));
-      return;
+              foundCount == 0 ? loss : loss + ". The order is applied to those that it has"));
     }
     if (!records.isEmpty()) {
       action.accept(records);
     }
-    results.appliedBranches.addAll(appliedBranches);
   }
 }

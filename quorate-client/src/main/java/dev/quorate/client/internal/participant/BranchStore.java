@@ -2,6 +2,7 @@ package dev.quorate.client.internal.participant;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,19 @@ public interface BranchStore<R> {
 
   /** Applies the deferred work of {@code records}, and replaces them by barriers. */
   void confirmRecords(long transactionId, List<R> records);
+
+  /** Returns the transaction id of each record of {@code transactionIds}, without barriers. */
+  default List<Long> listRecords(List<Long> transactionIds) {
+    List<Long> foundIds = new ArrayList<>();
+    for (long transactionId : transactionIds) {
+      for (StoredBranch<R> branch : claimBranches(transactionId)) {
+        if (branch.record() != null) {
+          foundIds.add(transactionId);
+        }
+      }
+    }
+    return foundIds;
+  }
 
   /** Deletes records and no barrier. Returns the transaction id of each deleted record. */
   List<Long> deleteRecords(List<Long> transactionIds);

@@ -19,10 +19,22 @@ public final class BranchStoreException extends RuntimeException {
   }
 
   private final Kind kind;
+  private final long conflictFingerprint;
 
   public BranchStoreException(Kind kind, String message, @Nullable Throwable cause) {
+    this(kind, message, cause, 0);
+  }
+
+  /** An operator's {@code restore} of the conflict has {@code conflictFingerprint}. */
+  public BranchStoreException(
+      Kind kind, String message, @Nullable Throwable cause, long conflictFingerprint) {
     super(message, cause);
     this.kind = kind;
+    this.conflictFingerprint = conflictFingerprint;
+  }
+
+  long getConflictFingerprint() {
+    return conflictFingerprint;
   }
 
   public Kind getKind() {

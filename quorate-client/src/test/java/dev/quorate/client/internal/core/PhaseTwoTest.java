@@ -53,8 +53,7 @@ class PhaseTwoTest extends ClientFixture {
 
     var undo = new PhaseTwoBatch.Undo(2, List.of(3L), 0, PhaseTwoBatch.UndoMode.VERIFY);
     assertThat(batches)
-        .containsExactly(
-            new PhaseTwoBatch(4, List.of(1L), List.of(), List.of(undo), List.of(), false));
+        .containsExactly(new PhaseTwoBatch(4, List.of(1L), List.of(), List.of(undo), List.of()));
     RequestBatch frame = cluster.leaderFrames.get(cluster.leaderFrames.size() - 1);
     assertThat(frame.getPollsList()).hasSize(1);
     assertThat(frame.getOrderReportsList())

@@ -60,7 +60,7 @@ public final class DatabaseBinder {
   private long boundSinceMs;
   private long nextCheckpointMs;
   private long lastIssuedCheckpoint;
-  private boolean isTakeoverAtCheckpoint;
+
   private boolean hasWritesSinceCheckpoint = true;
 
   public DatabaseBinder(LeaderContext context, Resource resource, Attachments attachments) {
@@ -114,7 +114,7 @@ public final class DatabaseBinder {
    */
   public boolean bindServer(long serverId, long commandId) {
     if (binding.getRebindId() != commandId) {
-      isTakeoverAtCheckpoint = false;
+
       requiredCheckpoints.clear();
       logBinding(DatabaseBinding.newBuilder().setServerId(serverId).setRebindId(commandId));
       requestCheckpoint();
@@ -146,11 +146,6 @@ public final class DatabaseBinder {
     return getServerId() != NO_SERVER
         && context.nowMs >= nextCheckpointMs
         && hasWritesSinceCheckpoint;
-  }
-
-  /** Returns whether the bound server took over without having begun an unreported batch. */
-  public boolean isTakeoverAtCheckpoint() {
-    return isTakeoverAtCheckpoint;
   }
 
   /** Returns a value for a batch to store, or 0 without a database. */
@@ -206,9 +201,7 @@ public final class DatabaseBinder {
       requestCheckpoint();
       return false;
     }
-    if (isTakeover) {
-      isTakeoverAtCheckpoint = message.getClaim().getCheckpoint() == binding.getCheckpoint();
-    }
+
     if (getServerId() != message.getServerId() || !hasEndpoint(message)) {
       List<Long> endpointIds =
           Stream.concat(

@@ -5,8 +5,8 @@ import dev.quorate.coordinator.resource.LongQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
- * A leader's position in a replicated queue of deletions. One range is in flight at a time, so the
- * log records a whole batch as a single position.
+ * A leader's position in a replicated queue of deletions or verifications. One range is in flight
+ * at a time, so the log records a whole batch as a single position.
  */
 final class CleanupCursor {
   private final LongQueue queue;
@@ -16,7 +16,7 @@ final class CleanupCursor {
 
   private long startPosition;
   private long endPosition;
-  private long firstUndeliveredPosition;
+
   private long countedPosition;
 
   /** The elements before this position were queued by {@link #sampleMs}. */
@@ -29,7 +29,7 @@ final class CleanupCursor {
     this.stride = stride;
     this.startPosition = queue.getStartPosition();
     this.endPosition = startPosition;
-    this.firstUndeliveredPosition = queue.getEndPosition();
+
     this.countedPosition = queue.getEndPosition();
     this.samplePosition = queue.getEndPosition();
     this.sampleMs = nowMs;
@@ -63,18 +63,6 @@ final class CleanupCursor {
     return queue.get(startPosition + (long) index * stride + offset);
   }
 
-  long getEndPosition() {
-    return endPosition;
-  }
-
-  void markUndelivered() {
-    firstUndeliveredPosition = startPosition;
-  }
-
-  boolean isFirstDelivery() {
-    return startPosition >= firstUndeliveredPosition;
-  }
-
   /** Ends the claimed range, and returns the command that queues its blocked deletions again. */
   QueueProgress complete(LongSet blockedTransactionIds) {
     QueueProgress.Builder progress = QueueProgress.newBuilder().setEndPosition(endPosition);
@@ -94,11 +82,5 @@ final class CleanupCursor {
   /** Returns a time by which the oldest deletion was queued, or {@code nowMs} if there is none. */
   long getOldestArrivalMs(long nowMs) {
     return startPosition < samplePosition ? sampleMs : nowMs;
-  }
-
-  void onProgressApplied(QueueProgress progress) {
-    if (progress.getRequeuedElementsCount() > 0) {
-      firstUndeliveredPosition = queue.getEndPosition();
-    }
   }
 }

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.List;
 
 /**
  * The sequence in which a leader delivers one resource's undos and confirms. The replicated state
@@ -33,20 +32,15 @@ final class OrderQueue {
 
   private final LongLinkedOpenHashSet blockedIds = new LongLinkedOpenHashSet();
 
-  /** Whether a queued order may have been delivered, by an earlier leader or before it parked. */
-  private boolean hasRedelivery;
-
   OrderQueue(Resource resource, long nowMs) {
     this.resource = resource;
     this.startMs = nowMs;
     this.inheritedIds = new LongHeapPriorityQueue(resource.copyPendingIds());
-    this.hasRedelivery = !inheritedIds.isEmpty();
   }
 
-  void addOrder(long transactionId, boolean isFirstDelivery, long nowMs) {
+  void addOrder(long transactionId, long nowMs) {
     arrivals.enqueue(nowMs);
     arrivals.enqueue(transactionId);
-    hasRedelivery |= !isFirstDelivery;
   }
 
   /** Moves an order to the front of its queue, because a request waits for its locks. */
@@ -83,10 +77,9 @@ final class OrderQueue {
     return getOldestArrivalMs(nowMs) > Math.max(startMs, nowMs - MAX_RECENT_AGE_MS);
   }
 
-  /** Fills {@code orders} up to {@code maxCount}. Returns whether all are first deliveries. */
-  boolean claimNewOrders(List<Pending> orders, int maxCount, long nowMs) {
-    boolean isFirstDelivery = !hasRedelivery;
-    while (orders.size() < maxCount && hasNewOrders()) {
+  /** Fills {@code orders} with orders that this leader has not delivered. */
+  void claimNewOrders(OrderSelection orders, long nowMs) {
+    while (!orders.isFull() && hasNewOrders()) {
       if (!expeditedIds.isEmpty()) {
         claimOrder(orders, nowMs, expeditedIds.removeFirstLong());
       } else if (!inheritedIds.isEmpty()) {
@@ -96,15 +89,13 @@ final class OrderQueue {
         claimOrder(orders, arrivals.dequeueLong(), arrivals.dequeueLong());
       }
     }
-    hasRedelivery &= hasNewOrders();
-    return isFirstDelivery;
   }
 
-  /** Fills {@code orders} up to {@code maxCount} with orders that an instance could not apply. */
-  void claimBlockedOrders(List<Pending> orders, int maxCount) {
-    while (orders.size() < maxCount && hasBlockedOrders()) {
+  /** Fills {@code orders} with orders that an instance could not apply. */
+  void claimBlockedOrders(OrderSelection orders) {
+    while (!orders.isFull() && hasBlockedOrders()) {
       if (resource.find(blockedIds.removeFirstLong()) instanceof Pending order) {
-        orders.add(order);
+        orders.addOrder(order);
       }
     }
   }
@@ -118,12 +109,12 @@ final class OrderQueue {
     claimedTimesMs.remove(transactionId);
   }
 
-  private void claimOrder(List<Pending> orders, long arrivalMs, long transactionId) {
+  private void claimOrder(OrderSelection orders, long arrivalMs, long transactionId) {
     if (resource.find(transactionId) instanceof Pending order
         && order.conflict() == null
         && !claimedTimesMs.containsKey(transactionId)) {
       claimedTimesMs.put(transactionId, arrivalMs);
-      orders.add(order);
+      orders.addOrder(order);
     }
   }
 }

@@ -17,9 +17,7 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.Reply;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +60,6 @@ public final class PhaseTwoDispatcher {
 
   /** The work that is repeated until an instance reports its results. */
   private @Nullable Claim claim;
-
-  /** The deliveries of {@link #claim} that may have changed the database. */
-  private int claimDeliveryCount;
 
   private @Nullable SentBatch batch;
 
@@ -114,7 +109,7 @@ public final class PhaseTwoDispatcher {
     if (report.getFencingTerm() != 0) {
       failDelivery(sent, session, "the database has seen term " + report.getFencingTerm());
     } else if (!report.getFailure().isEmpty()) {
-      claimDeliveryCount -= sent.claim != null && report.getIsUnapplied() ? 1 : 0;
+
       failDelivery(sent, session, AlertLog.truncate(report.getFailure()));
     } else {
       completeBatch(sent, session, report, context.nowMs - sendTimeMs);
@@ -133,15 +128,9 @@ public final class PhaseTwoDispatcher {
     backlog.orders.expediteOrder(transactionId);
   }
 
-  public void onOrderPending(long transactionId, boolean isFirstDelivery) {
-    backlog.orders.addOrder(transactionId, isFirstDelivery, context.nowMs);
+  public void onOrderPending(long transactionId) {
+    backlog.orders.addOrder(transactionId, context.nowMs);
     recordArrivals(PhaseTwoWindow.ORDER_COST);
-  }
-
-  public void onRecordsQueued(int recordCount) {
-    if (serverId != Attachments.NO_SERVER) {
-      backlog.setLastRecordCount(recordCount);
-    }
   }
 
   public void onApplied(PhaseTwoDone result) {
@@ -173,11 +162,6 @@ public final class PhaseTwoDispatcher {
       batch = null;
       isProbeDue = true;
       batchBackoff.recordProgress();
-      if (binder.isTakeoverAtCheckpoint()) {
-        // No pending deletion has reached this server, so a record that it lacks is lost.
-        backlog.markRecordsUndelivered();
-        claimDeliveryCount = claim != null && claim.recordCount() > 0 ? 0 : claimDeliveryCount;
-      }
     }
   }
 
@@ -227,7 +211,7 @@ public final class PhaseTwoDispatcher {
     sent.deadlineMs = context.nowMs + Math.max(REPORT_TIMEOUT_MS, slowTimeoutMs);
     sent.isOverdue = false;
     if (sent.claim != null) {
-      sent.message.setIsFirstDelivery(claimDeliveryCount++ == 0 && sent.claim.isFirstDelivery());
+
       context.counters.add(Counter.ORDERS_DELIVERED, sent.claim.getOrderCount());
     }
     poll.reply(Reply.newBuilder().setOrders(sent.message));
@@ -243,7 +227,6 @@ public final class PhaseTwoDispatcher {
       if (next.getOrderCount() > 0) {
         window.recordClaim(next.getCost());
         claim = next;
-        claimDeliveryCount = 0;
       } else if (isFenced) {
         return null;
       }
@@ -312,13 +295,7 @@ public final class PhaseTwoDispatcher {
     for (Conflict conflict : result.getConflictsList()) {
       raiseAlert(Counter.UNDO_CONFLICTS, conflict.getTransactionId(), "is parked on a conflict");
     }
-    List<Long> missingIds = new ArrayList<>(report.getMissingRecordTransactionIdsList());
-    if (claimDeliveryCount > 1) {
-      // A later delivery may have deleted the records of commits before this one looked for them.
-      missingIds.retainAll(
-          result.getConflictsList().stream().map(Conflict::getTransactionId).toList());
-    }
-    for (long transactionId : missingIds) {
+    for (long transactionId : report.getMissingRecordTransactionIdsList()) {
       raiseAlert(
           Counter.MISSING_UNDO_RECORDS,
           transactionId,

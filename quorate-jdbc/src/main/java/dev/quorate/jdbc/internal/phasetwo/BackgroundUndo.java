@@ -67,8 +67,7 @@ final class BackgroundUndo {
   }
 
   private void runUndo(Undo undo, long term) {
-    PhaseTwoBatch batch =
-        new PhaseTwoBatch(term, List.of(), List.of(), List.of(undo), List.of(), false);
+    PhaseTwoBatch batch = new PhaseTwoBatch(term, List.of(), List.of(), List.of(undo), List.of());
     boolean hasFailed = true;
     try (PhaseTwoSession session = new PhaseTwoSession(sessions, /* retainsConnection= */ true)) {
       if (recordConnection()

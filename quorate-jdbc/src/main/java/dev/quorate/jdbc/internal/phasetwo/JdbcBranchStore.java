@@ -151,6 +151,11 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   }
 
   @Override
+  public List<Long> listRecords(List<Long> transactionIds) {
+    return runCall(() -> undoTable.listRecords(session, transactionIds));
+  }
+
+  @Override
   public List<Long> deleteRecords(List<Long> transactionIds) {
     return runCall(() -> undoTable.deleteAndListRecords(session, transactionIds));
   }

@@ -74,8 +74,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     try {
       return owner.runAction(session -> applyInSession(owner, session, batch));
     } catch (SQLException failure) {
-      return new PhaseTwoReport.Failed(
-          String.valueOf(failure.getMessage()), /* isUnapplied= */ true);
+      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
     }
   }
 

@@ -242,21 +242,30 @@ public final class UndoTable {
     }
   }
 
+  /** Returns the transaction id of each record of {@code transactionIds}. */
+  public List<Long> listRecords(Session session, List<Long> transactionIds) throws SQLException {
+    List<Long> foundIds = new ArrayList<>();
+    for (List<Long> chunk : splitIds(transactionIds)) {
+      SqlBuilder query = createListStatement("SELECT transaction_id FROM " + sqlName, chunk);
+      foundIds.addAll(session.executeQuery(query, UndoTable::readIds));
+    }
+    return foundIds;
+  }
+
   /** Like {@link #deleteRecords}, and returns the transaction id of each record. */
   public List<Long> deleteAndListRecords(Session session, List<Long> transactionIds)
       throws SQLException {
-    boolean hasReturning = dialect.supportsReturning(WriteKind.DELETE);
+    if (!dialect.supportsReturning(WriteKind.DELETE)) {
+      List<Long> listedIds = listRecords(session, transactionIds);
+      deleteRecords(session, transactionIds);
+      return listedIds;
+    }
     List<Long> foundIds = new ArrayList<>();
     for (List<Long> chunk : splitIds(transactionIds)) {
       SqlBuilder query =
-          hasReturning
-              ? createListStatement("DELETE FROM " + sqlName, chunk)
-                  .appendText(" RETURNING transaction_id")
-              : createListStatement("SELECT transaction_id FROM " + sqlName, chunk);
+          createListStatement("DELETE FROM " + sqlName, chunk)
+              .appendText(" RETURNING transaction_id");
       foundIds.addAll(session.executeQuery(query, UndoTable::readIds));
-    }
-    if (!hasReturning) {
-      deleteRecords(session, transactionIds);
     }
     return foundIds;
   }

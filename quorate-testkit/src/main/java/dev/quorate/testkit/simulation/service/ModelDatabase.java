@@ -142,7 +142,7 @@ public final class ModelDatabase {
   PhaseTwoReport applyBatch(
       PhaseTwoBatch batch, Supplier<BranchStoreException.@Nullable Kind> faults) {
     if (outageCount > 0) {
-      return new PhaseTwoReport.Failed("The database is unreachable", /* isUnapplied= */ true);
+      return new PhaseTwoReport.Failed("The database is unreachable");
     }
     orderFaults = faults;
     PhaseTwoReport report = BatchExecution.applyBatch(store, batch, () -> 0);

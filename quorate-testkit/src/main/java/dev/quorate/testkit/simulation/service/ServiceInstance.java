@@ -126,6 +126,7 @@ public final class ServiceInstance {
     ids.addAll(batch.confirmTransactionIds());
     batch.undos().forEach(undo -> ids.add(undo.transactionId()));
     batch.endedBranches().forEach(branch -> ids.add(branch.transactionId()));
+    batch.verifications().forEach(verification -> ids.add(verification.transactionId()));
     if (ids.isEmpty() || defect == Defect.NONE) {
       return database.applyBatch(batch, this::drawOrderFault);
     }

@@ -117,6 +117,6 @@ class MemoryDatabaseTest {
 
   private static PhaseTwoBatch createBatch(
       long term, List<Long> confirmIds, List<PhaseTwoBatch.Undo> undos) {
-    return new PhaseTwoBatch(term, List.of(), confirmIds, undos, List.of(), false);
+    return new PhaseTwoBatch(term, List.of(), confirmIds, undos, List.of());
   }
 }
