@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.dialect;
 
 import java.sql.SQLException;
-import java.sql.SQLTimeoutException;
+import java.sql.SQLTransactionRollbackException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -20,8 +20,8 @@ public record SingleWriter(Semaphore writerPermit, String beginWriteSql, String 
       // The untimed attempt ignores the interrupt status, as an uncontended database would.
       if (!writerPermit.tryAcquire()
           && !writerPermit.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-        throw new SQLTimeoutException(
-            "The database's write lock was not free within " + timeout.toMillis() + " ms", "HYT00");
+        throw new SQLTransactionRollbackException(
+            "The database's write lock was not free within " + timeout.toMillis() + " ms", "40001");
       }
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();

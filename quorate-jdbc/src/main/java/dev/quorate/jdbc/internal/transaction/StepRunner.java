@@ -107,8 +107,6 @@ final class StepRunner {
       try {
         if (branch != null && !isReplayPending) {
           acquirePredictedLocks(branch);
-        } else if (branch == null && !precedesCommit) {
-          isOptimistic = log.isRecording() && step.onlyInserts(capture);
         }
         isDone = (step.getAccess() == Step.Access.DECLARATION && !isReplayPending) || attemptStep();
       } catch (SQLException failure) {
