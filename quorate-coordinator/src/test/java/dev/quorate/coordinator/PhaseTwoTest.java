@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Delivery, fencing, pacing and repair of phase two. */
 class PhaseTwoTest {
@@ -304,6 +306,33 @@ class PhaseTwoTest {
     }
     assertThat(deletion.getVerificationTransactionIdsList()).isEmpty();
     assertThat(deletion.getCleanupTransactionIdsList()).containsExactly(transactionId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 6})
+  void slowInstanceDrainsSteadyLoadBesideInstancesThatBlockEveryOrder(int brokenCount) {
+    List<TestInstance> instances = new ArrayList<>(List.of(stock));
+    IntStream.range(0, brokenCount).forEach(_ -> instances.add(cluster.connectInstance(1)));
+    List<Call> polls = new ArrayList<>(instances.stream().map(TestInstance::poll).toList());
+    int busyStepCount = 0;
+
+    // Each step of 25 ms adds an order, and a batch takes the healthy instance 28 steps.
+    for (int step = 0; step < 2_400; step++) {
+      cluster.rollBack(stock.prepare(step));
+      cluster.runFor(25);
+      for (int index = 0; index < instances.size(); index++) {
+        if (polls.get(index).isAnswered() && (index > 0 || ++busyStepCount % 28 == 0)) {
+          OrderBatch batch = polls.get(index).getReply().getOrders();
+          List<Long> blockedIds = index == 0 ? List.of() : listUndoIds(batch);
+          instances
+              .get(index)
+              .report(batch, OrderReport.newBuilder().addAllBlockedTransactionIds(blockedIds));
+          polls.set(index, instances.get(index).poll());
+        }
+      }
+    }
+
+    assertThat(stock.getStatistics().delivery().oldestOrderAgeMs()).isLessThan(10_000);
   }
 
   @Test

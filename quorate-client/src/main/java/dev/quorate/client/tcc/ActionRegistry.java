@@ -25,6 +25,10 @@ final class ActionRegistry {
         + HexFormat.of().toHexDigits(record.branchId());
   }
 
+  boolean hasAction(String name) {
+    return actionsByName.containsKey(name);
+  }
+
   RegisteredAction getAction(String name) {
     RegisteredAction action = actionsByName.get(name);
     if (action == null) {

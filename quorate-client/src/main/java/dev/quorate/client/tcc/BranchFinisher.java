@@ -1,7 +1,6 @@
 package dev.quorate.client.tcc;
 
 import dev.quorate.client.tcc.BranchRecord.TryState;
-import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -14,33 +13,38 @@ import org.slf4j.LoggerFactory;
 final class BranchFinisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchFinisher.class);
 
-  /** With the default delay, the last cancel follows a try that threw by 17 minutes. */
-  static final int FAILED_TRY_CANCEL_COUNT = 11;
+  /** With the default delay, the last cancel follows a try that threw by 48 days. */
+  static final int FAILED_TRY_CANCEL_COUNT = 23;
 
   private static final int MAX_DELAY_EXPONENT = 30;
-  private static final long WARNING_INTERVAL_MS = 1_000;
+  private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
 
   private final TccStore store;
   private final ActionRegistry actions;
   private final TccOptions options;
-  private final InstantSource clock;
+  private final LeaseTimer leases;
   private final AtomicLong lastWarningInterval = new AtomicLong(-1);
 
-  BranchFinisher(TccStore store, ActionRegistry actions, TccOptions options, InstantSource clock) {
+  BranchFinisher(TccStore store, ActionRegistry actions, TccOptions options) {
     this.store = store;
     this.actions = actions;
     this.options = options;
-    this.clock = clock;
+    leases = new LeaseTimer(options.callbackLease());
   }
 
-  /** Cancels a due record. No leader paces its retries, so a failure keeps the lease. */
+  /** Cancels a due record, unless only other instances have its action. */
   void repeatCancel(BranchRecord record) {
-    cancelBranch(record, TccStore.UNFENCED, clock.millis() + options.callbackLease().toMillis());
+    if (actions.hasAction(record.actionName())) {
+      cancelBranch(record, TccStore.UNFENCED);
+    } else if (record.progress().leaseExpiryMs() == 0) {
+      // It stays due, behind the records that this instance can cancel.
+      store.replaceRecord(record.withRepeatTime(store.readTimeMs()), TccStore.UNFENCED);
+    }
   }
 
   /** Logs at most one failure per second as a warning. */
   void logFailure(String operation, Throwable failure) {
-    long interval = clock.millis() / WARNING_INTERVAL_MS;
+    long interval = System.nanoTime() / WARNING_INTERVAL_NANOS;
     (lastWarningInterval.getAndSet(interval) == interval ? LOGGER.atDebug() : LOGGER.atWarn())
         .setCause(failure)
         .log("{} in {} failed and will be retried", operation, store.getResourceName());
@@ -48,7 +52,7 @@ final class BranchFinisher {
 
   /** Returns whether the callback has succeeded. The record is then a barrier. */
   boolean confirmBranch(BranchRecord record, long term) {
-    Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::confirm, 0);
+    Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::confirm);
     claim.ifPresent(
         claimed ->
             RecordUpdates.updateRecord(
@@ -56,17 +60,14 @@ final class BranchFinisher {
     return claim.isPresent();
   }
 
-  /**
-   * Returns whether the callback has succeeded. A failure keeps the lease until {@code
-   * retryTimeMs}.
-   */
-  boolean cancelBranch(BranchRecord record, long term, long retryTimeMs) {
-    Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::cancel, retryTimeMs);
-    claim.ifPresent(
-        claimed ->
-            RecordUpdates.updateRecord(
-                store, claimed, current -> completeCancel(claimed, current, term)));
-    return claim.isPresent();
+  /** Returns whether the callback has succeeded, and the try has not ended meanwhile. */
+  boolean cancelBranch(BranchRecord record, long term) {
+    BranchRecord claimed = runCallback(record, term, RegisteredAction::cancel).orElse(null);
+    return claimed != null
+        && RecordUpdates.updateRecord(
+                store, claimed, current -> completeCancel(claimed, current, term))
+            .filter(replaced -> replaced.tryState() != claimed.tryState())
+            .isEmpty();
   }
 
   /**
@@ -86,15 +87,14 @@ final class BranchFinisher {
     }
     long delayMs =
         options.firstCancelRepeatDelay().toMillis() << Math.min(cancelCount, MAX_DELAY_EXPONENT);
-    return Optional.of(current.withCompletedCancel(clock.millis() + delayMs));
+    return Optional.of(current.withCompletedCancel(store.readTimeMs() + delayMs));
   }
 
   /** Returns the claimed version of {@code record} if the callback ran and returned normally. */
-  private Optional<BranchRecord> runCallback(
-      BranchRecord record, long term, Callback callback, long retryTimeMs) {
-    long nowMs = clock.millis();
-    BranchRecord claimed = record.withLease(nowMs + options.callbackLease().toMillis());
-    if (record.progress().leaseExpiryMs() > nowMs || !store.replaceRecord(claimed, term)) {
+  private Optional<BranchRecord> runCallback(BranchRecord record, long term, Callback callback) {
+    BranchRecord claimed =
+        record.withLease(store.readTimeMs() + options.callbackLease().toMillis());
+    if (leases.isLeased(record) || !store.replaceRecord(claimed, term)) {
       return Optional.empty();
     }
     String idempotencyKey = ActionRegistry.formatIdempotencyKey(record);
@@ -103,7 +103,13 @@ final class BranchFinisher {
       return Optional.of(claimed);
     } catch (Exception failure) {
       logFailure("Phase two of " + record.actionName() + " branch " + idempotencyKey, failure);
-      store.replaceRecord(claimed.withLease(retryTimeMs), TccStore.UNFENCED);
+      BranchRecord released = claimed.withLease(0);
+      // No leader paces the retries without an order.
+      store.replaceRecord(
+          term == TccStore.UNFENCED
+              ? claimed.withRepeatTime(claimed.progress().leaseExpiryMs())
+              : released,
+          TccStore.UNFENCED);
       return Optional.empty();
     }
   }

@@ -3,8 +3,8 @@ package dev.quorate.client.tcc;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored state of one branch. Times are milliseconds of the wall clock; they schedule callbacks
- * and never determine an outcome.
+ * The stored state of one branch. Times are those of {@link TccStore#readTimeMs}; they schedule
+ * callbacks and never determine an outcome.
  *
  * @param sequenceNumber orders the branches of one transaction
  * @param request JSON
@@ -37,7 +37,7 @@ public record BranchRecord(
    * The state of phase two.
    *
    * @param isClaimed true once a confirm or a cancel may have started
-   * @param leaseExpiryMs until then no other callback of the branch starts
+   * @param leaseExpiryMs 0 unless a callback may be running; until then the record is not due
    * @param cancelCount the cancels that have succeeded since the try state last changed
    * @param repeatTimeMs when to cancel again without an order, or {@link #NEVER}
    */
@@ -63,11 +63,11 @@ public record BranchRecord(
   }
 
   /** A cancel that was claimed earlier may have overtaken the try, so another is due at once. */
-  BranchRecord withEndedTry(TryState endState, @Nullable String tryResult, long nowMs) {
+  BranchRecord withEndedTry(TryState endState, @Nullable String tryResult) {
     return createNextVersion(
         endState,
         tryResult,
-        progress.isClaimed ? new Progress(true, progress.leaseExpiryMs, 0, nowMs) : progress);
+        progress.isClaimed ? new Progress(true, progress.leaseExpiryMs, 0, 0) : progress);
   }
 
   BranchRecord withLease(long leaseExpiryMs) {
@@ -75,6 +75,12 @@ public record BranchRecord(
         tryState,
         result,
         new Progress(true, leaseExpiryMs, progress.cancelCount, progress.repeatTimeMs));
+  }
+
+  /** Also ends the lease. */
+  BranchRecord withRepeatTime(long repeatTimeMs) {
+    return createNextVersion(
+        tryState, result, new Progress(true, 0, progress.cancelCount, repeatTimeMs));
   }
 
   BranchRecord withCompletedCancel(long repeatTimeMs) {

@@ -10,7 +10,6 @@ import dev.quorate.client.internal.participant.BatchExecution;
 import dev.quorate.client.internal.participant.ReportBuilder;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +42,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
 
   private final TccStore store;
   private final BranchFinisher finisher;
-  private final InstantSource clock;
+
   private final ExecutorService workers;
 
   /** The transactions with a queued or running order. It bounds the queue of {@code workers}. */
@@ -52,11 +51,10 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
   /** One thread for the current batch, and one for repeated cancels. */
   private final ScheduledExecutorService dispatchers;
 
-  PhaseTwoWorkers(
-      TccStore store, BranchFinisher finisher, TccOptions options, InstantSource clock) {
+  PhaseTwoWorkers(TccStore store, BranchFinisher finisher, TccOptions options) {
     this.store = store;
     this.finisher = finisher;
-    this.clock = clock;
+
     ThreadFactory threadFactory =
         task -> {
           Thread thread = new Thread(task, "quorate-tcc-" + store.getResourceName());
@@ -177,7 +175,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
 
   private void repeatDueCancels() {
     try {
-      for (BranchRecord record : store.readDueRecords(clock.millis(), MAX_REPEAT_BATCH_SIZE)) {
+      for (BranchRecord record : store.readDueRecords(store.readTimeMs(), MAX_REPEAT_BATCH_SIZE)) {
         Supplier<PhaseTwoReport> repetition =
             () -> {
               finisher.repeatCancel(record);

@@ -5,19 +5,28 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An action with the JSON conversion of its request and result. */
 final class RegisteredAction {
   private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9._-]{1,128}");
+  private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
   private static final int MAX_JSON_LENGTH = 65_536;
 
   /** Unknown fields are ignored, so that two versions of a service can share their records. */
   private static final ObjectMapper MAPPER =
-      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+      JsonMapper.builder()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          // A set keeps its iteration order.
+          .addModule(new SimpleModule().addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+          .build();
 
   private final BranchAction action;
   private final JavaType[] typeArguments;
@@ -78,12 +87,19 @@ final class RegisteredAction {
     return record.result() == null ? null : MAPPER.readValue(record.result(), typeArguments[1]);
   }
 
+  /** A store may encode JSON as UTF-8, which has no unpaired surrogates. */
+  private static String escapeUnpairedSurrogates(String json) {
+    return UNPAIRED_SURROGATE
+        .matcher(json)
+        .replaceAll(match -> "\\\\u" + HexFormat.of().toHexDigits(match.group().charAt(0)));
+  }
+
   /** Also decodes the value: one that phase two cannot read must fail before the vote. */
   private String encodeValue(String role, Object value, JavaType type) {
     String subject = "The " + role + " of action " + getName();
     Objects.requireNonNull(value, subject + " is null");
     try {
-      String json = MAPPER.writerFor(type).writeValueAsString(value);
+      String json = escapeUnpairedSurrogates(MAPPER.writerFor(type).writeValueAsString(value));
       if (json.length() > MAX_JSON_LENGTH) {
         throw new IllegalArgumentException(
             subject
@@ -93,10 +109,13 @@ final class RegisteredAction {
                 + MAX_JSON_LENGTH);
       }
       String difference =
-          new DecodedValues(MAPPER).findDifference(value, MAPPER.readValue(json, type));
+          new DecodedValues(MAPPER).findDifference(value, MAPPER.readValue(json, type), type);
       if (difference != null) {
         throw new IllegalArgumentException(
-            subject + " cannot be read back from JSON: " + difference + "; declare its exact type");
+            subject
+                + " cannot be read back from JSON: "
+                + difference
+                + "; use a record with exact types");
       }
       return json;
     } catch (JsonProcessingException e) {

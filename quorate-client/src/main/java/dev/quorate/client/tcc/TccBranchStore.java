@@ -4,7 +4,6 @@ import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.PhaseTwoBatch.Undo;
 import dev.quorate.client.internal.participant.BranchStore;
 import dev.quorate.client.internal.participant.BranchStoreException;
-import dev.quorate.client.tcc.BranchRecord.Progress;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,8 +35,7 @@ record TccBranchStore(TccStore store, BranchFinisher finisher, long term)
   public void undoRecords(Undo undo, List<BranchRecord> records) {
     for (int index = records.size() - 1; index >= 0; index--) {
       BranchRecord record = records.get(index);
-      boolean isRepeatScheduled = record.progress().repeatTimeMs() != Progress.NEVER;
-      if (!isRepeatScheduled && !finisher.cancelBranch(record, term, 0)) {
+      if (record.progress().cancelCount() == 0 && !finisher.cancelBranch(record, term)) {
         throw createBlockedFailure(record);
       }
     }

@@ -4,7 +4,6 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
-import java.time.InstantSource;
 import java.util.Collection;
 import java.util.function.Function;
 
@@ -16,7 +15,7 @@ import java.util.function.Function;
  * and register the same actions. The resource's name must differ from that of every data source.
  */
 public final class TccParticipant implements AutoCloseable {
-  private final InstantSource clock = InstantSource.system();
+
   private final TccStore store;
   private final ActionRegistry actions;
   private final PhaseTwoWorkers workers;
@@ -42,9 +41,7 @@ public final class TccParticipant implements AutoCloseable {
     store.registerCluster(client.getClusterId());
     store.claimDatabase(client);
     long storedTerm = store.raiseTerm(0);
-    workers =
-        new PhaseTwoWorkers(
-            store, new BranchFinisher(store, actions, options, clock), options, clock);
+    workers = new PhaseTwoWorkers(store, new BranchFinisher(store, actions, options), options);
     resource = client.openResource(store.getResourceName(), workers);
     resource.witnessTerm(storedTerm);
   }
@@ -133,6 +130,6 @@ public final class TccParticipant implements AutoCloseable {
       context.markRollbackOnly("action " + action.getName() + " is not registered");
       throw e;
     }
-    return new TryExecutor(store, clock, resource.openBranch(context), registeredAction);
+    return new TryExecutor(store, resource.openBranch(context), registeredAction);
   }
 }

@@ -59,6 +59,13 @@ public interface TccStore {
         .orElse(0);
   }
 
+  /**
+   * Returns the time that schedules repeated cancels, from a clock that all instances should share.
+   */
+  default long readTimeMs() {
+    return System.currentTimeMillis();
+  }
+
   /** Returns up to {@code limit} records whose repeat time and lease expiry have both passed. */
   List<BranchRecord> readDueRecords(long nowMs, int limit);
 

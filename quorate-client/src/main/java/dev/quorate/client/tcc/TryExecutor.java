@@ -7,7 +7,6 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.BranchRecord.TryState;
 import dev.quorate.protocol.TransactionIds;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -19,16 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TryExecutor {
   private final TccStore store;
-  private final InstantSource clock;
+
   private final Branch branch;
   private final RegisteredAction action;
 
   /** Null while a record may exist that only an undo order would cancel. */
   private @Nullable BranchVote vote = BranchVote.FAILED;
 
-  TryExecutor(TccStore store, InstantSource clock, Branch branch, RegisteredAction action) {
+  TryExecutor(TccStore store, Branch branch, RegisteredAction action) {
     this.store = store;
-    this.clock = clock;
+
     this.branch = branch;
     this.action = action;
   }
@@ -112,9 +111,7 @@ final class TryExecutor {
   private boolean storeEndState(BranchRecord record, TryState state, @Nullable String resultJson) {
     boolean isCancelled =
         RecordUpdates.updateRecord(
-                store,
-                record,
-                current -> Optional.of(current.withEndedTry(state, resultJson, clock.millis())))
+                store, record, current -> Optional.of(current.withEndedTry(state, resultJson)))
             .orElseThrow(
                 () -> new TccStoreException("The store lost the record of " + branch, null))
             .progress()

@@ -26,6 +26,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class JdbcTccStore implements TccStore {
   /** Ends the wait on a half-open connection. Every statement touches a few short rows. */
   private static final int NETWORK_TIMEOUT_MS = 5_000;
+
+  private static final long MAX_CLOCK_SAMPLE_AGE_MS = 1_000;
 
   private static final String DELETE_BARRIERS_SQL =
       "DELETE FROM quorate_tcc_branch WHERE resource_name = ? AND try_state = 'BARRIER' AND ";
@@ -54,16 +57,26 @@ public final class JdbcTccStore implements TccStore {
       "UPDATE quorate_tcc_branch SET %s = ?%s AND (%s) <= ?"
           .formatted(String.join(" = ?, ", TccTables.MUTABLE_COLUMNS), VERSION_PREDICATE, TERM_SQL);
 
+  /** The database's time, and {@link System#nanoTime} before the query. */
+  private record ClockSample(long timeMs, long startNanos) {
+    long getAgeMs() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+  }
+
   private final ResourceName resourceName;
   private final String name;
   private final DataSource pool;
   private final Dialect dialect;
   private final String insertSql;
+  private final String timeSql;
   private volatile @Nullable DatabaseGuard guard;
+  private volatile @Nullable ClockSample clockSample;
 
   private JdbcTccStore(
       ResourceName resourceName, DataSource pool, Dialect dialect, ServerInspector inspector) {
     this.insertSql = INSERT_PREFIX + inspector.getExpiringValueSql() + ")";
+    this.timeSql = "SELECT " + inspector.getFractionalTimeSql();
     this.resourceName = resourceName;
     this.name = resourceName.value();
     this.pool = pool;
@@ -214,6 +227,18 @@ public final class JdbcTccStore implements TccStore {
             List.of(name, transactionId),
             row -> row.getInt(1))
         .get(0);
+  }
+
+  @Override
+  public long readTimeMs() {
+    ClockSample sample = clockSample;
+    if (sample != null && sample.getAgeMs() < MAX_CLOCK_SAMPLE_AGE_MS) {
+      return sample.timeMs + sample.getAgeMs();
+    }
+    long startNanos = System.nanoTime();
+    long timeMs = queryRows(timeSql, List.of(), row -> (long) (row.getDouble(1) * 1_000)).get(0);
+    clockSample = new ClockSample(timeMs, startNanos);
+    return timeMs;
   }
 
   @Override

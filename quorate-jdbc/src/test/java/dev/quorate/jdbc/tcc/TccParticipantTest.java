@@ -7,11 +7,14 @@ import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.TRY;
 import static dev.quorate.jdbc.tcc.TccInstance.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.client.PhaseTwoBatch.Undo;
+import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionRolledBackException;
@@ -283,7 +286,80 @@ class TccParticipantTest {
     assertThatThrownBy(() -> instance.payAndShip(order)).hasMessage("Intended outage");
 
     assertThatThrownBy(transaction::commit).isInstanceOf(TransactionRolledBackException.class);
-    assertThat(readSettledOperations()).hasSize(12).startsWith(TRY).containsOnly(TRY, CANCEL);
+    waitUntil(() -> readRecords().get(0).progress().cancelCount() >= 11);
+    // The remaining delays add up to over an hour.
+    waitUntil(
+        () -> {
+          database.execute(
+              "UPDATE quorate_tcc_branch SET repeat_time_ms = 0 WHERE resource_name = '%s' AND transaction_id = %d"
+                  .formatted(database.getName(), transaction.getId()));
+          return readRecords().isEmpty();
+        });
+    assertThat(readSettledOperations()).hasSize(24).startsWith(TRY).containsOnly(TRY, CANCEL);
+  }
+
+  @Test
+  void cancelThatHasOnlyFailedDelaysTheEarlierBranchAfterItsTryReturns() {
+    instance.participant.executeTry(instance.gateway.payment, order);
+    Undo undo = new Undo(transaction.getId(), List.of(), 1, UndoMode.VERIFY);
+    instance.beforeStoreAccess =
+        methodName -> {
+          if (methodName.equals("readDueRecords")) {
+            throwOutage();
+          }
+        };
+    instance.gateway.beforeCall =
+        operation -> {
+          if (operation == CANCEL) {
+            throwOutage();
+          }
+          disconnectInstances();
+          waitUntil(
+              () -> {
+                deliverUndo(undo);
+                return readRecords().get(1).progress().isClaimed();
+              });
+        };
+    assertThatThrownBy(() -> instance.payAndShip(order)).hasMessageContaining("rolled back during");
+    instance.gateway.beforeCall = operation -> {};
+
+    waitUntil(() -> deliverUndo(undo).blockedTransactionIds().isEmpty());
+
+    List<String> keys = getCalls().stream().map(Call::idempotencyKey).toList();
+    assertThat(keys).containsExactly(keys.get(0), keys.get(1), keys.get(1), keys.get(0));
+  }
+
+  @Test
+  void keepDropsNoCallback() {
+    instance.payAndShip(order);
+    disconnectInstances();
+    Undo undo = new Undo(transaction.getId(), List.of(), 3, UndoMode.KEEP);
+
+    waitUntil(() -> deliverUndo(undo).blockedTransactionIds().isEmpty());
+
+    assertThat(getOperations()).containsExactly(TRY, CANCEL);
+  }
+
+  @Test
+  void leaseDoesNotDependOnTheClockOfItsHolder() throws Exception {
+    instance.payAndShip(order);
+    TccOptions shortLease = new TccOptions(1, Duration.ofMillis(50), TIMEOUT);
+    TccInstance other = new TccInstance(cluster.getSeeds(), store, external, shortLease);
+    instances.add(other);
+    disconnectInstances();
+
+    database.execute("UPDATE quorate_tcc_branch SET lease_expiry_ms = 1");
+    deliverConfirm(instance, 1_000);
+    assertThat(getOperations()).containsExactly(TRY);
+
+    database.execute("UPDATE quorate_tcc_branch SET lease_expiry_ms = " + Long.MAX_VALUE);
+    waitUntil(
+        () -> {
+          deliverConfirm(other, 1_000);
+          return getOperations().equals(List.of(TRY, CONFIRM, SHIP));
+        });
+    assertThat(store.readTimeMs())
+        .isCloseTo(System.currentTimeMillis(), within(TIMEOUT.toMillis()));
   }
 
   @Test
@@ -326,6 +402,12 @@ class TccParticipantTest {
       transaction.rollback();
       waitUntil(() -> getOperations().contains(CANCEL));
     }
+  }
+
+  private PhaseTwoReport.Applied deliverUndo(Undo undo) {
+    PhaseTwoBatch batch = new PhaseTwoBatch(1_000, List.of(), List.of(), List.of(undo), List.of());
+    return (PhaseTwoReport.Applied)
+        instance.phaseTwoHandler.applyBatch(batch).toCompletableFuture().join();
   }
 
   private PhaseTwoReport deliverConfirm(TccInstance receiver, long term) {

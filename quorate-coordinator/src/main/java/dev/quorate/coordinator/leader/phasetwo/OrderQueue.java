@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.phasetwo;
 
 import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.Resource;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -31,6 +32,7 @@ final class OrderQueue {
   private final Long2LongLinkedOpenHashMap claimedTimesMs = new Long2LongLinkedOpenHashMap();
 
   private final LongLinkedOpenHashSet blockedIds = new LongLinkedOpenHashSet();
+  private final Long2IntOpenHashMap blockCounts = new Long2IntOpenHashMap();
 
   OrderQueue(Resource resource, long nowMs) {
     this.resource = resource;
@@ -100,13 +102,16 @@ final class OrderQueue {
     }
   }
 
-  void markBlocked(long transactionId) {
+  /** Returns how often the order has been blocked. */
+  int markBlocked(long transactionId) {
     blockedIds.add(transactionId);
+    return blockCounts.addTo(transactionId, 1) + 1;
   }
 
   /** Forgets an order that the log has settled or parked. */
   void removeOrder(long transactionId) {
     claimedTimesMs.remove(transactionId);
+    blockCounts.remove(transactionId);
   }
 
   private void claimOrder(OrderSelection orders, long arrivalMs, long transactionId) {

@@ -38,6 +38,9 @@ final class PhaseTwoBacklog {
 
   private static final int MAX_ORDERS_PER_BATCH = PhaseTwoWindow.MAX_SIZE / ORDER_COST;
 
+  /** An order that is blocked more often is part of the backlog, which a window limits. */
+  private static final int MAX_RETURN_COUNT = 4;
+
   final OrderQueue orders;
 
   private final Resource resource;
@@ -79,8 +82,13 @@ final class PhaseTwoBacklog {
     }
   }
 
-  /** A report as a command, and the progress that it shows. */
-  record Completion(PhaseTwoDone command, int appliedCost, boolean hasSucceededRetry) {}
+  /**
+   * A report as a command, and the progress that it shows.
+   *
+   * @param returnedCost that of the blocked orders which few instances have tried
+   */
+  record Completion(
+      PhaseTwoDone command, int appliedCost, int returnedCost, long succeededRetryCount) {}
 
   PhaseTwoBacklog(Resource resource, long nowMs) {
     this.resource = resource;
@@ -190,6 +198,7 @@ final class PhaseTwoBacklog {
     for (UndoConflict conflict : report.getConflictsList()) {
       conflicts.put(conflict.getTransactionId(), conflict);
     }
+    int returnedCost = 0;
     LongArrayList barrierElements = new LongArrayList();
     PhaseTwoDone.Builder result = PhaseTwoDone.newBuilder().setResourceId(resource.getId());
     for (Pending order : claim.orders()) {
@@ -206,7 +215,7 @@ final class PhaseTwoBacklog {
                         ? AlertLog.truncate(conflict.getDescription())
                         : OMITTED_DESCRIPTION));
       } else if (blockedIds.contains(transactionId)) {
-        orders.markBlocked(transactionId);
+        returnedCost += orders.markBlocked(transactionId) <= MAX_RETURN_COUNT ? ORDER_COST : 0;
       } else {
         result.addSettledTransactionIds(transactionId);
         if (order.mode() == UndoOrder.Mode.KEEP) {
@@ -234,10 +243,11 @@ final class PhaseTwoBacklog {
                 claim.recordCount() - result.getCleanup().getRequeuedElementsCount())
             + claim.barrierCount()
             - result.getBarrierCleanup().getRequeuedElementsCount() / 2;
-    boolean hasSucceededRetry =
+    long succeededRetryCount =
         claim.orders().reversed().stream()
             .limit(claim.retryCount())
-            .anyMatch(order -> !blockedIds.contains(order.transactionId()));
+            .filter(order -> !blockedIds.contains(order.transactionId()))
+            .count();
     for (BranchReference branch : report.getAppliedBranchesList()) {
       // A parked order needs its barriers to tell applied records from lost ones.
       if (!conflicts.containsKey(branch.getTransactionId())) {
@@ -248,7 +258,7 @@ final class PhaseTwoBacklog {
     if (!barrierElements.isEmpty()) {
       result.getBarrierCleanupBuilder().addAllRequeuedElements(barrierElements);
     }
-    return new Completion(result.build(), appliedCost, hasSucceededRetry);
+    return new Completion(result.build(), appliedCost, returnedCost, succeededRetryCount);
   }
 
   void onApplied(PhaseTwoDone result) {

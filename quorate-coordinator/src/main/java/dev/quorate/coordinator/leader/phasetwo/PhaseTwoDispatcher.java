@@ -149,7 +149,7 @@ public final class PhaseTwoDispatcher {
     }
     if (!isAwaitingQuorum && polls.getPollCount() > 0 && isDeliveryDue()) {
       // A quorum confirms this leader after the poll arrived and just before the orders leave (R8).
-      Request poll = polls.takePoll();
+      Request poll = isRetryDue() ? polls.takeRetryPoll() : polls.takePoll();
       isAwaitingQuorum = true;
       context.runtime.runLinearizableRead(() -> deliverBatch(poll));
     }
@@ -190,6 +190,15 @@ public final class PhaseTwoDispatcher {
         || binder.isCheckpointDue()
         || claim != null
         || backlog.isBatchDue(window.getCostLimit(), retryBackoff.hasElapsed(nowMs), nowMs);
+  }
+
+  private boolean isRetryDue() {
+    if (isProbeDue || binder.isCheckpointDue()) {
+      return false;
+    }
+    return claim != null
+        ? claim.retryCount() > 0
+        : backlog.orders.hasBlockedOrders() && retryBackoff.hasElapsed(context.nowMs);
   }
 
   private void deliverBatch(Request poll) {
@@ -265,7 +274,7 @@ public final class PhaseTwoDispatcher {
     if (sent.claim != null) {
       claim = null;
       lastLatencyMs = latencyMs;
-      logResults(sent.claim, report, latencyMs);
+      logResults(sent.claim, session, report, latencyMs);
       return;
     }
     isProbeDue = false;
@@ -275,11 +284,17 @@ public final class PhaseTwoDispatcher {
     }
   }
 
-  private void logResults(Claim reported, OrderReport report, long latencyMs) {
+  private void logResults(
+      Claim reported, ClientSession session, OrderReport report, long latencyMs) {
     PhaseTwoBacklog.Completion completion = backlog.completeClaim(reported, report);
     PhaseTwoDone result = completion.command();
     window.recordReport(reported.isFull(), completion.appliedCost(), latencyMs, context.nowMs);
-    if (completion.hasSucceededRetry()) {
+    // Another instance must be able to take these orders at the rate at which they arrive.
+    recordArrivals(completion.returnedCost());
+    if (reported.retryCount() > 0 && completion.succeededRetryCount() == reported.retryCount()) {
+      polls.recordCompleteRetry(session);
+    }
+    if (completion.succeededRetryCount() > 0) {
       retryBackoff.recordProgress();
     } else if (reported.retryCount() > 0) {
       // The retries may have waited for lock timeouts, so other orders get as much time.

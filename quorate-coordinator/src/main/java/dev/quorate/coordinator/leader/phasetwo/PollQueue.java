@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.quorate.coordinator.leader.binding.DatabaseBinder;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
@@ -10,7 +12,10 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,11 @@ final class PollQueue {
   private final DatabaseBinder binder;
   private final ArrayDeque<Request> polls = new ArrayDeque<>();
   private final List<Request> foreignPolls = new ArrayList<>();
+
+  /** By session, the number of its latest retry, unless that has applied every retried order. */
+  private final Map<ClientSession, Long> retryNumbers = new HashMap<>();
+
+  private long retryCount;
   private long nextVerificationMs;
   private @Nullable ClientSession preferredSession;
 
@@ -58,7 +68,26 @@ final class PollQueue {
     return polls.remove();
   }
 
+  /**
+   * Takes the poll for a batch with blocked orders. Those batches have their own rotation, because
+   * in that of all batches they can always fall to the instance that cannot apply them.
+   */
+  Request takeRetryPoll() {
+    Request poll =
+        Collections.min(
+            polls, comparingLong(each -> retryNumbers.getOrDefault(each.session(), 0L)));
+    polls.remove(poll);
+    retryNumbers.put(poll.session(), ++retryCount);
+    return poll;
+  }
+
+  /** Lets {@code session}, which has applied every retried order, have the next retries too. */
+  void recordCompleteRetry(ClientSession session) {
+    retryNumbers.remove(session);
+  }
+
   void removeSession(ClientSession session) {
+    retryNumbers.remove(session);
     polls.removeIf(poll -> poll.session().equals(session));
     foreignPolls.removeIf(poll -> poll.session().equals(session));
   }

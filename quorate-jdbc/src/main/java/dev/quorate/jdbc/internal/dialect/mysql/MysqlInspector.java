@@ -39,6 +39,11 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
   }
 
   @Override
+  public String getFractionalTimeSql() {
+    return "UNIX_TIMESTAMP() + MICROSECOND(NOW(6)) / 1e6";
+  }
+
+  @Override
   public Role readRole(Connection connection) throws SQLException {
     if (hasRow(connection, "SELECT 1 FROM DUAL WHERE CONCAT(@@read_only) NOT IN ('0', 'OFF')")) {
       return Role.READ_ONLY;
