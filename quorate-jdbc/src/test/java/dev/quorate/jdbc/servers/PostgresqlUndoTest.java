@@ -1,5 +1,14 @@
 package dev.quorate.jdbc.servers;
 
+import java.sql.Blob;
+import java.sql.SQLFeatureNotSupportedException;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.sql.Connection;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,4 +75,101 @@ final class PostgresqlUndoTest extends EngineTest {
     assertThat(database.queryRows(objectQuery)).containsExactly(sharedOid);
     assertThat(database.queryRows("SELECT * FROM document")).containsExactly("1," + sharedOid);
   }
+
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE payment (id INT, year INT, FOREIGN KEY (id, year) REFERENCES purchase_1 ON DELETE CASCADE)",
+        "ALTER TABLE purchase_1 ADD FOREIGN KEY (stock_id) REFERENCES stock",
+        "ALTER TABLE purchase_1 ADD EXCLUDE (stock_id WITH =)"
+      })
+  void constraintOfOnePartitionIsRefused(String ddl) throws SQLException {
+    createStock();
+    database.execute(
+        "CREATE TABLE purchase (id INT, year INT, stock_id INT, depot_id INT REFERENCES stock, PRIMARY KEY (id, year)) PARTITION BY LIST (year)",
+        "CREATE TABLE purchase_1 PARTITION OF purchase FOR VALUES IN (1)",
+        "CREATE TABLE line (id INT, year INT, FOREIGN KEY (id, year) REFERENCES purchase)");
+    String insert = "INSERT INTO purchase VALUES (1, 1, 1)";
+    wrapped.assertUndone("purchase", insert);
+    database.execute(ddl);
+    wrapped.assertRefused("purchase", insert, "one of its partitions");
+  }
+
+  @Test
+  void invalidUniqueIndexDoesNotIdentifyRows() throws SQLException {
+    database.execute(
+        "CREATE TABLE entry (code INT NOT NULL, amount INT)",
+        "INSERT INTO entry VALUES (1, 10), (1, 11), (2, 20)");
+    assertThatThrownBy(() -> database.execute("SET lock_timeout = 500", "CREATE UNIQUE INDEX CONCURRENTLY ON entry (code)"))
+        .isInstanceOf(SQLException.class);
+    database.execute("RESET lock_timeout");
+    wrapped.assertUndone("entry", "INSERT INTO entry VALUES (2, 21)");
+    wrapped.assertUndone("entry", "UPDATE entry SET amount = 12 WHERE amount = 11");
+  }
+
+  @Test
+  void undoCommitsSynchronouslyDespiteSessionSetting() throws Exception {
+    try (WrappedDatabase pooled =
+        new WrappedDatabase(
+            new ScratchDatabase(engine),
+            pool -> pool.setMaximumPoolSize(1),
+            DataSourceOptions.builder().borrowPhaseTwoConnectionPerBatch().declareTriggersSafe("stock"))) {
+      pooled.getDatabase().execute(
+          "CREATE TABLE stock (id INT PRIMARY KEY)",
+          "CREATE TABLE observation (setting TEXT)",
+          "CREATE FUNCTION record_setting() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO observation VALUES (current_setting('synchronous_commit')); RETURN NULL; END$$",
+          "CREATE TRIGGER observer AFTER DELETE ON stock EXECUTE FUNCTION record_setting()");
+      try (Connection connection = pooled.getInstance().getPool().getConnection()) {
+        Queries.executeSql(connection, "SET synchronous_commit = off");
+      }
+      pooled.assertUndone("stock", "INSERT INTO stock VALUES (1)");
+      assertThat(pooled.getDatabase().queryRows("SELECT * FROM observation")).containsExactly("on");
+    }
+  }
+
+
+
+  @Test
+  void uniqueValueOfOnePartitionStaysLocked() throws SQLException {
+    database.execute(
+        "CREATE TABLE purchase (id INT, year INT, invoice INT, PRIMARY KEY (id, year)) PARTITION BY LIST (year)",
+        "CREATE TABLE purchase_1 PARTITION OF purchase FOR VALUES IN (1)",
+        "INSERT INTO purchase VALUES (1, 1, 700)");
+    String delete = "DELETE FROM purchase WHERE id = 1 AND year = 1";
+    wrapped.assertUndone("purchase", delete);
+    database.execute("CREATE UNIQUE INDEX ON purchase_1 (invoice)");
+    wrapped.assertWaits(delete, "INSERT INTO purchase VALUES (2, 1, 700)");
+  }
+
+  @Test
+  void tsqueryThatDiffersFromItsTextIsRefused() throws SQLException {
+    database.execute(
+        "CREATE TABLE search (id INT PRIMARY KEY, query TSQUERY)",
+        "INSERT INTO search VALUES (1, 'a & b & c'), (2, 'a & (b & c)')");
+    wrapped.assertUndone("search", "DELETE FROM search WHERE id = 1");
+    wrapped.assertRefused("search", "DELETE FROM search WHERE id = 2", "no undo could restore it");
+  }
+
+  @Test
+  void writeThroughBlobIsRefused() throws SQLException {
+    database.execute(
+        "CREATE TABLE document (id INT PRIMARY KEY, content OID)",
+        "INSERT INTO document VALUES (1, lo_from_bytea(0, 'initial'))");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.runInTransaction(
+        transaction,
+        connection -> {
+          connection.setAutoCommit(false);
+          Blob blob = Queries.queryRows(connection, "SELECT content FROM document WHERE id = 1 FOR UPDATE", row -> row.getBlob(1)).get(0);
+          assertThat(blob.length()).isEqualTo(7);
+          assertThatThrownBy(() -> blob.setBytes(1, new byte[] {1})).isInstanceOf(SQLFeatureNotSupportedException.class);
+          assertThatThrownBy(() -> blob.setBinaryStream(1)).isInstanceOf(SQLFeatureNotSupportedException.class);
+          assertThatThrownBy(() -> blob.truncate(1)).isInstanceOf(SQLFeatureNotSupportedException.class);
+          connection.commit();
+        });
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows("SELECT encode(lo_get(content), 'escape') FROM document")).containsExactly("initial");
+  }
+
 }

@@ -329,7 +329,7 @@ public final class CallInspector {
         return describeCall(function.name(), view == null ? "" : " in the view " + view)
             + (privilege == null
                 ? ""
-                : "; the account cannot see its body without GRANT " + privilege);
+                : "; it has another sql_mode, or the account cannot see its body without GRANT " + privilege);
       }
       // Where functions cannot be locked, the dialect reports their callees as implicit calls.
       SqlEffects effects =

@@ -23,9 +23,9 @@ public final class Catalog {
 
   private static final long REFRESH_AGE_NANOS = MAX_AGE_NANOS * 3 / 4;
 
-  private static final long UNKNOWN_VERSION = Long.MIN_VALUE;
+  private static final String UNKNOWN_VERSION = "";
 
-  private record Generation(Schema schema, long version, long verificationNanos) {}
+  private record Generation(Schema schema, String version, long verificationNanos) {}
 
   /** The successor of {@code source}, which is filled while that is still in use. */
   private record Refresh(
@@ -112,11 +112,10 @@ public final class Catalog {
     if (versionSql == null) {
       return getSchema();
     }
-    long version =
-        session.executeQuery(
-            new SqlBuilder(versionSql), rows -> rows.next() ? rows.getLong(1) : UNKNOWN_VERSION);
+    String version = session.executeQuery(
+            new SqlBuilder(versionSql), rows -> rows.next() ? rows.getString(1) : UNKNOWN_VERSION);
     Generation generation = getGeneration();
-    if (generation.version != version) {
+    if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {
       return publishSchema(new Schema(dialect, declarations), version);
     }
     return System.nanoTime() - generation.verificationNanos > MAX_AGE_NANOS / 2
@@ -143,7 +142,7 @@ public final class Catalog {
     return requireNonNull(current.get());
   }
 
-  private Schema publishSchema(Schema schema, long version) {
+  private Schema publishSchema(Schema schema, String version) {
     current.set(new Generation(schema, version, System.nanoTime()));
     return schema;
   }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.Identifier;
@@ -36,6 +37,7 @@ public final class Schema {
   private final Declarations declarations;
   private final Map<Spelling, TableName> resolvedNames = new ConcurrentHashMap<>();
   private final Map<TableName, Table> tables = new ConcurrentHashMap<>();
+  private final Set<String> loadedVersions = ConcurrentHashMap.newKeySet();
   private final Set<TableName> usedTables = ConcurrentHashMap.newKeySet();
   private final Map<String, List<StoredCode.Function>> routines = new ConcurrentHashMap<>();
 
@@ -81,7 +83,7 @@ public final class Schema {
       resolved =
           sessions
               .getSession()
-              .readDefinitions(connection -> dialect.resolveTable(connection, qualifier, name));
+              .readDefinitions(connection -> {recordVersion(connection); return dialect.resolveTable(connection, qualifier, name);});
       resolved.ifPresent(tableName -> resolvedNames.put(spelling, tableName));
     }
     return resolved;
@@ -177,7 +179,8 @@ public final class Schema {
 
   /** Reads the definition of {@code name}, and returns the one that is cached afterwards. */
   public Optional<Table> loadTable(Connection connection, TableName name) throws SQLException {
-    TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
+    recordVersion(connection);
+ TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
     if (metadata == null) {
       return Optional.empty();
     }
@@ -199,6 +202,18 @@ public final class Schema {
             declarations);
     Table table = new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata));
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
+  }
+
+  /** Returns whether a connection that did not see {@code version} has loaded a definition. */
+  boolean hasOtherVersion(String version) {
+    return !Set.of(version).containsAll(loadedVersions);
+  }
+
+  private void recordVersion(Connection connection) throws SQLException {
+    Optional<String> sql = dialect.getSchemaVersionSql();
+    if (sql.isPresent()) {
+      loadedVersions.add(Queries.queryString(connection, sql.get()));
+    }
   }
 
   /** Asks phase two's account only if the application's lacks a privilege. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param lowerBounds the bound of each reservable column, by column index
  * @param version null unless one is declared
  * @param undeclaredVersions the columns that may be versions, and need a declaration either way
+ * @param hasSafeTriggers whether it has triggers and they are declared safe
  * @param belongsToOtherResource whether its writers take the locks of another resource
  */
 public record TablePolicy(
@@ -39,8 +40,7 @@ public record TablePolicy(
     Map<Integer, BigDecimal> lowerBounds,
     @Nullable VersionColumn version,
     List<String> undeclaredVersions,
-    TriggerEffects triggers,
-    boolean belongsToOtherResource) {
+    TriggerEffects triggers, boolean hasSafeTriggers, boolean belongsToOtherResource) {
   private static final Pattern VERSION_NAME =
       Pattern.compile(
           "(?i)(\\w*((?<!con)version|revision)|(\\w+_)?(ver|rev|etag)|opt(imistic)?_?lock|lock(?=_?n))(_?(no|num|number))?");
@@ -54,7 +54,8 @@ public record TablePolicy(
       throws SQLException {
     List<String> keyColumns = findKeyColumns(table);
     boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
-    String refusalReason = table.refusalReason();
+    boolean areTriggersSafe = Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name());
+ String refusalReason = table.refusalReason();
     String keylessProblem = findKeylessProblem(table, declarations);
     if (isExcluded) {
       refusalReason = "it is excluded from global transactions";
@@ -65,7 +66,7 @@ public record TablePolicy(
     } else if (refusalReason == null
         && !table.triggerNames().isEmpty()
         && !canFireDuringUndo(table, triggers, declarations)
-        && !Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name())) {
+        && !areTriggersSafe) {
       refusalReason = "its triggers " + table.triggerNames() + " are not declared safe";
     } else if (refusalReason == null) {
       String call = CallInspector.describeUnsafeCall(table.listImplicitCalls(), declarations);
@@ -116,8 +117,7 @@ public record TablePolicy(
         declared == null && refusalReason == null
             ? listUndeclaredVersions(table, declarations)
             : List.of(),
-        triggers,
-        belongsToOtherResource && !isExcluded);
+        triggers, areTriggersSafe && !table.triggerNames().isEmpty(), belongsToOtherResource && !isExcluded);
   }
 
   /** Returns the indexes of the columns that a trigger may assign, also during an undo. */
@@ -142,7 +142,7 @@ public record TablePolicy(
     return VERSION_NAME.matcher(columnName).matches();
   }
 
-  /** An undo must restore the values that identify and link rows, and those that it adds to. */
+  /** An undo must restore the values that identify and link rows, and those that it adds to. A trial of the undo proves the others, if it is repeatable. */
   private static boolean canFireDuringUndo(
       TableMetadata table, TriggerEffects triggers, Declarations declarations) throws SQLException {
     List<String> names = new ArrayList<>(findKeyColumns(table));
@@ -154,12 +154,16 @@ public record TablePolicy(
     if (version != null) {
       names.add(version.column());
     }
+    Set<Integer> counters = findBounds(table, declarations).keySet();
+    boolean hasUpdatesWithoutImages =
+        !counters.isEmpty() || (version != null && !version.secondaryTables().isEmpty());
     return triggers.onlyAssignColumns()
+        && (!triggers.assignDataOnUpdate() || (triggers.areDeterministic() && !hasUpdatesWithoutImages))
         && !findKeyColumns(table).isEmpty()
         && names.stream()
             .noneMatch(name -> triggers.assignedColumns().contains(findDeclaredColumn(table, name)))
         && Collections.disjoint(
-            triggers.assignedColumns(), findBounds(table, declarations).keySet());
+            triggers.assignedColumns(), counters);
   }
 
   /**

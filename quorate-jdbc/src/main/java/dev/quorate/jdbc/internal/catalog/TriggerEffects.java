@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.jdbc.internal.dialect.Column;
+import java.util.Locale;
+import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
@@ -20,27 +23,40 @@ import java.util.Set;
  * @param assignedColumns the columns of the written row that they are known to assign, by index
  * @param mayAssignOtherColumns whether one of them could not be analyzed
  * @param onlyAssignColumns whether they do nothing else, so that an undo can fire them again
+ * @param assignDataOnUpdate whether an update makes them assign more than modification times
+ * @param areDeterministic whether those other values depend on the row alone
  */
 public record TriggerEffects(
-    Set<Integer> assignedColumns, boolean mayAssignOtherColumns, boolean onlyAssignColumns) {
+    Set<Integer> assignedColumns, boolean mayAssignOtherColumns, boolean onlyAssignColumns, boolean assignDataOnUpdate, boolean areDeterministic) {
 
   static TriggerEffects inspectTriggers(Connection connection, Dialect dialect, TableMetadata table)
       throws SQLException {
     Set<Integer> assignedColumns = new HashSet<>();
     boolean mayAssignOtherColumns = false;
     boolean onlyAssignColumns = true;
+    boolean assignDataOnUpdate = false;
+    boolean areDeterministic = true;
+    Set<String> timeColumns =
+        table.columns().stream()
+            .filter(Column::isModificationTime)
+            .map(column -> column.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.toSet());
     for (SqlBody text : table.readDefinition().triggers()) {
       TriggerBody body = TriggerBody.parseBody(text, dialect.getSyntax());
       mayAssignOtherColumns |= body == null;
       onlyAssignColumns &=
           body != null && !body.mayRejectRow() && isSelfContained(connection, dialect, text);
+      if (body != null && !timeColumns.containsAll(body.assignedColumns())) {
+        assignDataOnUpdate |= table.readDefinition().updateTriggers().contains(text);
+        areDeterministic &= TriggerBody.isDeterministic(text, dialect.getSyntax(), timeColumns);
+      }
       for (int index = 0; body != null && index < table.columns().size(); index++) {
         if (body.assignsColumn(table.columns().get(index).name())) {
           assignedColumns.add(index);
         }
       }
     }
-    return new TriggerEffects(assignedColumns, mayAssignOtherColumns, onlyAssignColumns);
+    return new TriggerEffects(assignedColumns, mayAssignOtherColumns, onlyAssignColumns, assignDataOnUpdate, areDeterministic);
   }
 
   /** Returns whether {@code body} uses no table and no stored routine. */

@@ -36,7 +36,7 @@ public record Column(
     TIMESTAMP,
     /** PostgreSQL's {@code oid}, which may reference a large object. */
     OBJECT_ID,
-    /** An expression that is not NULL if the row violates a CHECK constraint. */
+    /** An expression that is not NULL if no undo could restore the row, as if it violates a CHECK. */
     VIOLATION,
     /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
     NULLS_NOT_DISTINCT

@@ -295,6 +295,24 @@ public interface Dialect {
     return () -> {};
   }
 
+  /** Gives a branch's session those settings of phase two that determine the stored values. */
+  default SessionReset configureUndoTrial(Connection connection) throws SQLException {
+    return () -> {};
+  }
+
+  /** Returns the time zone of the application's pool if phase two has another one, or else null. */
+  default @Nullable String getWriteTimeZone() {
+    return null;
+  }
+
+  /**
+   * Returns an expression that equals {@code valueSql} and makes its transaction as durable as the
+   * durability check has seen, whatever the session has set.
+   */
+  default String formatDurableValue(String valueSql) {
+    return valueSql;
+  }
+
   /** Returns how to take the write lock of a database that has only one. */
   default Optional<SingleWriter> getSingleWriter() {
     return Optional.empty();

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  * @param comparisons by column name; absent if the column's equality cannot be reproduced
  * @param sources name the other relations whose rows a read returns or depends on, as for a view, a
  *     partition or a row-security policy
+ * @param updateTriggers those {@code triggers} that an update may fire
  * @param otherWriteBodies what a write may run beside triggers, such as a function in a default
  */
 public record ReadDefinition(
@@ -18,6 +19,7 @@ public record ReadDefinition(
     Map<String, Comparison> comparisons,
     List<SqlBody> sources,
     List<SqlBody> triggers,
+ List<SqlBody> updateTriggers,
     List<SqlBody> otherWriteBodies) {
   public List<SqlBody> listWriteBodies() {
     return Stream.concat(triggers.stream(), otherWriteBodies.stream()).toList();

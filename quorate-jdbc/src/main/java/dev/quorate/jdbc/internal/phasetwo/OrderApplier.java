@@ -42,11 +42,9 @@ final class OrderApplier {
     if (!plan.report().isEmpty()) {
       checkReport(transactionId, record, plan.report(), restoresReportedRows);
     }
-    References references = plan.references();
-    if (reordersRows || references.hasOrphanedValues() || references.hasChildBeforeParent()) {
-      new UndoWriter(session, references).applyPlan(plan.statements());
-    } else {
-      applyOperations(plan.statements().stream().flatMap(List::stream).toList());
+    applyPlan(session, plan, reordersRows);
+    if (!restoresReportedRows) {
+      plan.restoredRows().verifyRows(session);
     }
     LargeObjects.deleteCreatedObjects(session, record);
   }
@@ -74,7 +72,9 @@ final class OrderApplier {
               versionIndex));
     }
     operations.addAll(versions.listRemainingIncrements());
-    applyOperations(operations);
+    try (WriteTimeZone zone = new WriteTimeZone(session)) {
+      BatchWriter.applyOperations(session, zone.wrapAmbiguousOperations(List.of(operations)).get(0));
+    }
   }
 
   /**
@@ -100,7 +100,15 @@ final class OrderApplier {
     }
   }
 
-  private void applyOperations(List<RowOperation> operations) throws SQLException {
-    BatchWriter.applyOperations(session, operations);
+  static void applyPlan(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows) throws SQLException {
+    References references = plan.references();
+    try (WriteTimeZone zone = new WriteTimeZone(session)) {
+      List<List<RowOperation>> statements = zone.wrapAmbiguousOperations(plan.statements());
+      if (reordersRows || references.hasOrphanedValues() || references.hasChildBeforeParent()) {
+        new UndoWriter(session, references).applyPlan(statements);
+      } else {
+        BatchWriter.applyOperations(session, statements.stream().flatMap(List::stream).toList());
+      }
+    }
   }
 }

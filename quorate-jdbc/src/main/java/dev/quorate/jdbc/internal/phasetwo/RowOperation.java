@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.catalog.KeylessRows;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -42,7 +43,17 @@ sealed interface RowOperation {
 
     @Override
     default void applyOperation(Session session) throws SQLException {
-      session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect()));
+      executeWrite(session);
+    }
+
+    /** Returns whether the statement has counted a row. */
+    default boolean executeWrite(Session session) throws SQLException {
+      long rowCount = session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect()));
+      if (rowCount > 1 || (rowCount == 0 && this instanceof Insert)) {
+        throw new UndoConflictException(
+            "The undo of one row of " + table() + " would write " + rowCount + " rows");
+      }
+      return rowCount == 1;
     }
   }
 
@@ -75,6 +86,14 @@ sealed interface RowOperation {
   }
 
   record Update(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
+    /** Keeps the database from setting an auto-updated key column. Each follows a comma. */
+    static String formatKeyAssignments(Table table) {
+      return table.getKey().streamIndexes()
+          .filter(index -> table.getColumn(index).hasTrait(Column.Trait.AUTO_UPDATED))
+          .mapToObj(index -> ", %1$s = %1$s".formatted(table.getImageFormat().getColumnSql(index)))
+          .collect(Collectors.joining());
+    }
+
     boolean hasAssignments() {
       return values.keySet().stream().anyMatch(index -> !table.getKey().contains(index));
     }
@@ -82,7 +101,7 @@ sealed interface RowOperation {
     @Override
     public void applyOperation(Session session) throws SQLException {
       if (hasAssignments()
-          && session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect())) == 0
+          && !executeWrite(session)
           && table.lockRows(session, List.of(key)).isEmpty()) {
         throw new UndoConflictException(
             "The undo would cascade to a row of " + table + " that it must restore");
@@ -104,8 +123,44 @@ sealed interface RowOperation {
               sql.addImageValue(codec, value);
             }
           });
-      sql.appendText(assignments + " WHERE " + table.getKeyPredicate());
+      sql.appendText(assignments + formatKeyAssignments(table) + " WHERE " + table.getKeyPredicate());
       return table.getKey().bindValues(sql, key);
+    }
+  }
+
+  /** Follows an {@link Insert} of {@code values}, and writes them again if a trigger changed one. */
+  record Correction(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements RowOperation {
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      for (Tuple image : table.lockRows(session, List.of(key))) {
+        if (!values.keySet().stream().allMatch(index ->
+            table.getColumn(index).codec().matchesRecordedValue(image.getValue(index), values.get(index)))) {
+          new Update(table, key, values).applyOperation(session);
+        }
+      }
+    }
+  }
+
+  /** An operation with a time that is ambiguous in {@code timeZone}, which the session has. */
+  record InUtc(RowOperation operation, String timeZone) implements RowOperation {
+    @Override
+    public Table table() {
+      return operation.table();
+    }
+
+    @Override
+    public Tuple key() {
+      return operation.key();
+    }
+
+    @Override
+    public void applyOperation(Session session) throws SQLException {
+      WriteTimeZone.setTimeZone(session, WriteTimeZone.UTC);
+      try {
+        operation.applyOperation(session);
+      } finally {
+        WriteTimeZone.setTimeZone(session, timeZone);
+      }
     }
   }
 
@@ -118,7 +173,7 @@ sealed interface RowOperation {
 
     @Override
     public void applyOperation(Session session) throws SQLException {
-      if (session.executeUpdate(appendSql(new SqlBuilder(""), session.getDialect())) != 1) {
+      if (!executeWrite(session)) {
         throw new UndoConflictException("A row of " + table + " is not found by its own values");
       }
     }

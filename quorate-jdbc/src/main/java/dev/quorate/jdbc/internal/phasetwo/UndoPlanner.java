@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.session.Parameters;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
@@ -39,7 +40,7 @@ final class UndoPlanner {
    * @param statements the operations for each statement, last statement first
    */
   record UndoPlan(
-      List<List<RowOperation>> statements, References references, ConflictReport report) {}
+      List<List<RowOperation>> statements, References references, ConflictReport report, RestoredRows restoredRows) {}
 
   private final Session session;
   private final boolean skipsMissingCounters;
@@ -47,6 +48,7 @@ final class UndoPlanner {
   private final VersionPlan versions;
   private final KeylessPlan keylessRows;
   private final ConflictReport report = new ConflictReport();
+ private final RestoredRows restoredRows = new RestoredRows();
 
   /** The existing rows of each table by key, as they are after the operations planned so far. */
   private final Map<Table, Map<Tuple, Tuple>> rows = new HashMap<>();
@@ -88,11 +90,26 @@ final class UndoPlanner {
     }
     List<List<RowOperation>> statements = new ArrayList<>();
     for (int index = record.statements().size() - 1; index >= 0; index--) {
-      statements.add(planner.revertStatement(record.statements().get(index)));
+      List<RowOperation> operations = planner.revertStatement(record.statements().get(index));
+      statements.add(operations);
+      statements.add(listCorrections(operations));
     }
     statements.add(planner.versions.listRemainingIncrements());
     planner.bindings.getDroppedColumns().forEach(planner.report::addProblem);
-    return new UndoPlan(statements, references, planner.report);
+    for (RowChange change : rowChanges) {
+      Table table = planner.bindings.getBinding(change).table();
+      if (!KeylessPlan.isKeyless(change)) {
+        planner.restoredRows.putRow(table, change.getKey(), planner.getRows(table).get(change.getKey()));
+      }
+    }
+    return new UndoPlan(statements, references, planner.report, planner.restoredRows);
+  }
+
+  private static List<RowOperation> listCorrections(List<RowOperation> operations) {
+    return operations.stream()
+        .filter(each -> each instanceof RowOperation.Insert && !each.table().getPolicy().triggerColumns().isEmpty())
+        .<RowOperation>map(each -> new RowOperation.Correction(each.table(), each.key(), each.values()))
+        .toList();
   }
 
   private static boolean isAppliedAmount(Change change) {
@@ -109,7 +126,7 @@ final class UndoPlanner {
     }
     for (Map.Entry<Table, Set<Tuple>> entry : keys.entrySet()) {
       Table table = entry.getKey();
-      rows.put(table, table.indexImages(table.lockRows(session, List.copyOf(entry.getValue()))));
+      rows.put(table, RestoredRows.lockRows(session, table, entry.getValue()));
     }
   }
 
@@ -157,7 +174,7 @@ final class UndoPlanner {
     Map<Integer, @Nullable Object> values = binding.selectWritableValues(before);
     versions.putUnusedVersion(row, current, values);
     @Nullable Object[] restored =
-        current == null ? table.createUnknownImage() : current.copyValues();
+        current == null ? table.createUnknownImage() : copyForUpdate(table, current);
     values.forEach((columnIndex, value) -> restored[columnIndex] = value);
     getRows(table).put(key, new Tuple(restored));
     return Optional.of(
@@ -173,7 +190,8 @@ final class UndoPlanner {
     BigDecimal amount = change.amount().negate();
     Tuple current = getRows(table).get(change.key());
     if (current != null) {
-      @Nullable Object[] restored = current.copyValues();
+      @Nullable Object[] restored = copyForUpdate(table, current);
+      
       restored[columnIndex] =
           Counters.computeSum(table, columnIndex, restored[columnIndex], amount);
       getRows(table).put(change.key(), new Tuple(restored));
@@ -183,6 +201,15 @@ final class UndoPlanner {
     int versionIndex = versions.takeColumnIndex(new RowId(table, change.key()));
     return Optional.of(
         new RowOperation.Addition(table, change.key(), columnIndex, amount, versionIndex));
+  }
+
+  /** Returns {@code image} without the values that the database sets in an update. */
+  private static @Nullable Object[] copyForUpdate(Table table, Tuple image) {
+    @Nullable Object[] values = image.copyValues();
+    table.getUpdateTimeColumns().streamIndexes()
+        .filter(index -> !table.getKey().contains(index))
+        .forEach(index -> values[index] = Parameters.UNKNOWN_VALUE);
+    return values;
   }
 
   private void reportDifferences(RowChange change, LayoutBinding binding, @Nullable Tuple current) {
@@ -196,7 +223,8 @@ final class UndoPlanner {
         Column column = table.getColumn(value.getKey());
         if (!column.codec().matchesRecordedValue(current.getValue(value.getKey()), value.getValue())
             && !mayChangeUnrecorded(table, value.getKey(), versionIndex)
-            && !isUnreadTime(change, column)) {
+            && !isUnreadTime(change, column)
+            && !(column.hasTrait(Trait.AUTO_UPDATED) && Parameters.UNKNOWN_VALUE.equals(current.getValue(value.getKey())))) {
           columns.add(column.name());
         }
       }

@@ -98,7 +98,7 @@ abstract class JdbcProxy implements InvocationHandler {
         default -> "Quorate" + getClass().getSimpleName() + "@" + System.identityHashCode(proxy);
       };
     } else if (method.getDeclaringClass() != Wrapper.class) {
-      return handleCall(proxy, method, arguments);
+      return LargeObjectGuard.guardValue(handleCall(proxy, method, arguments));
     }
     Class<?> type = arguments.getRequired(0, Class.class);
     boolean isUnwrap = method.getName().equals("unwrap");

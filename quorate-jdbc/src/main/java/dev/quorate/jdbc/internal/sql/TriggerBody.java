@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.sql;
 
+import java.util.regex.Pattern;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
@@ -16,6 +17,21 @@ import org.jspecify.annotations.Nullable;
  * @param mayRejectRow whether it may raise an error, or skip the write
  */
 public record TriggerBody(Set<String> assignedColumns, boolean mayRejectRow) {
+  /** The words before a parenthesis whose result depends on neither the time nor the session. */
+  private static final Set<String> DETERMINISTIC_CALLS =
+      Set.of(
+          """
+          abs and array_to_string between btrim case cast ceil char char_length coalesce concat
+          concat_ws decimal else elseif elsif floor greatest if ifnull in initcap least left length
+          lower lpad ltrim md5 mod not nullif numeric or regexp_replace replace right round rpad
+          rtrim setweight sha2 substr substring then to_tsvector trim unaccent upper varchar when\
+          """
+              .split("\\s"));
+
+  private static final Pattern SESSION_INPUT =
+      Pattern.compile(
+          "@|(current|utc)_\\w+|localtime(stamp)?|(session_|system_)?user|next|previous|now|today|tomorrow|yesterday");
+
   /** Returns null if it may assign any column. */
   public static @Nullable TriggerBody parseBody(SqlBody body, SqlSyntax syntax) {
     try {
@@ -28,6 +44,29 @@ public record TriggerBody(Set<String> assignedColumns, boolean mayRejectRow) {
     } catch (SQLException malformed) {
       return null;
     }
+  }
+
+  /**
+   * Returns whether {@code body} computes its row from OLD and NEW alone. It may assign anything to
+   * {@code timeColumns}, which are in lower case, but must not read them.
+   */
+  public static boolean isDeterministic(SqlBody body, SqlSyntax syntax, Set<String> timeColumns)
+      throws SQLException {
+    Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
+    for (int index = 0; index < tokens.size(); index++) {
+      String text = tokens.getToken(index).text().toLowerCase(Locale.ROOT);
+      if (tokens.isSymbol(index - 1, ".") && timeColumns.contains(text)) {
+        if (!isTarget(tokens, index - 2, index + 1) || !tokens.isSymbol(index + 1, ":=")) {
+          return false;
+        }
+        index = tokens.findSymbol(index, ",;");
+      } else if (tokens.isIdentifier(index) && tokens.isSymbol(index + 1, "(")
+          ? !DETERMINISTIC_CALLS.contains(text)
+          : !tokens.isSymbol(index - 1, ".") && SESSION_INPUT.matcher(text).matches()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean assignsColumn(String name) {

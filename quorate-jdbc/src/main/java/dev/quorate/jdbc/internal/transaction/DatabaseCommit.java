@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
 import dev.quorate.client.BranchVote;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
@@ -58,7 +60,9 @@ final class DatabaseCommit {
       WrittenTables tables = holder.getSession().getWrittenTables();
       try {
         if (locks instanceof BranchLocks branch) {
-          branch.completeUndoRecord(holder.getSession(), participant.catalog().getSchema());
+          Schema schema = participant.catalog().getSchema();
+          branch.completeUndoRecord(holder.getSession(), schema);
+          UndoTrial.verifyUndo(holder.getSession(), schema, branch.getUndoRecord());
         }
         tables.verifyDefinitions(
             tables.isEmpty() ? null : holder.findOutsideReader(),

@@ -34,7 +34,7 @@ public final class UndoTable {
   private static final String POSTGRESQL_ROWS_SQL =
       """
        (transaction_id, branch_id, payload, sequence_number)
-      SELECT transaction_id, branch_id, payload, pg_current_wal_insert_lsn() - '0/0'
+      SELECT transaction_id, branch_id, payload, %s
       FROM unnest(?, ?, ?, ?) AS new_row (transaction_id, branch_id, deadline_s, payload)
       WHERE date_part('epoch', clock_timestamp()) < deadline_s
       ON CONFLICT DO NOTHING RETURNING branch_id\
@@ -121,7 +121,7 @@ public final class UndoTable {
     for (int index = 0; index < payloads.length; index++) {
       payloads[index] = UndoEncoding.encodeRecord(rows.get(index).record);
     }
-    SqlBuilder insert = new SqlBuilder("INSERT INTO " + sqlName + POSTGRESQL_ROWS_SQL);
+    SqlBuilder insert = new SqlBuilder("INSERT INTO " + sqlName + POSTGRESQL_ROWS_SQL.formatted(dialect.formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")));
     for (Object array :
         List.of(
             rows.stream().mapToLong(Row::transactionId).toArray(),

@@ -45,7 +45,9 @@ final class MysqlCatalog {
   private record Table(TableName name, String type, @Nullable String engine) {}
 
   private record ColumnRow(
-      String name, MysqlType type, boolean isNullable, boolean hasDefault, String extra) {}
+      String name, MysqlType type, boolean isNullable, boolean hasDefault, String extra, String expression) {}
+
+ private record Trigger(MysqlDefinition definition, String event) {}
 
   /** One part of an index: a column, a prefix of it, or an expression. */
   private record IndexPart(
@@ -130,21 +132,22 @@ final class MysqlCatalog {
       }
     }
     List<String> checkConstraints = readCheckConstraints(connection, name);
-    if (settings.isMariadb()) {
-      // A session without check_constraint_checks may have stored rows that violate them.
-      for (String check : checkConstraints) {
-        Column violation =
-            Column.createViolation(
-                check, IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE));
-        columns.put(violation.name(), violation);
+    for (String condition : listRestoreConditions(columnRows, checkConstraints)) {
+      Column violation =
+          Column.createViolation(condition, IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE));
+      columns.put(violation.name(), violation);
+    }
+    List<Trigger> triggers = readTriggers(connection, name);
+    List<SqlBody> triggerBodies = new ArrayList<>();
+    List<SqlBody> updateTriggerBodies = new ArrayList<>();
+    for (Trigger trigger : triggers) {
+      SqlBody body = trigger.definition.readBody(connection, settings);
+      triggerBodies.add(body);
+      if (trigger.event.contains("UPDATE")) {
+        updateTriggerBodies.add(body);
       }
     }
-    List<MysqlDefinition> triggers = readTriggers(connection, name);
-    List<SqlBody> triggerBodies = new ArrayList<>();
-    for (MysqlDefinition trigger : triggers) {
-      triggerBodies.add(trigger.readBody(connection, settings));
-    }
-    List<String> triggerNames = triggers.stream().map(MysqlDefinition::name).toList();
+    List<String> triggerNames = triggers.stream().map(trigger -> trigger.definition.name()).toList();
     DefinitionVersion version =
         new DefinitionVersion(
             Arrays.asList(
@@ -182,8 +185,33 @@ final class MysqlCatalog {
                     allIndexParts, IndexPart::indexName, IndexPart::columnName),
                 columnComparisons,
                 table.get().type().equals("VIEW") ? readViewQueries(connection, name) : List.of(),
-                triggerBodies,
-                List.of())));
+                triggerBodies, updateTriggerBodies, List.of())));
+  }
+
+  /**
+   * Returns the conditions under which an undo can write a row again. The server evaluates checks
+   * and stored generated columns in the time zone of each write, and the undo has that of the pool.
+   */
+  private List<String> listRestoreConditions(List<ColumnRow> columns, List<String> checks) {
+    // A session of MariaDB without check_constraint_checks may have stored rows that violate them.
+    List<String> conditions = new ArrayList<>(settings.isMariadb() ? checks : List.of());
+    List<String> expressions = new ArrayList<>(checks);
+    for (ColumnRow column : columns) {
+      if (column.extra.toLowerCase(Locale.ROOT).contains("stored generated")) {
+        expressions.add(
+            MysqlDialect.quoteName(column.name) + " <=> " + column.type.getConversion().formatSql("(" + column.expression + ")"));
+      }
+    }
+    for (ColumnRow column : columns) {
+      String sql = MysqlDialect.quoteName(column.name);
+      List<String> uses = expressions.stream().filter(each -> each.contains(sql)).toList();
+      if (column.type.name().equals("timestamp") && !uses.isEmpty()) {
+        conditions.addAll(uses);
+        conditions.add("NOT (" + TimestampCodec.IS_AMBIGUOUS.formatSql(sql) + ")");
+        conditions.add(ServerSettings.TIME_ZONE_SQL + " = " + settings.quoteString(settings.timeZone()));
+      }
+    }
+    return conditions;
   }
 
   /** With {@code seesAllCascades}, no table that is hidden from the account has an action. */
@@ -211,16 +239,15 @@ final class MysqlCatalog {
         view);
   }
 
-  private List<MysqlDefinition> readTriggers(Connection connection, TableName table)
+  private List<Trigger> readTriggers(Connection connection, TableName table)
       throws SQLException {
     return queryTableRows(
         connection,
-        "SELECT event_object_schema, event_object_table, trigger_name, action_statement"
+        "SELECT event_object_schema, event_object_table, trigger_name, action_statement, sql_mode, event_manipulation"
             + " FROM information_schema.triggers"
             + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
         row ->
-            new MysqlDefinition(
-                "TRIGGER", table.schema(), row.getString(3), row.getString(4), null),
+            new Trigger(new MysqlDefinition("TRIGGER", table.schema(), row.getString(3), row.getString(4), row.getString(5), null), row.getString(6)),
         table);
   }
 
@@ -300,7 +327,7 @@ final class MysqlCatalog {
         """
         SELECT table_schema, table_name, column_name, data_type, column_type,
           character_maximum_length, numeric_precision, numeric_scale, character_set_name,
-          collation_name, is_nullable, column_default, extra
+          collation_name, is_nullable, column_default, extra, generation_expression
         FROM information_schema.columns\
         """
             + TABLE_FILTER
@@ -320,7 +347,7 @@ final class MysqlCatalog {
                   row.getString("collation_name")),
               row.getString("is_nullable").equals("YES"),
               defaultValue != null && !(settings.isMariadb() && defaultValue.equals("NULL")),
-              row.getString("extra"));
+              row.getString("extra"), unescapeExpression(Objects.toString(row.getString("generation_expression"), "")));
         },
         table);
   }

@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  * A function, a procedure or a trigger.
  *
  * @param catalogText its body in {@code information_schema}; null if the account may not see it
+ * @param sqlMode the mode under which it was created, and under which it runs
  * @param validitySql see {@link SqlBody}
  */
 record MysqlDefinition(
     String type,
     String schema,
     String name,
-    @Nullable String catalogText,
+    @Nullable String catalogText, String sqlMode,
     @Nullable String validitySql) {
   private static final Pattern HEADER =
       Pattern.compile("(?is)CREATE\\b.*?\\b(FOR\\s+EACH\\s+ROW|(FUNCTION|PROCEDURE) [^(]*)");
@@ -38,7 +39,7 @@ record MysqlDefinition(
               .map(definition -> HEADER.matcher(definition).replaceFirst(""))
               .orElse(null);
     }
-    return new SqlBody(text, List.of(schema), validitySql);
+    return new SqlBody(text != null && settings.canParseBody(text, sqlMode) ? text : null, List.of(schema), validitySql);
   }
 
   /** Maps a row with the schema, the name, the query and the query's hash of a view. */

@@ -378,16 +378,36 @@ final class MysqlDialect implements Dialect {
             readVariable(connection, "sql_mode"),
             readVariable(connection, "innodb_lock_wait_timeout"),
             readVariable(connection, "lock_wait_timeout"));
-    String sqlMode =
-        "STRICT_ALL_TABLES,ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO"
-            + (syntax.hasFeature(Feature.BACKSLASH_ESCAPES) ? "" : ",NO_BACKSLASH_ESCAPES");
     String timeoutS = Long.toString(roundUpToSeconds(lockTimeout));
     connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-    Queries.executeSql(connection, formatSessionSql("+00:00", sqlMode, timeoutS, timeoutS));
+    Queries.executeSql(connection, formatSessionSql("+00:00", getUndoSqlMode(), timeoutS, timeoutS));
     return () -> {
       Queries.executeSql(connection, resetSql);
       connection.setTransactionIsolation(previousIsolation);
     };
+  }
+
+  @Override
+  public SessionReset configureUndoTrial(Connection connection) throws SQLException {
+    String format = "SET time_zone = '%s', sql_mode = '%s', foreign_key_checks = %d";
+    String resetSql =
+        Queries.queryRows(
+                connection,
+                "SELECT @@time_zone, @@sql_mode, @@foreign_key_checks",
+                row -> format.formatted(row.getString(1), row.getString(2), row.getInt(3)))
+            .get(0);
+    Queries.executeSql(connection, format.formatted("+00:00", getUndoSqlMode(), 1));
+    return () -> Queries.executeSql(connection, resetSql);
+  }
+
+  @Override
+  public @Nullable String getWriteTimeZone() {
+    return settings.timeZone().equals("+00:00") ? null : settings.timeZone();
+  }
+
+  private String getUndoSqlMode() {
+    return "STRICT_ALL_TABLES,ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO"
+        + (syntax.hasFeature(Feature.BACKSLASH_ESCAPES) ? "" : ",NO_BACKSLASH_ESCAPES");
   }
 
   private static String formatSessionSql(

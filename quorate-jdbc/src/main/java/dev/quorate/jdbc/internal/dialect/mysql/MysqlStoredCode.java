@@ -62,7 +62,7 @@ final class MysqlStoredCode implements StoredCode {
             """
             SELECT routine_type, routine_schema, routine_name,
               IF(routine_schema = 'sys' AND routine_type = 'FUNCTION', '', routine_definition),
-              SHA2(routine_definition, 256)
+              SHA2(routine_definition, 256), sql_mode
             FROM information_schema.routines WHERE routine_name IN (?%s)
             """
                 .formatted(", ?".repeat(names.size() - 1)),
@@ -72,7 +72,7 @@ final class MysqlStoredCode implements StoredCode {
                     row.getString(2),
                     row.getString(3),
                     row.getString(4),
-                    formatValidity(row)),
+                    row.getString(6), formatValidity(row)),
             names.toArray(String[]::new))) {
       SqlBody body = routine.readBody(connection, settings);
       SqlEffects effects = SqlEffects.findStaticEffects(body, settings.getSyntax());

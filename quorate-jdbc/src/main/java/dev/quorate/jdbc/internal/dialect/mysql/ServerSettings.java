@@ -17,8 +17,7 @@ record ServerSettings(
     ServerProduct product,
     String version,
     String homeSchema,
-    Set<String> sqlModes,
-    boolean hasCaseSensitiveTableNames,
+    Set<String> sqlModes, String timeZone, boolean hasCaseSensitiveTableNames,
     long maxPacketBytes,
     long waitTimeoutS,
     boolean rollsBackOnLockTimeout,
@@ -29,6 +28,10 @@ record ServerSettings(
   private static final List<String> UNSUPPORTED_SQL_MODES =
       List.of("ORACLE", "MSSQL", "EMPTY_STRING_IS_NULL", "PAD_CHAR_TO_FULL_LENGTH");
 
+  /** The session's time zone, with one spelling for UTC. */
+  static final String TIME_ZONE_SQL =
+      "IF(IF(@@time_zone = 'SYSTEM', @@system_time_zone, @@time_zone) = 'UTC', '+00:00', @@time_zone)";
+
   static ServerSettings readSettings(ServerProduct product, Connection connection)
       throws SQLException {
     boolean usesMariadbDriver = connection.getMetaData().getDriverName().contains("MariaDB");
@@ -37,14 +40,14 @@ record ServerSettings(
         Queries.queryRows(
                 connection,
                 "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
-                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout",
+                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout, " + TIME_ZONE_SQL,
                 row ->
                     new ServerSettings(
                         product,
                         row.getString(6),
                         row.getString(1),
                         Set.of(row.getString(2).split(",", -1)),
-                        row.getInt(3) == 0,
+                        row.getString(8), row.getInt(3) == 0,
                         row.getLong(4),
                         row.getLong(7),
                         row.getBoolean(5),
@@ -83,6 +86,15 @@ record ServerSettings(
   String quoteString(String text) {
     String escaped = sqlModes.contains("NO_BACKSLASH_ESCAPES") ? text : text.replace("\\", "\\\\");
     return "'" + escaped.replace("'", "''") + "'";
+  }
+
+  /** Returns whether {@link #getSyntax} parses {@code body}, which was stored under {@code sqlMode}. */
+  boolean canParseBody(String body, String sqlMode) {
+    List<String> modes = List.of(sqlMode.split(",", -1));
+    return !modes.contains("ORACLE")
+        && !modes.contains("MSSQL")
+        && Map.of("ANSI_QUOTES", "\"", "NO_BACKSLASH_ESCAPES", "\\").entrySet().stream()
+            .allMatch(mode -> modes.contains(mode.getKey()) == sqlModes.contains(mode.getKey()) || !body.contains(mode.getValue()));
   }
 
   SqlSyntax getSyntax() {

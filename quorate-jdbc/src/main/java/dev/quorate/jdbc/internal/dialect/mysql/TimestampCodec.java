@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import dev.quorate.jdbc.internal.dialect.support.UnixTimes;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.DecimalCodec;
@@ -27,12 +28,7 @@ record TimestampCodec(boolean isKeyColumn) implements ValueCodec {
               + " '1970-01-01 00:00:00.000000', '0000-00-00 00:00:00')",
           null);
 
-  /** Clocks go back by 30 minutes, one hour or two hours. */
-  private static final SqlTemplate IS_AMBIGUOUS =
-      new SqlTemplate(
-          IntStream.of(-7_200, -3_600, -1_800, 1_800, 3_600, 7_200)
-              .mapToObj(shiftS -> "FROM_UNIXTIME(UNIX_TIMESTAMP({}) + " + shiftS + ")")
-              .collect(Collectors.joining(", ", "FROM_UNIXTIME(UNIX_TIMESTAMP({})) IN (", ")")));
+  static final SqlTemplate IS_AMBIGUOUS = new SqlTemplate(UnixTimes.formatAmbiguity("UNIX_TIMESTAMP({})"));
 
   @Override
   public String formatSelection(String columnSql) {

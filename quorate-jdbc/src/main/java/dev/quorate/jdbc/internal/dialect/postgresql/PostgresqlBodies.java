@@ -117,6 +117,10 @@ final class PostgresqlBodies {
     return readFunctions(connection, TRIGGERS_SQL, oid);
   }
 
+  static List<SqlBody> readUpdateTriggers(Connection connection, String oid) throws SQLException {
+    return readFunctions(connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0", oid); // TRIGGER_TYPE_UPDATE
+  }
+
   static List<SqlBody> readOtherWriteBodies(Connection connection, String oid) throws SQLException {
     List<SqlBody> bodies = readFunctions(connection, EXPRESSIONS_SQL, oid);
     bodies.addAll(Queries.queryRows(connection, RULES_SQL, PostgresqlBodies::mapBody, oid));

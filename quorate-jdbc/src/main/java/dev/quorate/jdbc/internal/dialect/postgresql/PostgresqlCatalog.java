@@ -44,6 +44,13 @@ final class PostgresqlCatalog {
         WHEN row_security_active(c.oid) THEN 'row-level security applies to it'
         WHEN EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisexclusion)
           THEN 'it has an exclusion constraint'
+        WHEN c.relkind = 'p' AND EXISTS (SELECT FROM pg_constraint
+            WHERE contype IN ('f', 'x') AND conparentid = 0
+              AND c.oid IN (nullif(pg_partition_root(conrelid), conrelid), nullif(pg_partition_root(confrelid), confrelid)))
+          THEN 'a foreign key or an exclusion constraint names one of its partitions; declare it on the partitioned table'
+        WHEN EXISTS (SELECT FROM pg_constraint JOIN pg_class other ON other.oid IN (conrelid, confrelid)
+            WHERE contype = 'f' AND conparentid = 0 AND c.oid IN (conrelid, confrelid) AND other.relispartition)
+          THEN 'a foreign key links it to a partition; declare that on the partitioned table'
         WHEN (SELECT NOT indimmediate FROM pg_index WHERE indrelid = c.oid AND indisunique
             ORDER BY indisprimary DESC, indimmediate LIMIT 1)
           THEN 'its key is deferrable, and so does not always identify a row'
@@ -79,19 +86,23 @@ final class PostgresqlCatalog {
       ORDER BY a.attnum
       """;
 
-  /** A part with its own nondeterministic collation counts as an expression. */
+  /** A part with its own nondeterministic collation counts as an expression. An index that is invalid, or of one partition, counts as partial: its values are locked, but identify no row. */
   private static final String INDEX_PARTS_SQL =
       """
-      SELECT i.indexrelid, i.indisprimary, pg_get_expr(i.indpred, i.indrelid) AS predicate,
+      SELECT i.indexrelid, i.indisprimary AND i.indrelid = table_id AS indisprimary,
+        coalesce(pg_get_expr(i.indpred, i.indrelid),
+          CASE WHEN NOT i.indisprimary AND NOT i.indisvalid OR i.indrelid <> table_id THEN 'true' END) AS predicate,
         to_jsonb(i) ->> 'indnullsnotdistinct' = 'true' AS has_equal_nulls,
         CASE WHEN l.oid IS NULL THEN a.attname END AS column_name,
         '(' || pg_get_indexdef(i.indexrelid, part + 1, false) || ')'
           || coalesce(' COLLATE ' || CAST(CAST(l.oid AS regcollation) AS text), '') AS expression
-      FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) AS part
+      FROM CAST(? AS oid) AS table_id CROSS JOIN pg_index i
+      CROSS JOIN generate_series(0, i.indnkeyatts - 1) AS part
       LEFT JOIN pg_attribute a ON a.attrelid = i.indrelid AND a.attnum = i.indkey[part]
       LEFT JOIN pg_collation l ON l.oid = i.indcollation[part] AND NOT l.collisdeterministic
         AND l.oid IS DISTINCT FROM a.attcollation
-      WHERE i.indrelid = CAST(? AS oid) AND i.indisunique
+      WHERE i.indrelid = ANY (table_id || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(table_id)))
+        AND i.indisunique AND (i.indrelid = table_id OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = i.indexrelid))
       ORDER BY i.indexrelid, part
       """;
 
@@ -129,8 +140,17 @@ final class PostgresqlCatalog {
       WHERE conrelid = CAST(? AS oid) AND contype = 'c' ORDER BY oid
       """;
 
-  private static final String UNVALIDATED_CHECKS_SQL =
-      CHECKS_SQL.replace("ORDER BY", "AND NOT convalidated ORDER BY");
+  /** What an existing row must satisfy for an undo. The text of a tsquery omits some parentheses. */
+  private static final String RESTORE_CONDITIONS_SQL =
+      """
+      SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint
+      WHERE conrelid = CAST(? AS oid) AND contype = 'c' AND NOT convalidated
+      UNION ALL
+      SELECT format('CAST(CAST(%1$I AS text) AS %2$s) = %1$I', attname, CAST(atttypid AS regtype))
+      FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+      WHERE attrelid = CAST(? AS oid) AND ARRAY[t.oid, typbasetype] && CAST('{tsquery, _tsquery}'::regtype[] AS oid[])
+      ORDER BY 1
+      """;
 
   /** A write to a partitioned table also fires the triggers of its partitions. */
   private static final String TRIGGERS_SQL =
@@ -224,7 +244,7 @@ final class PostgresqlCatalog {
         comparisons.put(attribute.column.name(), attribute.comparison);
       }
     }
-    for (String check : Queries.queryStrings(connection, UNVALIDATED_CHECKS_SQL, oid)) {
+    for (String check : Queries.queryStrings(connection, RESTORE_CONDITIONS_SQL, oid, oid)) {
       Column violation = Column.createViolation(escapeQuestionMarks(check), PREDICATE_CODEC);
       columns.put(violation.name(), violation);
     }
@@ -234,8 +254,7 @@ final class PostgresqlCatalog {
       List<String> key = addKeyColumns(connection, parts, columns);
       if (parts.get(0).isPrimary()) {
         primaryKey = key;
-      } else {
-        uniqueKeys.add(key);
+      } else if (!uniqueKeys.contains(key)) { uniqueKeys.add(key);
       }
     }
     return Optional.of(
@@ -261,7 +280,7 @@ final class PostgresqlCatalog {
                     oid),
                 comparisons,
                 PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
-                PostgresqlBodies.readTriggers(connection, oid),
+                PostgresqlBodies.readTriggers(connection, oid), PostgresqlBodies.readUpdateTriggers(connection, oid),
                 PostgresqlBodies.readOtherWriteBodies(connection, oid))));
   }
 
@@ -336,9 +355,7 @@ final class PostgresqlCatalog {
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)
       throws SQLException {
     List<IndexPart> parts =
-        Queries.queryRows(
-            connection,
-            INDEX_PARTS_SQL,
+        CatalogQueries.queryRows(connection, INDEX_PARTS_SQL,
             row ->
                 new IndexPart(
                     row.getString("indexrelid"),

@@ -257,9 +257,7 @@ final class PostgresqlDialect implements Dialect {
   }
 
   /**
-   * The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. If the
-   * session has turned {@code synchronous_commit} off, the transaction returns to the default,
-   * which the durability check has seen.
+   * The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. 
    */
   @Override
   public String getInsertUndoSql(Checks checks, UndoCommit commit) {
@@ -268,9 +266,14 @@ final class PostgresqlDialect implements Dialect {
         + " (transaction_id, branch_id, payload, sequence_number)"
         + " VALUES (?, "
         + new PostgresqlInspector().getExpiringValueSql()
-        + ", ?, CASE WHEN current_setting('synchronous_commit') <> 'off'"
-        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN pg_current_wal_insert_lsn() - '0/0' END)"
+        + ", ?, " + formatDurableValue("pg_current_wal_insert_lsn() - '0/0'") + ")"
         + (commit == UndoCommit.NONE ? "" : "; COMMIT");
+  }
+
+  @Override
+  public String formatDurableValue(String valueSql) {
+    return "CASE WHEN current_setting('synchronous_commit') NOT IN ('off', 'local')"
+        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN " + valueSql + " END";
   }
 
   /** With {@code autosave}, the driver would release its savepoint after the commit. */
@@ -333,7 +336,7 @@ final class PostgresqlDialect implements Dialect {
   }
 
   /**
-   * Behind a pooler, each transaction may run in another session. The last three settings determine
+   * Behind a pooler, each transaction may run in another session. Three of the settings determine
    * how the text of an image value is parsed.
    */
   @Override
@@ -344,9 +347,9 @@ final class PostgresqlDialect implements Dialect {
         SELECT pg_catalog.set_config('lock_timeout', '%d', true),
           pg_catalog.set_config('lc_monetary', 'C', true),
           pg_catalog.set_config('array_nulls', 'on', true),
-          pg_catalog.set_config('xmloption', 'content', true)\
+          pg_catalog.set_config('xmloption', 'content', true), %s\
         """
-            .formatted(lockTimeout.toMillis()));
+            .formatted(lockTimeout.toMillis(), formatDurableValue("0")));
   }
 
   private static String readSetting(Connection connection, String name) throws SQLException {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
+import java.util.stream.Stream;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -162,7 +163,7 @@ final class SqliteCatalog {
         definition.findCheckExpressions(),
         Queries.queryStrings(
             connection,
-            "SELECT name FROM main.sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
+            "SELECT name FROM (SELECT * FROM main.sqlite_schema UNION ALL SELECT * FROM temp.sqlite_schema)" + " WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
             table.name()),
         findRefusalReason(definition, indexParts),
         null,
@@ -248,10 +249,17 @@ final class SqliteCatalog {
         .toList();
   }
 
-  private static @Nullable String findRefusalReason(
+  private @Nullable String findRefusalReason(
       DefinitionParser definition, List<IndexPart> indexParts) {
     if (definition.hasConflictResolution()) {
-      return "one of its constraints has an ON CONFLICT clause";
+      return "one of its constraints has an ON CONFLICT clause"; }
+    List<String> names = columns.stream().map(Column::name).toList();
+    for (IndexPart part : indexParts) {
+      int position = part.columnName == null ? -1 : names.indexOf(part.columnName);
+      if (position >= 0
+          && Stream.of("NOCASE", "RTRIM").anyMatch(name -> definition.hasCollation(position, name) && !part.collation.equals(name))) {
+        return "its unique index %s admits values of %s that are equal in the column's collation".formatted(part.indexName, part.columnName);
+      }
     }
     return indexParts.stream()
         .filter(part -> !BUILT_IN_COLLATIONS.contains(part.collation))

@@ -128,9 +128,15 @@ final class SqliteDialect implements Dialect {
     return SqliteCatalog.loadTable(connection, table);
   }
 
+  /** Each connection has its own temporary objects, and decides whether foreign keys apply. */
   @Override
   public Optional<String> getSchemaVersionSql() {
-    return Optional.of("PRAGMA main.schema_version");
+    return Optional.of(
+        """
+        SELECT schema_version || ' ' || foreign_keys
+          || (SELECT coalesce(group_concat(sql), '') FROM temp.sqlite_schema)
+        FROM pragma_schema_version, pragma_foreign_keys
+        """);
   }
 
   @Override

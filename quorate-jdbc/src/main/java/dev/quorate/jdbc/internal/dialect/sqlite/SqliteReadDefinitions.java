@@ -52,11 +52,12 @@ final class SqliteReadDefinitions {
     parts.stream()
         .filter(part -> !part.hasBuiltInCollation)
         .forEach(part -> comparisons.remove(part.columnName));
-    return new ReadDefinition(
+    List<SqlBody> triggers = readBodies(connection, "trigger", table);
+ return new ReadDefinition(
         CatalogRows.listIndexColumns(parts, IndexPart::indexName, IndexPart::columnName),
         comparisons,
         readBodies(connection, "view", table),
-        readBodies(connection, "trigger", table),
+        triggers, triggers,
         List.of());
   }
 

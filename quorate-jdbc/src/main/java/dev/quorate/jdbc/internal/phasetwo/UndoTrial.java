@@ -1,0 +1,85 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import dev.quorate.jdbc.internal.catalog.Schema;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.sql.SQLException;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.session.DeferredWriteException;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+/**
+ * Runs a branch's undo inside a savepoint before the branch commits, if the definitions of its
+ * tables do not show that the undo is exact. An undo that would be a conflict is then a refusal.
+ */
+public final class UndoTrial {
+  private static final String SAVEPOINT = "SAVEPOINT quorate_trial";
+
+  private UndoTrial() {}
+
+  /**
+   * Follows {@link UndoRecord#completeRecord}. After a failure the caller must roll back.
+   *
+   * @throws SQLFeatureNotSupportedException if the undo fails or is not exact
+   */
+  public static void verifyUndo(Session session, Schema schema, UndoRecord record) throws SQLException {
+    if (!needsTrial(session, schema, record)) {
+      return;
+    } else if (session.takeDeferredWrite() != null) {
+      throw new DeferredWriteException(new SQLException("A trial of the undo must follow the write"));
+    }
+    session.getWriteCounter().scheduleVerification(); // The server also counts the trial's rows.
+    Dialect.SessionReset reset = session.getDialect().configureUndoTrial(session.getConnection());
+    try {
+      session.executeSql(SAVEPOINT);
+      applyUndo(session, schema, record);
+      session.executeSql("ROLLBACK TO " + SAVEPOINT);
+      session.executeSql("RELEASE " + SAVEPOINT);
+    } finally {
+      reset.resetSession();
+    }
+  }
+
+  private static void applyUndo(Session session, Schema schema, UndoRecord record) throws SQLException {
+    try {
+      UndoPlanner.UndoPlan plan = UndoPlanner.planUndo(session, schema, record, /* skipsMissingCounters= */ false);
+      if (!plan.report().isEmpty()) {
+        throw new UndoConflictException(plan.report().formatSummary());
+      }
+      OrderApplier.applyPlan(session, plan, /* reordersRows= */ true);
+      plan.restoredRows().verifyRows(session);
+    } catch (SQLException failure) {
+      FailureKind kind = session.getDialect().classifyFailure(failure);
+      if (failure instanceof StaleSchemaException
+          || kind == FailureKind.CONNECTION
+          || kind == FailureKind.LOCK_TIMEOUT
+          || kind == FailureKind.TRANSACTION_ROLLBACK) {
+        throw failure;
+      }
+      SQLException refusal =
+          SqlErrors.createRefusal("a write that it could not undo exactly. " + failure.getMessage());
+      refusal.initCause(failure);
+      throw refusal;
+    }
+  }
+
+  private static boolean needsTrial(Session session, Schema schema, UndoRecord record) throws SQLException {
+    for (Change.RowChange change : record.listChanges(Change.RowChange.class)) {
+      Table table =
+          change.before() == null ? null : schema.findTable(() -> session, change.layout().table()).orElse(null);
+      if (table != null && mayTriggerChangeData(table)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean mayTriggerChangeData(Table table) {
+    return !table.getPolicy().hasSafeTriggers()
+        && table.getPolicy().triggerColumns().stream()
+            .anyMatch(index -> !table.getColumn(index).isModificationTime());
+  }
+}

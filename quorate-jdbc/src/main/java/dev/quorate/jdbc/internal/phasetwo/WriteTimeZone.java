@@ -1,0 +1,93 @@
+package dev.quorate.jdbc.internal.phasetwo;
+
+import dev.quorate.jdbc.internal.session.Session;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.quorate.jdbc.internal.dialect.Column;
+import org.jspecify.annotations.Nullable;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.util.List;
+import dev.quorate.jdbc.internal.dialect.support.UnixTimes;
+import java.util.stream.IntStream;
+import java.sql.SQLException;
+import dev.quorate.jdbc.internal.catalog.Table;
+import java.math.BigDecimal;
+import dev.quorate.jdbc.internal.catalog.Tuple;
+import java.util.HashSet;
+import dev.quorate.jdbc.internal.undo.Counters;
+import java.util.stream.Collectors;
+/**
+ * Gives the writes of phase two the time zone of the application's pool, in which MariaDB and MySQL
+ * evaluate generated columns, constraints, triggers and {@code ON UPDATE}. Otherwise the session is
+ * in UTC, where each TIMESTAMP has exactly one local time.
+ */
+final class WriteTimeZone implements AutoCloseable {
+  static final String UTC = "+00:00";
+  private static final int MAX_TIMES_PER_QUERY = 200;
+
+  private final Session session;
+  private final @Nullable String timeZone;
+
+  WriteTimeZone(Session session) throws SQLException {
+    this.session = session;
+    timeZone = session.getDialect().getWriteTimeZone();
+    if (timeZone != null) {
+      setTimeZone(session, timeZone);
+    }
+  }
+
+  static void setTimeZone(Session session, String timeZone) throws SQLException {
+    session.executeSql("SET time_zone = ?", timeZone);
+  }
+
+  /** Returns {@code statements}, in which each operation with an ambiguous time runs in UTC. */
+  List<List<RowOperation>> wrapAmbiguousOperations(List<List<RowOperation>> statements) throws SQLException {
+    String zone = timeZone;
+    if (zone == null) {
+      return statements;
+    }
+    Set<Long> ambiguousTimes =
+        findAmbiguousTimes(
+            statements.stream().flatMap(List::stream).flatMap(WriteTimeZone::streamUnixTimes).distinct().toList());
+    return statements.stream()
+        .map(operations -> operations.stream()
+            .map(each -> streamUnixTimes(each).anyMatch(ambiguousTimes::contains) ? new RowOperation.InUtc(each, zone) : each)
+            .toList())
+        .toList();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    if (timeZone != null) {
+      setTimeZone(session, UTC);
+    }
+  }
+
+  private Set<Long> findAmbiguousTimes(List<Long> unixTimes) throws SQLException {
+    Set<Long> ambiguousTimes = new HashSet<>();
+    for (int start = 0; start < unixTimes.size(); start += MAX_TIMES_PER_QUERY) {
+      String source =
+          unixTimes.stream().skip(start).limit(MAX_TIMES_PER_QUERY)
+              .map(time -> "SELECT " + time + " AS unix_time")
+              .collect(Collectors.joining(" UNION ALL "));
+      ambiguousTimes.addAll(
+          Queries.queryRows(
+              session.getConnection(),
+              "SELECT unix_time FROM (" + source + ") AS t WHERE " + UnixTimes.formatAmbiguity("unix_time"),
+              row -> row.getLong(1)));
+    }
+    return ambiguousTimes;
+  }
+
+  /** Returns the operation's TIMESTAMP values, truncated to seconds. */
+  private static Stream<Long> streamUnixTimes(RowOperation operation) {
+    Table table = operation.table();
+    Tuple image =
+        operation instanceof RowOperation.KeylessDelete ? operation.key() : table.createKeyImage(operation.key());
+    return IntStream.range(0, table.getColumnCount())
+        .filter(index -> table.getColumn(index).hasTrait(Column.Trait.TIMESTAMP))
+        .boxed()
+        .flatMap(index -> Stream.ofNullable(Counters.toDecimal(operation.values().getOrDefault(index, image.getValue(index)))))
+        .map(BigDecimal::longValue);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.quorate.jdbc.servers;
+
+import org.junit.jupiter.api.Test;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.SQLException;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.Stream;
+/** Undos that depend on the session settings of MariaDB and MySQL. */
+@MethodSource("listEngines")
+final class MysqlUndoTest extends EngineTest {
+  static Stream<Engine> listEngines() {
+    return Engine.listProducts().filter(Engine::isMysqlFamily);
+  }
+
+  @Test
+  void undoEvaluatesCheckInTimeZoneOfPool() throws Exception {
+    try (WrappedDatabase zoned = createZonedDatabase("-08:00")) {
+      zoned.getDatabase().execute(
+          "CREATE TABLE hold (id INT PRIMARY KEY, created_at TIMESTAMP NULL, expires_at DATETIME, CHECK (expires_at > created_at))",
+          "INSERT INTO hold VALUES (1, '2024-05-02 03:00:00', '2024-05-02 03:30:00')");
+      zoned.assertUndone("hold", "DELETE FROM hold WHERE id = 1");
+    }
+  }
+
+  @Test
+  void undoRestoresTimestampsInRepeatedHourOfPool() throws Exception {
+    // The zone's offset falls by one hour at the Unix time 1,700,002,800.
+    database.execute(
+        "REPLACE INTO mysql.time_zone VALUES (90001, 'N')",
+        "REPLACE INTO mysql.time_zone_name VALUES ('Test/Undo', 90001)",
+        "REPLACE INTO mysql.time_zone_transition_type VALUES (90001, 0, 3600, 0, 'A'), (90001, 1, 0, 0, 'B')",
+        "REPLACE INTO mysql.time_zone_transition VALUES (90001, 1000, 0), (90001, 1700002800, 1)");
+    try (WrappedDatabase zoned = createZonedDatabase("Test/Undo")) {
+      zoned.getDatabase().execute(
+          "SET time_zone = '+00:00'",
+          "CREATE TABLE event (id INT PRIMARY KEY, created_at TIMESTAMP NULL)");
+      for (int id = -3; id < 3; id++) {
+        zoned.getDatabase().execute(
+            "INSERT INTO event VALUES (%d, FROM_UNIXTIME(%d))".formatted(id, 1_700_002_800 + 1_800 * id));
+      }
+      zoned.assertUndone("event", "DELETE FROM event");
+      zoned.assertUndone("event", "UPDATE event SET created_at = NULL");
+    }
+  }
+
+  @Test
+  void rowWithGeneratedValueOfOtherTimeZoneIsRefused() throws SQLException {
+    database.execute(
+        "SET time_zone = '-12:30'",
+        "CREATE TABLE purchase (id INT PRIMARY KEY, created_at TIMESTAMP NULL, day DATE AS (DATE(created_at)) STORED)",
+        "INSERT INTO purchase (id, created_at) VALUES (1, '2024-05-02 23:59:00')");
+    wrapped.assertRefused("purchase", "DELETE FROM purchase WHERE id = 1", "no undo could restore it");
+  }
+
+  @Test
+  void undoKeepsAutoUpdatedKeyColumn() throws SQLException {
+    database.execute(
+        "CREATE TABLE event (id INT, n INT, changed_at DATETIME NOT NULL DEFAULT '2020-01-01' ON UPDATE CURRENT_TIMESTAMP, PRIMARY KEY (id, changed_at))",
+        "INSERT INTO event (id, n) VALUES (1, 1), (2, 1), (3, 1), (4, 1), (5, 1)");
+    wrapped.assertUndone("event", "UPDATE event SET n = 2, changed_at = changed_at WHERE id = 1");
+    wrapped.assertUndone("event", "UPDATE event SET n = 2, changed_at = changed_at");
+  }
+
+  @Test
+  void storedCodeOfOtherSqlModeIsRefused() throws SQLException {
+    createStock();
+    database.execute(
+        "CREATE TABLE payment (id INT PRIMARY KEY)",
+        "SET sql_mode = 'ANSI_QUOTES'",
+        "CREATE TRIGGER debit AFTER INSERT ON payment FOR EACH ROW UPDATE \"stock\" SET quantity = 0",
+        "CREATE PROCEDURE clear_stock() UPDATE \"stock\" SET quantity = 0",
+        "SET sql_mode = DEFAULT");
+    wrapped.assertRefused("stock", "INSERT INTO payment VALUES (1)", "not declared safe");
+    wrapped.assertRefused("stock", "CALL clear_stock()", "not declared safe");
+  }
+
+  private WrappedDatabase createZonedDatabase(String timeZone) throws Exception {
+    String sql = "SET time_zone = '" + timeZone + "'";
+    ScratchDatabase zoned = new ScratchDatabase(engine);
+    zoned.execute(sql);
+    return new WrappedDatabase(
+        zoned, pool -> pool.setConnectionInitSql(sql), DataSourceOptions.builder());
+  }
+}

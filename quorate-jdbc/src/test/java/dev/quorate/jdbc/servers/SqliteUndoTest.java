@@ -1,0 +1,60 @@
+package dev.quorate.jdbc.servers;
+
+import org.junit.jupiter.api.Test;
+import java.sql.Connection;
+import dev.quorate.client.GlobalTransaction;
+import java.util.List;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.client.TransactionContext;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.sql.SQLException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Undos that depend on SQLite's row ids, collations and per-connection state. */
+@EnumSource(value = Engine.class, names = "SQLITE")
+final class SqliteUndoTest extends EngineTest {
+  @Test
+  void cascadeIsUndoneAfterWriteWithoutForeignKeys() throws SQLException {
+    database.execute(
+        "CREATE TABLE purchase (id INT PRIMARY KEY)",
+        "CREATE TABLE line (id INT PRIMARY KEY, purchase_id INT REFERENCES purchase ON DELETE CASCADE)");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      for (String sql :
+          List.of(
+              "PRAGMA foreign_keys = OFF",
+              "INSERT INTO purchase VALUES (1)",
+              "INSERT INTO line VALUES (1, 1), (2, 1)",
+              "PRAGMA foreign_keys = ON")) {
+        Queries.executeSql(connection, sql);
+      }
+    }
+    wrapped.assertUndone("line", "DELETE FROM purchase WHERE id = 1");
+  }
+
+  @Test
+  void temporaryTriggerIsRefusedDespiteCachedDefinition() throws SQLException {
+    createStock();
+    database.execute("CREATE TABLE purchase (id INT PRIMARY KEY)");
+    String insert = "INSERT INTO purchase VALUES (1)";
+    wrapped.assertUndone("purchase", insert);
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      Queries.executeSql(
+          connection,
+          "CREATE TEMP TRIGGER debit AFTER INSERT ON purchase BEGIN UPDATE stock SET quantity = 0; END");
+      wrapped.assertUndone("purchase", insert); // Another connection loads the definition.
+      try (TransactionContext.Scope ignored = transaction.getContext().bind()) {
+        assertThatThrownBy(() -> Queries.executeSql(connection, insert))
+            .hasMessageContaining("its triggers [debit]");
+      }
+    }
+    wrapped.rollBack(transaction);
+  }
+
+  @Test
+  void undoDistinguishesKeysByCollationOfPrimaryKey() throws SQLException {
+    database.execute(
+        "CREATE TABLE coupon (code TEXT COLLATE NOCASE, n INT, PRIMARY KEY (code COLLATE BINARY))",
+        "INSERT INTO coupon VALUES ('abc', 1)");
+    wrapped.assertRefused("coupon", "INSERT INTO coupon VALUES ('ABC', 2)", "collation");
+  }
+}
