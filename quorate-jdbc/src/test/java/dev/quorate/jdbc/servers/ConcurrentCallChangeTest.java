@@ -102,7 +102,10 @@ final class ConcurrentCallChangeTest extends EngineTest {
     runAndRollBack(connection -> assertThat(queryString(connection, READ)).isEqualTo("2"));
   }
 
-  /** Runs the DDL just before the first call of the driver, after any cached lookup. */
+  /**
+   * Runs the DDL before each call of the driver in turn, up to the one that runs the statement.
+   * MariaDB and MySQL lock the function earlier.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -112,26 +115,27 @@ final class ConcurrentCallChangeTest extends EngineTest {
       })
   void functionRedefinedAfterLookupIsRefused(String sql) throws Exception {
     runAndRollBack(connection -> executeSql(connection, sql));
-
-    GlobalTransaction transaction = wrapped.beginTransaction();
-    PausePoint pausePoint = wrapped.getInstance().getPausePoint();
-    pausePoint.pauseAfter(0);
-    CompletableFuture<Void> work = wrapped.executeAsync(transaction, sql);
-    assertThat(pausePoint.waitUntilPaused(work)).isTrue();
-    database.execute("DROP FUNCTION get_number", formatWritingFunction("get_number"));
-    pausePoint.resume();
-    Throwable failure = catchThrowable(work::join);
-    wrapped.rollBack(transaction);
-    assertThat(database.dumpTable("ledger")).isEmpty();
-    assertThat(failure).hasMessageContaining("get_number, which may write");
+    int pauseCount = engine.isMysqlFamily() ? 1 : 4;
+    for (int callCount = 0; callCount < pauseCount; callCount++) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+      pausePoint.pauseAfter(callCount);
+      CompletableFuture<Void> work = wrapped.executeAsync(transaction, sql);
+      assertThat(pausePoint.waitUntilPaused(work)).isTrue();
+      database.execute("DROP FUNCTION get_number", formatWritingFunction("get_number"));
+      pausePoint.resume();
+      Throwable failure = catchThrowable(work::join);
+      wrapped.rollBack(transaction);
+      assertThat(database.dumpTable("ledger")).isEmpty();
+      assertThat(failure).hasMessageContaining("get_number, which may write");
+      database.execute("DROP FUNCTION get_number", formatReadingFunction("get_number"));
+    }
   }
 
   /** MariaDB and MySQL lock a called function until the commit; PostgreSQL does not. */
   @Test
   void functionRevertedBeforeCommitIsDetected() throws Exception {
-    // An open transaction of PostgreSQL notices DDL when it takes a new lock.
-    String call = "SELECT get_number()" + chooseSql(" FROM rate", "");
-    runAndRollBack(connection -> executeSql(connection, call));
+    runAndRollBack(connection -> executeSql(connection, "SELECT get_number()"));
     database.execute(chooseSql("SET lock_timeout = 1000", "SET lock_wait_timeout = 1"));
     GlobalTransaction transaction = wrapped.beginTransaction();
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
@@ -143,9 +147,9 @@ final class ConcurrentCallChangeTest extends EngineTest {
               connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
               connection.setAutoCommit(false);
               executeSql(connection, "SELECT 1");
-              pausePoint.pauseAfter(engine.isMysqlFamily() ? 2 : 0); // The lock and the lookup.
+              pausePoint.pauseAfter(engine.isMysqlFamily() ? 2 : 1); // The lookup, and the lock.
               armed.complete(null);
-              executeSql(connection, call);
+              executeSql(connection, "SELECT get_number()");
               connection.commit();
             });
     CompletableFuture.anyOf(armed, work).join();
@@ -170,7 +174,7 @@ final class ConcurrentCallChangeTest extends EngineTest {
       assertThat(failure)
           .cause()
           .isInstanceOfSatisfying(
-              SQLException.class, cause -> assertThat(cause.getSQLState()).isEqualTo("0A000"));
+              SQLException.class, cause -> assertThat(cause.getSQLState()).isEqualTo("40001"));
     }
     assertThat(database.dumpTable("ledger")).isEmpty();
   }

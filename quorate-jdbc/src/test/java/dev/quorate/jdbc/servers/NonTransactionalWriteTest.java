@@ -325,14 +325,6 @@ final class NonTransactionalWriteTest extends EngineTest {
    */
   private void runWithDdlBeforeEachCall(
       String sql, List<String> setup, List<String> ddl, List<String> cleanup) throws Exception {
-    if (engine == Engine.POSTGRESQL) {
-      // There the view may be read, and the row that its function writes must be rolled back.
-      database.execute(
-          "DROP SEQUENCE ledger",
-          "CREATE TABLE ledger (is_called BOOLEAN)",
-          "CREATE OR REPLACE FUNCTION take_number() RETURNS INT LANGUAGE sql"
-              + " AS 'INSERT INTO ledger VALUES (true); SELECT 1'");
-    }
     executeAll(setup);
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
     for (int callCount = 0; ; callCount++) {

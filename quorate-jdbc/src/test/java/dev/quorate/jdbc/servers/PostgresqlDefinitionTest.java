@@ -25,6 +25,10 @@ import org.postgresql.jdbc.PgConnection;
 /** Definitions that change what a write does, added while the wrapper has the table cached. */
 @MethodSource("listEngines")
 final class PostgresqlDefinitionTest extends EngineTest {
+  /** Its volatility is wrong, so only the count of written rows reveals what it runs. */
+  static final String HIDDEN_QUERY_FUNCTION =
+      "CREATE OR REPLACE FUNCTION public.run_query(text, bool, bool, text) RETURNS xml STABLE LANGUAGE internal AS 'query_to_xml'";
+
   static Stream<Engine> listEngines() {
     return Stream.of(Engine.POSTGRESQL);
   }
@@ -222,8 +226,7 @@ final class PostgresqlDefinitionTest extends EngineTest {
             Queries.executeSql(connection, "SELECT * FROM stock");
             other.execute("CREATE VIEW stock AS SELECT take_number()");
 
-            Queries.executeSql(connection, "SELECT * FROM stock");
-            assertThatThrownBy(connection::commit).hasMessageContaining("in the view stock");
+            assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT * FROM stock")).hasMessageContaining("in the view stock");
           });
       wrapped.rollBack(transaction);
       assertThat(other.dumpTable("ledger")).isEmpty();
@@ -274,8 +277,7 @@ final class PostgresqlDefinitionTest extends EngineTest {
     database.execute(
         "CREATE FUNCTION take_number() RETURNS INT LANGUAGE plpgsql"
             + " AS 'BEGIN INSERT INTO ledger VALUES (1); RETURN 1; END'",
-        "CREATE FUNCTION get_number() RETURNS INT LANGUAGE sql STABLE"
-            + " AS $$SELECT 1 FROM query_to_xml('SELECT take_' || 'number()', false, true, '')$$");
+        HIDDEN_QUERY_FUNCTION, "CREATE FUNCTION get_number() RETURNS INT LANGUAGE sql STABLE" + " AS $$SELECT 1 FROM run_query('SELECT take_' || 'number()', false, true, '')$$");
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,

@@ -119,8 +119,8 @@ final class PostgresqlImplicitCallTest extends EngineTest {
   }
 
   @Test
-  void policyCreatedAfterSnapshotIsRefused() throws SQLException {
-    assertRefusedWithoutWrite(
+  void policyCreatedAfterSnapshotIsRefusedBeforeItRuns() throws SQLException {
+    assertRefusedBeforeCall(
         connection -> {
           connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
           connection.setAutoCommit(false);
@@ -129,8 +129,7 @@ final class PostgresqlImplicitCallTest extends EngineTest {
           createPolicy("log_value(n)");
           executeSql(connection, READ);
           connection.commit();
-        },
-        "the function log_");
+        });
   }
 
   @Test
@@ -191,9 +190,9 @@ final class PostgresqlImplicitCallTest extends EngineTest {
     "false, DELETE FROM stock WHERE id = 1 AND 1 ### 2 = 0",
     "true, DELETE FROM stock WHERE id = 1 AND 1 ### 2 = 0"
   })
-  void operatorThatIsDroppedBeforeCommitIsRefused(boolean isRepeatableRead, String sql)
+  void operatorThatIsDroppedBeforeCommitIsRefusedBeforeItRuns(boolean isRepeatableRead, String sql)
       throws SQLException {
-    assertRefusedWithoutWrite(
+    assertRefusedBeforeCall(
         connection -> {
           if (isRepeatableRead) {
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -205,8 +204,7 @@ final class PostgresqlImplicitCallTest extends EngineTest {
           executeSql(connection, sql);
           database.execute("DROP OPERATOR ### (INT, INT)");
           connection.commit();
-        },
-        "is not declared safe");
+        });
   }
 
   @Test
@@ -410,8 +408,9 @@ final class PostgresqlImplicitCallTest extends EngineTest {
   }
 
   /** Returns a condition whose write only the counters reveal, because a C function calls it. */
-  private String formatHiddenCall() {
-    return "query_to_xml('SELECT %s.log_' || 'value(1)', false, true, '') IS NOT NULL"
+  private String formatHiddenCall() throws SQLException {
+ database.execute(PostgresqlDefinitionTest.HIDDEN_QUERY_FUNCTION);
+ return "run_query('SELECT %s.log_' || 'value(1)', false, true, '') IS NOT NULL"
         .formatted(database.getName());
   }
 
@@ -421,23 +420,17 @@ final class PostgresqlImplicitCallTest extends EngineTest {
         "CREATE POLICY tenant ON rate USING (" + condition + ")");
   }
 
-  /** The write is rolled back while the catalog is stale, and never happens once it is reloaded. */
+  /** The sequence of {@code ledger} also reveals an insert that was rolled back. */
   private void assertRefusedBeforeCall(ConnectionAction action) throws SQLException {
-    assertRefusedWithoutWrite(action, "the function log_");
-    String sequenceQuery = "SELECT last_value, is_called FROM ledger_id_seq";
-    List<String> sequenceState = database.queryRows(sequenceQuery);
-    assertRefusedWithoutWrite(action, "the function log_");
-    assertThat(database.queryRows(sequenceQuery)).as("rolled-back writes").isEqualTo(sequenceState);
-  }
-
-  private void assertRefusedWithoutWrite(ConnectionAction action, String message)
-      throws SQLException {
     GlobalTransaction transaction = wrapped.beginTransaction();
     Throwable failure = catchThrowable(() -> wrapped.runInTransaction(transaction, action));
     wrapped.rollBack(transaction);
     assertThat(database.dumpTable("ledger")).as("committed writes").isEmpty();
+    assertThat(database.queryRows("SELECT 1 FROM ledger_id_seq WHERE is_called"))
+        .as("rolled-back writes")
+        .isEmpty();
     assertThat(failure)
         .isInstanceOf(SQLFeatureNotSupportedException.class)
-        .hasMessageContaining(message);
+        .hasMessageContaining("the function log_");
   }
 }

@@ -172,4 +172,27 @@ final class PostgresqlUndoTest extends EngineTest {
     assertThat(database.queryRows("SELECT encode(lo_get(content), 'escape') FROM document")).containsExactly("initial");
   }
 
+
+
+  @Test
+  void replacedFunctionThatChangesLargeObjectIsRefused() throws SQLException {
+    createStock();
+    String oid = queryString(database.getConnection(), "SELECT lo_from_bytea(0, 'initial')");
+    String function = "CREATE OR REPLACE FUNCTION get_price() RETURNS INT LANGUAGE plpgsql AS $$BEGIN %s RETURN 5; END$$";
+    String insert = "INSERT INTO stock VALUES (4, get_price())";
+    database.execute(function.formatted(""));
+    wrapped.assertUndone("stock", insert);
+    database.execute(function.formatted("PERFORM lo_put(" + oid + ", 0, 'changed');"));
+    wrapped.assertRefused("pg_largeobject", insert, "get_price, which may write");
+  }
+
+  @Test
+  void volatileFunctionOfExtensionAndQueryInArgumentAreRefused() throws SQLException {
+    createStock();
+    database.execute("CREATE EXTENSION dblink", "CREATE EXTENSION pgcrypto");
+    wrapped.assertRefused("stock", "SELECT * FROM dblink('DELETE FROM stock RETURNING id') AS t (id INT)", "dblink");
+    wrapped.assertRefused("stock", "SELECT query_to_xml('SELECT lo_' || 'unlink(1)', false, true, '')", "query_to_xml");
+    wrapped.assertUndone("stock", "INSERT INTO stock VALUES (4, length(gen_random_bytes(4)))");
+  }
+
 }

@@ -43,7 +43,7 @@ class RoundTripTest {
           switch (engine) {
             case MARIADB -> isPoolAutoCommit ? 4 : 3;
             case MYSQL -> isPoolAutoCommit ? 4 : 5;
-            case POSTGRESQL -> 2;
+            case POSTGRESQL -> 3;
             default -> 4;
           };
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
@@ -53,7 +53,7 @@ class RoundTripTest {
           .isEqualTo(expectedCount - (defersWrite ? 1 : 0));
       ConnectionAction read = connection -> Queries.executeSql(connection, READ);
       assertThat(countRoundTrips(wrapped, counter, true, read))
-          .isEqualTo(!engine.isMysqlFamily() ? 2 : isPoolAutoCommit ? 4 : 3);
+          .isEqualTo(!engine.isMysqlFamily() ? 3 : isPoolAutoCommit ? 4 : 3);
       // The read locks its table first, and the driver begins the transaction.
       ConnectionAction readAndUpdate =
           connection -> {
@@ -63,7 +63,7 @@ class RoundTripTest {
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
           .isEqualTo(
               switch (engine) {
-                case POSTGRESQL -> 3;
+                case POSTGRESQL -> 5;
                 default ->
                     5
                         + (isPoolAutoCommit ? 1 : 0)

@@ -32,20 +32,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds calls of functions that may write and are not declared safe, also inside views. Where the
- * database can lock them, functions and views are looked up before every execution. Elsewhere the
- * result is cached, and a {@link WriteCounter} reveals a function that DDL has since made write.
+ * database can lock them, functions and views are looked up before every execution. Elsewhere a
+ * version of all stored code is read before every execution and again before the commit, and a {@link WriteCounter} reveals a function that existed only in between.
  * Function names match in any schema, which errs towards a refusal. Thread-safe.
  */
 public final class CallInspector {
   private record NameSet(String namespace, List<Call> calls, List<RelationName> relations) {}
+
+  /**
+   * What some names reach in one version of the stored code.
+   *
+   * @param hasCalls whether they or their views call a function that DDL could replace
+   */
+  private record Verdict(String codeVersion, boolean hasCalls, boolean callsSafeFunction, Set<String> functionVersions) {}
 
   private final Dialect dialect;
   private final Declarations declarations;
   private final ImplicitCallMatcher matcher;
   private final Set<Spelling> tableSpellings = ConcurrentHashMap.newKeySet();
 
-  /** The names that reach no unsafe writer, and whether they reach a safe one. */
-  private final Map<NameSet, Boolean> acceptedNames = new ConcurrentHashMap<>();
+  /** The names that reach no unsafe writer. */
+  private final Map<NameSet, Verdict> acceptedNames = new ConcurrentHashMap<>();
 
   private volatile @Nullable WriteCountQueries writeCountQueries;
 
@@ -70,9 +77,8 @@ public final class CallInspector {
     UsedNames names = new UsedNames(namespace, sql, calls.calls(), relations, writtenTable != null);
     boolean needsCheck =
         hasLookup(names)
-            || needsImplicitCallLookup(names)
-            // The write counters must account for what it writes.
-            || (!getStoredCode().locksAllNames() && callsSafeFunction(names));
+            || (!getStoredCode().locksAllNames()
+                && (getStoredCode().mayCallImplicitly(sql) || callsSafeFunction(names)));
     return needsCheck ? names : null;
   }
 
@@ -96,14 +102,10 @@ public final class CallInspector {
       if (getStoredCode().locksAllNames()) {
         lockAndInspect(session, reader, names);
       } else {
-        callsSafeFunction |= inspectOnce(reader, names);
+        callsSafeFunction |= lockAndCheckVersion(session, reader, names);
         callsSafeFunction |= callsSafeFunction(names);
       }
-      String construct = describeUnsafeCall(listImplicitCalls(names), declarations);
-      if (construct != null) {
-        acceptedNames.clear(); // The next attempt notices if the call has been removed.
-        throw SqlErrors.createRefusal(construct);
-      }
+      checkImplicitCalls(names);
     }
     return callsSafeFunction;
   }
@@ -130,19 +132,51 @@ public final class CallInspector {
     writeCountQueries = null;
   }
 
-  private boolean inspectOnce(CatalogReader reader, UsedNames names) throws SQLException {
+  /** Precedes a commit, and fails if a function was replaced after {@link #checkCalls}. */
+  public void verifyCalls(Session session, CatalogReader reader) throws SQLException {
+    Map<UsedNames, Set<String>> calls = session.getDefinitionLocks().getCheckedCalls();
+    if (calls.isEmpty()) {
+      return;
+    }
+    String codeVersion = reader.readCatalog(getStoredCode()::readCodeVersion);
+    for (Map.Entry<UsedNames, Set<String>> entry : calls.entrySet()) {
+      Verdict verdict = inspectVersion(reader, entry.getKey(), codeVersion);
+      checkImplicitCalls(entry.getKey());
+      // A version in between may have written.
+      if (!verdict.functionVersions.containsAll(entry.getValue())) {
+        throw SqlErrors.createSerializationFailure("a function that it called was redefined or dropped", null);
+      }
+    }
+  }
+
+  /** Returns whether the names reach a function that is declared safe. */
+  private boolean lockAndCheckVersion(Session session, CatalogReader reader, UsedNames names) throws SQLException {
+    String codeVersion = getStoredCode().lockAndConfirmCodeVersion(session, convertNames(listRelations(names)));
+    Verdict verdict =
+        inspectVersion(reader, names, codeVersion != null ? codeVersion : reader.readCatalog(getStoredCode()::readCodeVersion));
+    if (verdict.hasCalls || verdict.callsSafeFunction) {
+      session.getDefinitionLocks().getCheckedCalls().computeIfAbsent(names, absent -> new HashSet<>()).addAll(verdict.functionVersions);
+    }
+    return verdict.callsSafeFunction;
+  }
+
+  private Verdict inspectVersion(CatalogReader reader, UsedNames names, String codeVersion) throws SQLException {
     NameSet key = new NameSet(names.namespace(), names.calls(), names.relations());
-    Boolean callsSafeFunction = acceptedNames.get(key);
-    if (callsSafeFunction == null) {
+    Verdict verdict = acceptedNames.get(key);
+    if (verdict == null || !verdict.codeVersion.equals(codeVersion)) {
       Inspection inspection = new Inspection(reader, names.namespace());
       inspection.checkNames(names.calls(), listRelations(names));
-      if (needsImplicitCallLookup(names)) {
-        reader.readCatalog(getStoredCode()::findImplicitCalls);
-      }
-      callsSafeFunction = inspection.callsSafeFunction;
-      acceptedNames.put(key, callsSafeFunction);
+      verdict = new Verdict(codeVersion, inspection.hasCalls, inspection.callsSafeFunction, inspection.functionVersions);
+      acceptedNames.put(key, verdict);
     }
-    return callsSafeFunction;
+    return verdict;
+  }
+
+  private void checkImplicitCalls(UsedNames names) throws SQLException {
+    String construct = describeUnsafeCall(listImplicitCalls(names), declarations);
+    if (construct != null) {
+      throw SqlErrors.createRefusal(construct);
+    }
   }
 
   private void lockAndInspect(Session session, CatalogReader reader, UsedNames names)
@@ -205,10 +239,6 @@ public final class CallInspector {
     return !names.relations().isEmpty() || !findCandidates(names.calls()).isEmpty();
   }
 
-  private boolean needsImplicitCallLookup(UsedNames names) {
-    return !names.isWrite() && !hasLookup(names) && getStoredCode().mayCallImplicitly(names.sql());
-  }
-
   /** An implicit call that is not refused is one of a safe function. */
   private boolean callsSafeFunction(UsedNames names) {
     return !listImplicitCalls(names).isEmpty()
@@ -262,7 +292,9 @@ public final class CallInspector {
     private final Set<SqlBody> visitedBodies = new HashSet<>();
     private final Set<Spelling> foundTables = new HashSet<>();
 
-    private boolean callsSafeFunction;
+    private final Set<String> functionVersions = new HashSet<>();
+ private boolean hasCalls;
+ private boolean callsSafeFunction;
 
     Inspection(CatalogReader reader, String namespace) {
       this.reader = reader;
@@ -303,6 +335,7 @@ public final class CallInspector {
       List<String> names =
           candidates.stream().map(CallInspector.this::foldName).distinct().toList();
       Set<String> foundNames = new HashSet<>();
+ hasCalls = true;
       for (StoredCode.Function function :
           reader.readCatalog(connection -> storedCode.findFunctions(connection, names))) {
         String construct = inspectFunction(function, view);
@@ -311,6 +344,7 @@ public final class CallInspector {
         }
 
         foundNames.add(function.name());
+ functionVersions.add(String.valueOf(function.version()));
       }
       for (Call call : candidates) {
         if (mayBeHidden(view) && call.name().isQuoted() && !foundNames.contains(foldName(call))) {

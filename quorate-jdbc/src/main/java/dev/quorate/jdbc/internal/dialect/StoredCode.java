@@ -70,9 +70,20 @@ public interface StoredCode {
     return List.of();
   }
 
-  /** Like {@link #getImplicitCalls}, for a statement that needs neither a lookup nor a lock. */
-  default List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
-    return List.of();
+  /**
+   * Returns a text that changes with any DDL that can make a statement call another function, and
+   * refreshes the implicit calls. Called unless the database {@link #locksAllNames}.
+   */
+  default String readCodeVersion(Connection connection) throws SQLException {
+    throw new UnsupportedOperationException("The dialect has no version of its stored code");
+  }
+
+  /**
+   * Locks {@code relations} against DDL. Returns the last result of {@link #readCodeVersion} if the
+   * same round trip shows that it is current, and otherwise null.
+   */
+  default @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations) throws SQLException {
+    return null;
   }
 
   /** Returns whether the query {@code sql}, which names no relation, can have an implicit call. */

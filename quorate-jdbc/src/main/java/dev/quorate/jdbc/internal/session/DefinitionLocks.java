@@ -1,5 +1,11 @@
 package dev.quorate.jdbc.internal.session;
 
+import java.util.stream.Collectors;
+import dev.quorate.jdbc.internal.dialect.ImplicitCall;
+import dev.quorate.jdbc.internal.catalog.UsedNames;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Assertion;
@@ -58,7 +64,8 @@ public final class DefinitionLocks {
   private final List<TableMetadata> verifiedTables = new ArrayList<>(0);
   private final List<Spelling> readTables = new ArrayList<>(0);
 
-  private @Nullable ScheduledCheck scheduledCheck;
+  private final Map<UsedNames, Set<String>> checkedCalls = new LinkedHashMap<>();
+ private @Nullable ScheduledCheck scheduledCheck;
   private @Nullable Target unqualifiedTarget;
 
   DefinitionLocks(Session session, StatementSender sender, @Nullable DefinitionProbes probes) {
@@ -72,15 +79,34 @@ public final class DefinitionLocks {
     return readTables;
   }
 
+  /** Returns the modifiable map from the transaction's statements to the versions of their functions. */
+  public Map<UsedNames, Set<String>> getCheckedCalls() {
+    return checkedCalls;
+  }
+
   /** Makes the session check {@code table} before its next statement, unless that is redundant. */
   public void scheduleCheck(TableMetadata table, SessionSupplier sessions) throws SQLException {
     ValidityCondition condition = table.validityCondition();
+    if (condition != null && hasNewImplicitCall(condition)) {
+      throw new StaleSchemaException(table.name());
+    }
     boolean isDue =
         condition == null
             ? table.version() != null && !isVerified(table)
             : !condition.isProtectedByLock() || !isVerified(table);
     scheduledCheck =
         isDue ? new ScheduledCheck(table, sessions.findOutsideReader(), sessions.isPinned()) : null;
+  }
+
+  /** A default or a constraint may reach a function that has begun to write. */
+  private boolean hasNewImplicitCall(ValidityCondition condition) {
+    List<ImplicitCall> calls = requireNonNull(session.getDialect().getStoredCode()).getImplicitCalls();
+    return calls != condition.getImplicitCalls()
+        && !describeCalls(condition.getImplicitCalls()).containsAll(describeCalls(calls));
+  }
+
+  private static Set<String> describeCalls(List<ImplicitCall> calls) {
+    return calls.stream().map(ImplicitCall::toString).collect(Collectors.toSet());
   }
 
   /** Outside a global transaction, checks {@code table} early only if that takes no round trip. */

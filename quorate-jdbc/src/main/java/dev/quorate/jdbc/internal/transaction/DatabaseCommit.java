@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import java.sql.SQLFeatureNotSupportedException;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
 import dev.quorate.client.BranchVote;
@@ -50,7 +51,8 @@ final class DatabaseCommit {
    */
   private void prepareCommit(boolean hasAttemptedWrite, boolean hasChangedSchema)
       throws SQLException {
-    scheduleWriteCount();
+    verifyCalls();
+ scheduleWriteCount();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
@@ -82,7 +84,8 @@ final class DatabaseCommit {
         }
         transaction.replayTransaction(stale);
         transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
-        scheduleWriteCount();
+        verifyCalls();
+ scheduleWriteCount();
       }
     }
   }
@@ -91,6 +94,20 @@ final class DatabaseCommit {
   private void scheduleWriteCount() throws SQLException {
     if (transaction.getCommitVote() == BranchVote.READ_ONLY) {
       holder.getSession().getWriteCounter().scheduleVerification();
+    }
+  }
+
+  private void verifyCalls() throws SQLException {
+    try {
+      participant.catalog().getSchema().getCallInspector().verifyCalls(holder.getSession(), holder);
+    } catch (SQLFeatureNotSupportedException refusal) {
+      transaction.recordRefusedWrite();
+      throw refusal;
+    } catch (SQLException failure) {
+      // The commit of a transaction that the server has aborted is a rollback.
+      if (!"25P02".equals(failure.getSQLState())) {
+        throw failure;
+      }
     }
   }
 

@@ -25,12 +25,12 @@ final class CallGraph {
 
   /**
    * Changes when one of the functions is created, altered or dropped. Every statement evaluates it,
-   * so it skips the trusted functions of extensions: languages 12 and 13 are internal and C.
+   * so it skips the functions of extensions that cannot write: languages 12 and 13 are internal and C.
    */
   static final String FINGERPRINT_SQL =
       """
       (SELECT coalesce(sum(hashtext(CAST(xmin AS text))), 0) FROM pg_catalog.pg_proc
-        WHERE %s AND (prolang > 13 OR proname IN %s))\
+        WHERE %s AND (prolang > 13 OR provolatile = 'v' OR proname IN %s))\
       """
           .formatted(IS_USER_DEFINED_SQL, PostgresqlStoredCode.WRITING_C_FUNCTIONS_SQL);
 

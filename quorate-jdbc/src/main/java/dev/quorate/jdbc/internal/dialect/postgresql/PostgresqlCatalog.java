@@ -54,10 +54,15 @@ final class PostgresqlCatalog {
         WHEN (SELECT NOT indimmediate FROM pg_index WHERE indrelid = c.oid AND indisunique
             ORDER BY indisprimary DESC, indimmediate LIMIT 1)
           THEN 'its key is deferrable, and so does not always identify a row'
+        WHEN EXISTS (SELECT FROM pg_proc p, (SELECT conbin FROM pg_constraint WHERE conrelid = c.oid
+              UNION ALL SELECT adbin FROM pg_attrdef WHERE adrelid = c.oid
+              UNION ALL SELECT tgqual FROM pg_trigger WHERE tgrelid = c.oid) AS expression (tree)
+            WHERE p.oid < 16384 AND proname IN %s AND strpos(CAST(tree AS text), concat(':funcid ', p.oid, ' ')) > 0)
+          THEN 'a default or a condition calls a built-in function that may write'
         END
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE n.nspname = ? AND c.relname = ? AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
-      """;
+      """.formatted(PostgresqlStoredCode.WRITING_C_FUNCTIONS_SQL);
 
   /** The attributes of a table or an index. The recursion descends from domains to base types. */
   private static final String ATTRIBUTES_SQL =

@@ -37,7 +37,10 @@ record PostgresqlImplicitCalls(
   private static final String FINGERPRINT_SQL =
       """
       %s + (SELECT coalesce(sum(DISTINCT hashoid(refobjid)), 0) %s)
-        + (SELECT coalesce(sum(hashtext(CAST(xmin AS text))), 0) FROM pg_catalog.pg_rewrite WHERE oid >= 16384)\
+        + (SELECT coalesce(sum(hashtext(concat(xmin, (SELECT (relname, relnamespace) FROM pg_catalog.pg_class c WHERE c.oid = ev_class)))), 0)
+          FROM pg_catalog.pg_rewrite WHERE oid >= 16384)
+        + (SELECT coalesce(sum(hashtext(CAST(xmin AS text))), 0) FROM pg_catalog.pg_policy)
+        + (SELECT coalesce(sum(hashoid(oid)), 0) FROM pg_catalog.pg_constraint WHERE conrelid = 0)\
       """
           .formatted(CallGraph.FINGERPRINT_SQL, CallGraph.USES_SQL);
 
@@ -69,7 +72,7 @@ record PostgresqlImplicitCalls(
    * The objects that use a function, at any depth. The recursion leads from an object to its users,
    * and from a constraint, default, policy, rule or partition to its owner. A volatile function in
    * a default is left to {@link PostgresqlValidity}. {@code pg_depend} omits built-in functions, so
-   * views are searched for those.
+   * views, policies and domains are searched for those.
    */
   private static final String USERS_SQL =
       """
@@ -88,7 +91,9 @@ record PostgresqlImplicitCalls(
               ELSE classid <> 'pg_proc'::regclass
             END
           UNION ALL
-          SELECT tableoid, oid, false FROM pg_rewrite
+          SELECT tableoid, oid, false FROM (SELECT tableoid, oid, ev_action FROM pg_rewrite
+            UNION ALL SELECT tableoid, oid, polqual FROM pg_policy
+            UNION ALL SELECT tableoid, oid, conbin FROM pg_constraint WHERE conrelid = 0) AS parse_tree
           WHERE class_id = 'pg_proc'::regclass AND id < 16384 AND oid >= 16384
             AND strpos(CAST(ev_action AS text), concat(':funcid ', id, ' ')) > 0
           UNION ALL

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
+import java.util.Collections;
+import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
@@ -23,21 +25,44 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads stored functions and views from {@code pg_catalog}. */
 final class PostgresqlStoredCode implements StoredCode {
+  /** They write, or run SQL that an argument determines. */
   static final String WRITING_C_FUNCTIONS_SQL =
-      "('lo_unlink', 'lo_put', 'lowrite', 'lo_truncate', 'lo_truncate64', 'dblink_exec', 'pg_notify')";
+      """
+      ('lo_unlink', 'lo_put', 'lowrite', 'lo_truncate', 'lo_truncate64', 'lo_export', 'pg_notify',
+        'pg_logical_emit_message', 'query_to_xml', 'query_to_xml_and_xmlschema', 'table_to_xml',
+        'table_to_xml_and_xmlschema', 'schema_to_xml', 'schema_to_xml_and_xmlschema', 'database_to_xml',
+        'database_to_xml_and_xmlschema', 'cursor_to_xml', 'ts_stat', 'ts_rewrite', 'crosstab', 'crosstab2',
+        'crosstab3', 'crosstab4', 'connectby', 'xpath_table')\
+      """;
 
   /**
-   * A condition on {@code pg_proc routine}. Only a volatile function can write. Those in C are
-   * trusted, except for the listed ones.
+   * A condition on {@code pg_proc routine}. Apart from the listed ones, only a volatile function
+   * outside {@code pg_catalog} can write. Those of pgcrypto and uuid-ossp are merely random.
    */
   static final String MAY_WRITE_SQL =
       """
       ((routine.provolatile = 'v' AND routine.pronamespace <> 'pg_catalog'::regnamespace
-          AND routine.prorettype <> 'trigger'::regtype AND routine.prolang NOT IN
-            (SELECT oid FROM pg_catalog.pg_language WHERE lanname IN ('c', 'internal')))
+          AND routine.prorettype <> 'trigger'::regtype
+          AND coalesce(routine.probin, '') NOT IN ('$libdir/pgcrypto', '$libdir/uuid-ossp'))
         OR routine.proname IN %s)\
       """
           .formatted(WRITING_C_FUNCTIONS_SQL);
+
+  /**
+   * Takes the locks of a read on the relations of the rows {@code %s}, and skips a name that would
+   * cause an error.
+   */
+  private static final String LOCK_RELATIONS_FORMAT =
+      """
+      SELECT query_to_xml('SELECT FROM ' || relation_name || ' WHERE false', false, true, '')
+      FROM (VALUES %s) AS name (schema_name, relation_name),
+        LATERAL (SELECT CASE WHEN schema_name IN ('', '"pg_temp"')
+            OR has_schema_privilege(to_regnamespace(nullif(schema_name, '')), 'USAGE')
+          THEN to_regclass(relation_name) END OFFSET 0) AS relation (id),
+        pg_identify_object('pg_catalog.pg_class'::regclass, id, 0) AS object
+      WHERE id IS NOT NULL AND (object.type IN ('index', 'composite type', 'materialized view')) IS NOT TRUE
+        AND has_any_column_privilege(id, 'SELECT') IS NOT FALSE;
+      """;
 
   /** The grammar handles these words itself. Any other name can be overloaded. */
   private static final Set<String> KEYWORD_FUNCTIONS =
@@ -185,8 +210,29 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
-  public List<ImplicitCall> findImplicitCalls(Connection connection) throws SQLException {
-    return readImplicitCalls(connection).calls();
+  public String readCodeVersion(Connection connection) throws SQLException {
+    return readImplicitCalls(connection).conditionSql();
+  }
+
+  @Override
+  public @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations) throws SQLException {
+    List<String> parameters = new ArrayList<>();
+    for (Name name : relations) {
+      Identifier schema = name.schema();
+      parameters.add(schema == null ? "" : quoteName(schema));
+      parameters.add((schema == null ? "" : quoteName(schema) + ".") + quoteName(name.name()));
+    }
+    String lockSql =
+        relations.isEmpty() ? "" : LOCK_RELATIONS_FORMAT.formatted(String.join(", ", Collections.nCopies(relations.size(), "(?, ?)")));
+    String version = getCachedCalls().conditionSql();
+    return executor.executeSql(
+            lockSql + "SELECT 1 WHERE " + IS_READ_COMMITTED_SQL + " AND " + version, parameters.toArray(String[]::new))
+        ? version
+        : null;
+  }
+
+  private String quoteName(Identifier name) {
+    return dialect.quoteIdentifier(dialect.foldIdentifier(name));
   }
 
   @Override
