@@ -1,8 +1,13 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.client.GlobalTransaction;
+import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.params.provider.MethodSource;
 import java.util.stream.Stream;
 /** Undos that depend on the session settings of MariaDB and MySQL. */
@@ -81,4 +86,34 @@ final class MysqlUndoTest extends EngineTest {
     return new WrappedDatabase(
         zoned, pool -> pool.setConnectionInitSql(sql), DataSourceOptions.builder());
   }
+
+
+  /** The RENAME holds one table and waits for the other, so the query's planning is the victim. */
+  @Test
+  void deadlockDuringPlanningAbortsTransaction() throws Exception {
+    createStock();
+    database.execute("CREATE TABLE ledger (id INT PRIMARY KEY)");
+    String sql = engine.isMysql()
+        ? "SELECT COUNT(*) FROM (SELECT id FROM ledger WHERE id = 5 FOR UPDATE) AS locked"
+        : "INSERT INTO ledger VALUES (1)";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection migration = database.createDataSource("").getConnection()) {
+      FutureTask<Boolean> rename = new FutureTask<>(() -> {
+        Queries.executeSql(migration, "RENAME TABLE ledger TO a, stock TO z, a TO ledger, z TO stock");
+        return true;
+      });
+      wrapped.runInTransaction(transaction, connection -> {
+        connection.setAutoCommit(false);
+        Queries.executeSql(connection, "UPDATE stock SET quantity = 7 WHERE id = 1");
+        new Thread(rename).start();
+        WrappedDatabase.createWait().until(() -> !database.queryRows(
+            "SELECT 1 FROM information_schema.processlist WHERE db = DATABASE() AND state = 'Waiting for table metadata lock'").isEmpty());
+        assertThatThrownBy(() -> Queries.executeSql(connection, sql)).hasMessageContaining("Deadlock");
+        rename.get();
+        assertThatThrownBy(connection::commit).hasMessageContaining("is aborted");
+      });
+    }
+    wrapped.rollBack(transaction);
+  }
+
 }

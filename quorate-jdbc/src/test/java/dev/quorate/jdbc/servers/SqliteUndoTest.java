@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import java.sql.Connection;
 import dev.quorate.client.GlobalTransaction;
@@ -51,10 +52,28 @@ final class SqliteUndoTest extends EngineTest {
   }
 
   @Test
-  void undoDistinguishesKeysByCollationOfPrimaryKey() throws SQLException {
+  void keyWithStricterCollationThanColumnIsRefused() throws SQLException {
     database.execute(
         "CREATE TABLE coupon (code TEXT COLLATE NOCASE, n INT, PRIMARY KEY (code COLLATE BINARY))",
         "INSERT INTO coupon VALUES ('abc', 1)");
     wrapped.assertRefused("coupon", "INSERT INTO coupon VALUES ('ABC', 2)", "collation");
   }
+
+
+  @Test
+  void undoRestoresEachRowIdThatIsStillFree() throws SQLException {
+    database.execute("CREATE TABLE product (sku TEXT PRIMARY KEY)", "INSERT INTO product VALUES ('a'), ('b'), ('c')");
+    String query = "SELECT rowid, sku FROM product ORDER BY sku";
+    wrapped.assertUndone("product", "DELETE FROM product WHERE rowid > 1");
+    wrapped.assertUndone("product", "REPLACE INTO product VALUES ('a'), ('e')");
+    assertThat(database.queryRows(query)).containsExactly("1,a", "2,b", "3,c");
+    wrapped.assertRefused("product", "REPLACE INTO product (_rowid_, sku) VALUES (1, 'x')", "not a column");
+
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "DELETE FROM product WHERE sku = 'c'");
+    database.execute("INSERT INTO product VALUES ('d')");
+    wrapped.rollBack(transaction);
+    assertThat(database.queryRows(query)).containsExactly("1,a", "2,b", "4,c", "3,d");
+  }
+
 }

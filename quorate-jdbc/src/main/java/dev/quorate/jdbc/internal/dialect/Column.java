@@ -38,7 +38,9 @@ public record Column(
     OBJECT_ID,
     /** An expression that is not NULL if no undo could restore the row, as if it violates a CHECK. */
     VIOLATION,
-    /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
+    /** SQLite's implicit row id, which only an undo may assign. */
+ ROW_ID,
+ /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
     NULLS_NOT_DISTINCT
   }
 

@@ -82,7 +82,7 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
   private Result runCommands(List<Command> commands, boolean isBatch) throws SQLException {
     Execution execution;
     try {
-      execution = router.executeCommands(commands, isBatch);
+      execution = executeCommands(router, commands, isBatch);
     } catch (SQLException failure) {
       findDiagnostics().ifPresent(Diagnostics::recordFailure);
       throw failure;
@@ -139,4 +139,18 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
     return Optional.ofNullable(router.connection().getHolder().findSession())
         .map(Session::getDiagnostics);
   }
+
+
+  /** The queries that plan a statement run outside its step, and can end the transaction too. */
+  private static Execution executeCommands(StatementRouter router, List<Command> commands, boolean isBatch) throws SQLException {
+    try {
+      return router.executeCommands(commands, isBatch);
+    } catch (SQLException failure) {
+      if (!router.connection().isAutoCommit()) {
+        router.connection().getTransaction().abortIfRolledBack(failure);
+      }
+      throw failure;
+    }
+  }
+
 }

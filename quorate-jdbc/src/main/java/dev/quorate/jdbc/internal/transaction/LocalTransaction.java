@@ -149,6 +149,16 @@ public final class LocalTransaction {
     log.discardSteps("it ran DDL");
   }
 
+  /** Ends the transaction if the database has rolled it back and would silently begin another. */
+  public void abortIfRolledBack(SQLException failure) {
+    FailureKind kind = participant.sessions().getDialect().classifyFailure(failure);
+    // The errors of the wrapper and of PostgreSQL have no code. A savepoint may recover from those.
+    if (holder.isInTransaction()
+        && (kind == FailureKind.CONNECTION || (kind == FailureKind.TRANSACTION_ROLLBACK && failure.getErrorCode() != 0))) {
+      abort(failure);
+    }
+  }
+
   /** Accounts for a database error of a result of this transaction. */
   public void handleFailure(SQLException failure) {
     log.discardSteps("one of its results failed");

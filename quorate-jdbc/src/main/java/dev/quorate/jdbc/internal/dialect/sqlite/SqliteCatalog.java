@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
+import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import java.util.stream.Stream;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
@@ -144,7 +145,8 @@ final class SqliteCatalog {
     for (ColumnRow row : columnRows) {
       columns.add(createColumn(row, hasRowIdKey && row.keyPosition > 0, definition, indexParts));
     }
-    List<List<String>> uniqueKeys = new ArrayList<>();
+    if (!hasRowIdKey) { addRowId(); }
+ List<List<String>> uniqueKeys = new ArrayList<>();
     for (List<IndexPart> index : CatalogRows.groupRows(indexParts, IndexPart::indexName)) {
       if (!index.get(0).isPrimary) {
         uniqueKeys.add(createUniqueKey(index));
@@ -204,6 +206,17 @@ final class SqliteCatalog {
             row.type.matches("(DATETIME|TIMESTAMP).*"),
             Trait.EXACT_NUMERIC,
             row.type.contains("INT")));
+  }
+
+  /** A full-text index may refer to the implicit row ids of a table with another primary key. */
+  private void addRowId() throws SQLException {
+    String name = "_rowid_";
+    String sql = "SELECT wr FROM pragma_table_list(?) WHERE schema = 'main'";
+    if (Queries.queryString(connection, sql, table.name()).equals("0")
+        && columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name))) {
+      ValueCodec codec = new RowIdCodec("main.`" + table.name().replace("`", "``") + "`");
+      columns.add(new Column(name, codec, Set.of(Trait.HIDDEN, Trait.HAS_DEFAULT, Trait.ROW_ID)));
+    }
   }
 
   private List<String> createUniqueKey(List<IndexPart> index) throws SQLException {

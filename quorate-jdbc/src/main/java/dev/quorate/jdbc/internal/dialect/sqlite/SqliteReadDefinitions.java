@@ -41,7 +41,7 @@ final class SqliteReadDefinitions {
     Map<String, Comparison> comparisons = new HashMap<>();
     for (Column column : columns) {
       ValueCodec codec = column.codec();
-      comparisons.put(column.name(), createComparison(codec));
+      if (codec instanceof SqliteCodec) { comparisons.put(column.name(), createComparison(codec)); }
     }
     List<IndexPart> parts =
         Queries.queryRows(
