@@ -1,15 +1,17 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.ArrayList;
-import java.sql.SQLFeatureNotSupportedException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.quorate.client.GlobalTransaction;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.List;
 import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * Random triggers, computed columns and time zones. Each write must be undone exactly or refused.
  * {@code -Dquorate.test.seedCount=N} runs more seeds.

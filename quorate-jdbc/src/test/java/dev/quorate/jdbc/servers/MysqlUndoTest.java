@@ -1,15 +1,17 @@
 package dev.quorate.jdbc.servers;
 
-import dev.quorate.jdbc.internal.dialect.support.Queries;
-import dev.quorate.client.GlobalTransaction;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
+
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.params.provider.MethodSource;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Undos that depend on the session settings of MariaDB and MySQL. */
 @MethodSource("listEngines")
 final class MysqlUndoTest extends EngineTest {
@@ -20,9 +22,11 @@ final class MysqlUndoTest extends EngineTest {
   @Test
   void undoEvaluatesCheckInTimeZoneOfPool() throws Exception {
     try (WrappedDatabase zoned = createZonedDatabase("-08:00")) {
-      zoned.getDatabase().execute(
-          "CREATE TABLE hold (id INT PRIMARY KEY, created_at TIMESTAMP NULL, expires_at DATETIME, CHECK (expires_at > created_at))",
-          "INSERT INTO hold VALUES (1, '2024-05-02 03:00:00', '2024-05-02 03:30:00')");
+      zoned
+          .getDatabase()
+          .execute(
+              "CREATE TABLE hold (id INT PRIMARY KEY, created_at TIMESTAMP NULL, expires_at DATETIME, CHECK (expires_at > created_at))",
+              "INSERT INTO hold VALUES (1, '2024-05-02 03:00:00', '2024-05-02 03:30:00')");
       zoned.assertUndone("hold", "DELETE FROM hold WHERE id = 1");
     }
   }
@@ -36,12 +40,17 @@ final class MysqlUndoTest extends EngineTest {
         "REPLACE INTO mysql.time_zone_transition_type VALUES (90001, 0, 3600, 0, 'A'), (90001, 1, 0, 0, 'B')",
         "REPLACE INTO mysql.time_zone_transition VALUES (90001, 1000, 0), (90001, 1700002800, 1)");
     try (WrappedDatabase zoned = createZonedDatabase("Test/Undo")) {
-      zoned.getDatabase().execute(
-          "SET time_zone = '+00:00'",
-          "CREATE TABLE event (id INT PRIMARY KEY, created_at TIMESTAMP NULL)");
+      zoned
+          .getDatabase()
+          .execute(
+              "SET time_zone = '+00:00'",
+              "CREATE TABLE event (id INT PRIMARY KEY, created_at TIMESTAMP NULL)");
       for (int id = -3; id < 3; id++) {
-        zoned.getDatabase().execute(
-            "INSERT INTO event VALUES (%d, FROM_UNIXTIME(%d))".formatted(id, 1_700_002_800 + 1_800 * id));
+        zoned
+            .getDatabase()
+            .execute(
+                "INSERT INTO event VALUES (%d, FROM_UNIXTIME(%d))"
+                    .formatted(id, 1_700_002_800 + 1_800 * id));
       }
       zoned.assertUndone("event", "DELETE FROM event");
       zoned.assertUndone("event", "UPDATE event SET created_at = NULL");
@@ -54,7 +63,8 @@ final class MysqlUndoTest extends EngineTest {
         "SET time_zone = '-12:30'",
         "CREATE TABLE purchase (id INT PRIMARY KEY, created_at TIMESTAMP NULL, day DATE AS (DATE(created_at)) STORED)",
         "INSERT INTO purchase (id, created_at) VALUES (1, '2024-05-02 23:59:00')");
-    wrapped.assertRefused("purchase", "DELETE FROM purchase WHERE id = 1", "no undo could restore it");
+    wrapped.assertRefused(
+        "purchase", "DELETE FROM purchase WHERE id = 1", "no undo could restore it");
   }
 
   @Test
@@ -87,33 +97,43 @@ final class MysqlUndoTest extends EngineTest {
         zoned, pool -> pool.setConnectionInitSql(sql), DataSourceOptions.builder());
   }
 
-
   /** The RENAME holds one table and waits for the other, so the query's planning is the victim. */
   @Test
   void deadlockDuringPlanningAbortsTransaction() throws Exception {
     createStock();
     database.execute("CREATE TABLE ledger (id INT PRIMARY KEY)");
-    String sql = engine.isMysql()
-        ? "SELECT COUNT(*) FROM (SELECT id FROM ledger WHERE id = 5 FOR UPDATE) AS locked"
-        : "INSERT INTO ledger VALUES (1)";
+    String sql =
+        engine.isMysql()
+            ? "SELECT COUNT(*) FROM (SELECT id FROM ledger WHERE id = 5 FOR UPDATE) AS locked"
+            : "INSERT INTO ledger VALUES (1)";
     GlobalTransaction transaction = wrapped.beginTransaction();
     try (Connection migration = database.createDataSource("").getConnection()) {
-      FutureTask<Boolean> rename = new FutureTask<>(() -> {
-        Queries.executeSql(migration, "RENAME TABLE ledger TO a, stock TO z, a TO ledger, z TO stock");
-        return true;
-      });
-      wrapped.runInTransaction(transaction, connection -> {
-        connection.setAutoCommit(false);
-        Queries.executeSql(connection, "UPDATE stock SET quantity = 7 WHERE id = 1");
-        new Thread(rename).start();
-        WrappedDatabase.createWait().until(() -> !database.queryRows(
-            "SELECT 1 FROM information_schema.processlist WHERE db = DATABASE() AND state = 'Waiting for table metadata lock'").isEmpty());
-        assertThatThrownBy(() -> Queries.executeSql(connection, sql)).hasMessageContaining("Deadlock");
-        rename.get();
-        assertThatThrownBy(connection::commit).hasMessageContaining("is aborted");
-      });
+      FutureTask<Boolean> rename =
+          new FutureTask<>(
+              () -> {
+                Queries.executeSql(
+                    migration, "RENAME TABLE ledger TO a, stock TO z, a TO ledger, z TO stock");
+                return true;
+              });
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setAutoCommit(false);
+            Queries.executeSql(connection, "UPDATE stock SET quantity = 7 WHERE id = 1");
+            new Thread(rename).start();
+            WrappedDatabase.createWait()
+                .until(
+                    () ->
+                        !database
+                            .queryRows(
+                                "SELECT 1 FROM information_schema.processlist WHERE db = DATABASE() AND state = 'Waiting for table metadata lock'")
+                            .isEmpty());
+            assertThatThrownBy(() -> Queries.executeSql(connection, sql))
+                .hasMessageContaining("Deadlock");
+            rename.get();
+            assertThatThrownBy(connection::commit).hasMessageContaining("is aborted");
+          });
     }
     wrapped.rollBack(transaction);
   }
-
 }

@@ -22,13 +22,16 @@ class OwnRowTriggerTest extends EngineTest {
   void writeWhoseUndoWouldChangeColumnIsRefused() throws SQLException {
     createTrigger(
         "IF (NEW.quantity <> OLD.quantity) THEN SET NEW.depot = abs(OLD.depot) + 1; END IF;");
-    wrapped.assertRefused("stock", "UPDATE stock SET quantity = 1 WHERE id = 1", "would not restore [depot]");
-    wrapped.assertUndone("stock", "INSERT INTO stock VALUES (4, 0, 0)", "DELETE FROM stock WHERE id = 2");
+    wrapped.assertRefused(
+        "stock", "UPDATE stock SET quantity = 1 WHERE id = 1", "would not restore [depot]");
+    wrapped.assertUndone(
+        "stock", "INSERT INTO stock VALUES (4, 0, 0)", "DELETE FROM stock WHERE id = 2");
   }
 
   @Test
   void undoRestoresEveryOtherColumn() throws SQLException {
-    database.execute("ALTER TABLE stock ADD updated_at TIMESTAMP NULL", "UPDATE stock SET depot = quantity + 1");
+    database.execute(
+        "ALTER TABLE stock ADD updated_at TIMESTAMP NULL", "UPDATE stock SET depot = quantity + 1");
     createTrigger(
         "SET NEW.updated_at = now(); IF (NEW.quantity <> OLD.quantity) THEN SET NEW.depot = abs(NEW.quantity) + 1; END IF;");
     GlobalTransaction transaction = wrapped.beginTransaction();
@@ -36,7 +39,7 @@ class OwnRowTriggerTest extends EngineTest {
         transaction,
         "UPDATE stock SET quantity = 1 WHERE id = 1",
         "UPDATE stock SET quantity = quantity + 1",
-        "INSERT INTO stock VALUES (4, 0, 0)",
+        "INSERT INTO stock VALUES (4, 0, 1, NULL)",
         "UPDATE stock SET quantity = 9 WHERE id = 4",
         "DELETE FROM stock WHERE id = 2");
     wrapped.rollBack(transaction);
@@ -48,7 +51,8 @@ class OwnRowTriggerTest extends EngineTest {
   @ValueSource(
       strings = {
         "SET NEW.id = OLD.id + 10;",
-        "SET NEW.depot = get_depot();", "SET NEW.depot = length(CURRENT_USER);",
+        "SET NEW.depot = get_depot();",
+        "SET NEW.depot = length(CURRENT_USER);",
         "SET NEW.depot = (SELECT max(n) FROM audit);",
         "INSERT INTO audit VALUES (1);",
         "IF NEW.quantity > OLD.quantity THEN SIGNAL SQLSTATE '45000'; END IF;"

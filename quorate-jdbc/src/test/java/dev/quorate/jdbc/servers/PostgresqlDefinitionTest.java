@@ -226,7 +226,8 @@ final class PostgresqlDefinitionTest extends EngineTest {
             Queries.executeSql(connection, "SELECT * FROM stock");
             other.execute("CREATE VIEW stock AS SELECT take_number()");
 
-            assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT * FROM stock")).hasMessageContaining("in the view stock");
+            assertThatThrownBy(() -> Queries.executeSql(connection, "SELECT * FROM stock"))
+                .hasMessageContaining("in the view stock");
           });
       wrapped.rollBack(transaction);
       assertThat(other.dumpTable("ledger")).isEmpty();
@@ -277,7 +278,9 @@ final class PostgresqlDefinitionTest extends EngineTest {
     database.execute(
         "CREATE FUNCTION take_number() RETURNS INT LANGUAGE plpgsql"
             + " AS 'BEGIN INSERT INTO ledger VALUES (1); RETURN 1; END'",
-        HIDDEN_QUERY_FUNCTION, "CREATE FUNCTION get_number() RETURNS INT LANGUAGE sql STABLE" + " AS $$SELECT 1 FROM run_query('SELECT take_' || 'number()', false, true, '')$$");
+        HIDDEN_QUERY_FUNCTION,
+        "CREATE FUNCTION get_number() RETURNS INT LANGUAGE sql STABLE"
+            + " AS $$SELECT 1 FROM run_query('SELECT take_' || 'number()', false, true, '')$$");
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,

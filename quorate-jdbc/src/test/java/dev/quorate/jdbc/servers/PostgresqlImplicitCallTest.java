@@ -409,8 +409,8 @@ final class PostgresqlImplicitCallTest extends EngineTest {
 
   /** Returns a condition whose write only the counters reveal, because a C function calls it. */
   private String formatHiddenCall() throws SQLException {
- database.execute(PostgresqlDefinitionTest.HIDDEN_QUERY_FUNCTION);
- return "run_query('SELECT %s.log_' || 'value(1)', false, true, '') IS NOT NULL"
+    database.execute(PostgresqlDefinitionTest.HIDDEN_QUERY_FUNCTION);
+    return "run_query('SELECT %s.log_' || 'value(1)', false, true, '') IS NOT NULL"
         .formatted(database.getName());
   }
 

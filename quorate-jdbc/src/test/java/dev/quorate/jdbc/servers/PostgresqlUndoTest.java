@@ -1,24 +1,24 @@
 package dev.quorate.jdbc.servers;
 
-import java.sql.Blob;
-import java.sql.SQLFeatureNotSupportedException;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.sql.Connection;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
-import dev.quorate.jdbc.DataSourceOptions;
-import java.sql.SQLException;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.io.ByteArrayInputStream;
+import java.sql.Blob;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** PostgreSQL's large objects and deferrable unique keys. */
 @EnumSource(value = Engine.class, names = "POSTGRESQL")
@@ -76,7 +76,6 @@ final class PostgresqlUndoTest extends EngineTest {
     assertThat(database.queryRows("SELECT * FROM document")).containsExactly("1," + sharedOid);
   }
 
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -101,7 +100,10 @@ final class PostgresqlUndoTest extends EngineTest {
     database.execute(
         "CREATE TABLE entry (code INT NOT NULL, amount INT)",
         "INSERT INTO entry VALUES (1, 10), (1, 11), (2, 20)");
-    assertThatThrownBy(() -> database.execute("SET lock_timeout = 500", "CREATE UNIQUE INDEX CONCURRENTLY ON entry (code)"))
+    assertThatThrownBy(
+            () ->
+                database.execute(
+                    "SET lock_timeout = 500", "CREATE UNIQUE INDEX CONCURRENTLY ON entry (code)"))
         .isInstanceOf(SQLException.class);
     database.execute("RESET lock_timeout");
     wrapped.assertUndone("entry", "INSERT INTO entry VALUES (2, 21)");
@@ -114,12 +116,16 @@ final class PostgresqlUndoTest extends EngineTest {
         new WrappedDatabase(
             new ScratchDatabase(engine),
             pool -> pool.setMaximumPoolSize(1),
-            DataSourceOptions.builder().borrowPhaseTwoConnectionPerBatch().declareTriggersSafe("stock"))) {
-      pooled.getDatabase().execute(
-          "CREATE TABLE stock (id INT PRIMARY KEY)",
-          "CREATE TABLE observation (setting TEXT)",
-          "CREATE FUNCTION record_setting() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO observation VALUES (current_setting('synchronous_commit')); RETURN NULL; END$$",
-          "CREATE TRIGGER observer AFTER DELETE ON stock EXECUTE FUNCTION record_setting()");
+            DataSourceOptions.builder()
+                .borrowPhaseTwoConnectionPerBatch()
+                .declareTriggersSafe("stock"))) {
+      pooled
+          .getDatabase()
+          .execute(
+              "CREATE TABLE stock (id INT PRIMARY KEY)",
+              "CREATE TABLE observation (setting TEXT)",
+              "CREATE FUNCTION record_setting() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO observation VALUES (current_setting('synchronous_commit')); RETURN NULL; END$$",
+              "CREATE TRIGGER observer AFTER DELETE ON stock EXECUTE FUNCTION record_setting()");
       try (Connection connection = pooled.getInstance().getPool().getConnection()) {
         Queries.executeSql(connection, "SET synchronous_commit = off");
       }
@@ -127,8 +133,6 @@ final class PostgresqlUndoTest extends EngineTest {
       assertThat(pooled.getDatabase().queryRows("SELECT * FROM observation")).containsExactly("on");
     }
   }
-
-
 
   @Test
   void uniqueValueOfOnePartitionStaysLocked() throws SQLException {
@@ -161,24 +165,32 @@ final class PostgresqlUndoTest extends EngineTest {
         transaction,
         connection -> {
           connection.setAutoCommit(false);
-          Blob blob = Queries.queryRows(connection, "SELECT content FROM document WHERE id = 1 FOR UPDATE", row -> row.getBlob(1)).get(0);
+          Blob blob =
+              Queries.queryRows(
+                      connection,
+                      "SELECT content FROM document WHERE id = 1 FOR UPDATE",
+                      row -> row.getBlob(1))
+                  .get(0);
           assertThat(blob.length()).isEqualTo(7);
-          assertThatThrownBy(() -> blob.setBytes(1, new byte[] {1})).isInstanceOf(SQLFeatureNotSupportedException.class);
-          assertThatThrownBy(() -> blob.setBinaryStream(1)).isInstanceOf(SQLFeatureNotSupportedException.class);
-          assertThatThrownBy(() -> blob.truncate(1)).isInstanceOf(SQLFeatureNotSupportedException.class);
+          assertThatThrownBy(() -> blob.setBytes(1, new byte[] {1}))
+              .isInstanceOf(SQLFeatureNotSupportedException.class);
+          assertThatThrownBy(() -> blob.setBinaryStream(1))
+              .isInstanceOf(SQLFeatureNotSupportedException.class);
+          assertThatThrownBy(() -> blob.truncate(1))
+              .isInstanceOf(SQLFeatureNotSupportedException.class);
           connection.commit();
         });
     wrapped.rollBack(transaction);
-    assertThat(database.queryRows("SELECT encode(lo_get(content), 'escape') FROM document")).containsExactly("initial");
+    assertThat(database.queryRows("SELECT encode(lo_get(content), 'escape') FROM document"))
+        .containsExactly("initial");
   }
-
-
 
   @Test
   void replacedFunctionThatChangesLargeObjectIsRefused() throws SQLException {
     createStock();
     String oid = queryString(database.getConnection(), "SELECT lo_from_bytea(0, 'initial')");
-    String function = "CREATE OR REPLACE FUNCTION get_price() RETURNS INT LANGUAGE plpgsql AS $$BEGIN %s RETURN 5; END$$";
+    String function =
+        "CREATE OR REPLACE FUNCTION get_price() RETURNS INT LANGUAGE plpgsql AS $$BEGIN %s RETURN 5; END$$";
     String insert = "INSERT INTO stock VALUES (4, get_price())";
     database.execute(function.formatted(""));
     wrapped.assertUndone("stock", insert);
@@ -190,9 +202,12 @@ final class PostgresqlUndoTest extends EngineTest {
   void volatileFunctionOfExtensionAndQueryInArgumentAreRefused() throws SQLException {
     createStock();
     database.execute("CREATE EXTENSION dblink", "CREATE EXTENSION pgcrypto");
-    wrapped.assertRefused("stock", "SELECT * FROM dblink('DELETE FROM stock RETURNING id') AS t (id INT)", "dblink");
-    wrapped.assertRefused("stock", "SELECT query_to_xml('SELECT lo_' || 'unlink(1)', false, true, '')", "query_to_xml");
+    wrapped.assertRefused(
+        "stock", "SELECT * FROM dblink('DELETE FROM stock RETURNING id') AS t (id INT)", "dblink");
+    wrapped.assertRefused(
+        "stock",
+        "SELECT query_to_xml('SELECT lo_' || 'unlink(1)', false, true, '')",
+        "query_to_xml");
     wrapped.assertUndone("stock", "INSERT INTO stock VALUES (4, length(gen_random_bytes(4)))");
   }
-
 }

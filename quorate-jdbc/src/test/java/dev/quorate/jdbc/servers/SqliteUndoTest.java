@@ -1,15 +1,17 @@
 package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.sql.Connection;
-import dev.quorate.client.GlobalTransaction;
-import java.util.List;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
-import dev.quorate.client.TransactionContext;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.sql.SQLException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** Undos that depend on SQLite's row ids, collations and per-connection state. */
 @EnumSource(value = Engine.class, names = "SQLITE")
 final class SqliteUndoTest extends EngineTest {
@@ -59,15 +61,17 @@ final class SqliteUndoTest extends EngineTest {
     wrapped.assertRefused("coupon", "INSERT INTO coupon VALUES ('ABC', 2)", "collation");
   }
 
-
   @Test
   void undoRestoresEachRowIdThatIsStillFree() throws SQLException {
-    database.execute("CREATE TABLE product (sku TEXT PRIMARY KEY)", "INSERT INTO product VALUES ('a'), ('b'), ('c')");
+    database.execute(
+        "CREATE TABLE product (sku TEXT PRIMARY KEY)",
+        "INSERT INTO product VALUES ('a'), ('b'), ('c')");
     String query = "SELECT rowid, sku FROM product ORDER BY sku";
     wrapped.assertUndone("product", "DELETE FROM product WHERE rowid > 1");
     wrapped.assertUndone("product", "REPLACE INTO product VALUES ('a'), ('e')");
     assertThat(database.queryRows(query)).containsExactly("1,a", "2,b", "3,c");
-    wrapped.assertRefused("product", "REPLACE INTO product (_rowid_, sku) VALUES (1, 'x')", "not a column");
+    wrapped.assertRefused(
+        "product", "REPLACE INTO product (_rowid_, sku) VALUES (1, 'x')", "not a column");
 
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, "DELETE FROM product WHERE sku = 'c'");
@@ -75,5 +79,4 @@ final class SqliteUndoTest extends EngineTest {
     wrapped.rollBack(transaction);
     assertThat(database.queryRows(query)).containsExactly("1,a", "2,b", "4,c", "3,d");
   }
-
 }

@@ -1,10 +1,12 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.quorate.client.GlobalTransaction;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** An undo that cannot restore its rows exactly is a conflict, and changes nothing. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class UndoVerificationTest extends EngineTest {

@@ -30,7 +30,8 @@ final class VersionColumnTest extends EngineTest {
   DataSourceOptions.Builder createOptions() {
     return super.createOptions()
         .requireVersionDeclarations(List.of("document"))
-        .declareTriggersSafe("item").addReservableColumn("item", "quantity", 0)
+        .declareTriggersSafe("item")
+        .addReservableColumn("item", "quantity", 0)
         .addReservableColumn("book", "copies", 0);
   }
 

@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds calls of functions that may write and are not declared safe, also inside views. Where the
  * database can lock them, functions and views are looked up before every execution. Elsewhere a
- * version of all stored code is read before every execution and again before the commit, and a {@link WriteCounter} reveals a function that existed only in between.
- * Function names match in any schema, which errs towards a refusal. Thread-safe.
+ * version of all stored code is read before every execution and again before the commit, and a
+ * {@link WriteCounter} reveals a function that existed only in between. Function names match in any
+ * schema, which errs towards a refusal. Thread-safe.
  */
 public final class CallInspector {
   private record NameSet(String namespace, List<Call> calls, List<RelationName> relations) {}
@@ -44,7 +45,11 @@ public final class CallInspector {
    *
    * @param hasCalls whether they or their views call a function that DDL could replace
    */
-  private record Verdict(String codeVersion, boolean hasCalls, boolean callsSafeFunction, Set<String> functionVersions) {}
+  private record Verdict(
+      String codeVersion,
+      boolean hasCalls,
+      boolean callsSafeFunction,
+      Set<String> functionVersions) {}
 
   private final Dialect dialect;
   private final Declarations declarations;
@@ -144,29 +149,47 @@ public final class CallInspector {
       checkImplicitCalls(entry.getKey());
       // A version in between may have written.
       if (!verdict.functionVersions.containsAll(entry.getValue())) {
-        throw SqlErrors.createSerializationFailure("a function that it called was redefined or dropped", null);
+        throw SqlErrors.createSerializationFailure(
+            "a function that it called was redefined or dropped", null);
       }
     }
   }
 
   /** Returns whether the names reach a function that is declared safe. */
-  private boolean lockAndCheckVersion(Session session, CatalogReader reader, UsedNames names) throws SQLException {
-    String codeVersion = getStoredCode().lockAndConfirmCodeVersion(session, convertNames(listRelations(names)));
+  private boolean lockAndCheckVersion(Session session, CatalogReader reader, UsedNames names)
+      throws SQLException {
+    String codeVersion =
+        getStoredCode().lockAndConfirmCodeVersion(session, convertNames(listRelations(names)));
     Verdict verdict =
-        inspectVersion(reader, names, codeVersion != null ? codeVersion : reader.readCatalog(getStoredCode()::readCodeVersion));
+        inspectVersion(
+            reader,
+            names,
+            codeVersion != null
+                ? codeVersion
+                : reader.readCatalog(getStoredCode()::readCodeVersion));
     if (verdict.hasCalls || verdict.callsSafeFunction) {
-      session.getDefinitionLocks().getCheckedCalls().computeIfAbsent(names, absent -> new HashSet<>()).addAll(verdict.functionVersions);
+      session
+          .getDefinitionLocks()
+          .getCheckedCalls()
+          .computeIfAbsent(names, absent -> new HashSet<>())
+          .addAll(verdict.functionVersions);
     }
     return verdict.callsSafeFunction;
   }
 
-  private Verdict inspectVersion(CatalogReader reader, UsedNames names, String codeVersion) throws SQLException {
+  private Verdict inspectVersion(CatalogReader reader, UsedNames names, String codeVersion)
+      throws SQLException {
     NameSet key = new NameSet(names.namespace(), names.calls(), names.relations());
     Verdict verdict = acceptedNames.get(key);
     if (verdict == null || !verdict.codeVersion.equals(codeVersion)) {
       Inspection inspection = new Inspection(reader, names.namespace());
       inspection.checkNames(names.calls(), listRelations(names));
-      verdict = new Verdict(codeVersion, inspection.hasCalls, inspection.callsSafeFunction, inspection.functionVersions);
+      verdict =
+          new Verdict(
+              codeVersion,
+              inspection.hasCalls,
+              inspection.callsSafeFunction,
+              inspection.functionVersions);
       acceptedNames.put(key, verdict);
     }
     return verdict;
@@ -293,8 +316,8 @@ public final class CallInspector {
     private final Set<Spelling> foundTables = new HashSet<>();
 
     private final Set<String> functionVersions = new HashSet<>();
- private boolean hasCalls;
- private boolean callsSafeFunction;
+    private boolean hasCalls;
+    private boolean callsSafeFunction;
 
     Inspection(CatalogReader reader, String namespace) {
       this.reader = reader;
@@ -335,7 +358,7 @@ public final class CallInspector {
       List<String> names =
           candidates.stream().map(CallInspector.this::foldName).distinct().toList();
       Set<String> foundNames = new HashSet<>();
- hasCalls = true;
+      hasCalls = true;
       for (StoredCode.Function function :
           reader.readCatalog(connection -> storedCode.findFunctions(connection, names))) {
         String construct = inspectFunction(function, view);
@@ -344,7 +367,7 @@ public final class CallInspector {
         }
 
         foundNames.add(function.name());
- functionVersions.add(String.valueOf(function.version()));
+        functionVersions.add(String.valueOf(function.version()));
       }
       for (Call call : candidates) {
         if (mayBeHidden(view) && call.name().isQuoted() && !foundNames.contains(foldName(call))) {
@@ -363,7 +386,8 @@ public final class CallInspector {
         return describeCall(function.name(), view == null ? "" : " in the view " + view)
             + (privilege == null
                 ? ""
-                : "; it has another sql_mode, or the account cannot see its body without GRANT " + privilege);
+                : "; it has another sql_mode, or the account cannot see its body without GRANT "
+                    + privilege);
       }
       // Where functions cannot be locked, the dialect reports their callees as implicit calls.
       SqlEffects effects =

@@ -112,7 +112,8 @@ public final class Catalog {
     if (versionSql == null) {
       return getSchema();
     }
-    String version = session.executeQuery(
+    String version =
+        session.executeQuery(
             new SqlBuilder(versionSql), rows -> rows.next() ? rows.getString(1) : UNKNOWN_VERSION);
     Generation generation = getGeneration();
     if (!generation.version.equals(version) || generation.schema.hasOtherVersion(version)) {

@@ -1,12 +1,12 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
@@ -83,7 +83,11 @@ public final class Schema {
       resolved =
           sessions
               .getSession()
-              .readDefinitions(connection -> {recordVersion(connection); return dialect.resolveTable(connection, qualifier, name);});
+              .readDefinitions(
+                  connection -> {
+                    recordVersion(connection);
+                    return dialect.resolveTable(connection, qualifier, name);
+                  });
       resolved.ifPresent(tableName -> resolvedNames.put(spelling, tableName));
     }
     return resolved;
@@ -180,7 +184,7 @@ public final class Schema {
   /** Reads the definition of {@code name}, and returns the one that is cached afterwards. */
   public Optional<Table> loadTable(Connection connection, TableName name) throws SQLException {
     recordVersion(connection);
- TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
+    TableMetadata metadata = dialect.loadTable(connection, name).orElse(null);
     if (metadata == null) {
       return Optional.empty();
     }

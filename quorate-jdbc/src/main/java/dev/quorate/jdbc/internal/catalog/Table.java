@@ -209,7 +209,8 @@ public final class Table {
 
   public int getColumnIndex(Identifier name) throws SQLException {
     int columnIndex = findColumn(name);
-    if (columnIndex < 0 || getColumn(columnIndex).hasTrait(Trait.ROW_ID)) { throw SqlErrors.createRefusal("a write to " + name + ", which is not a column of " + this);
+    if (columnIndex < 0 || getColumn(columnIndex).hasTrait(Trait.ROW_ID)) {
+      throw SqlErrors.createRefusal("a write to " + name + ", which is not a column of " + this);
     }
     return columnIndex;
   }

@@ -40,7 +40,9 @@ public record TablePolicy(
     Map<Integer, BigDecimal> lowerBounds,
     @Nullable VersionColumn version,
     List<String> undeclaredVersions,
-    TriggerEffects triggers, boolean hasSafeTriggers, boolean belongsToOtherResource) {
+    TriggerEffects triggers,
+    boolean hasSafeTriggers,
+    boolean belongsToOtherResource) {
   private static final Pattern VERSION_NAME =
       Pattern.compile(
           "(?i)(\\w*((?<!con)version|revision)|(\\w+_)?(ver|rev|etag)|opt(imistic)?_?lock|lock(?=_?n))(_?(no|num|number))?");
@@ -54,8 +56,9 @@ public record TablePolicy(
       throws SQLException {
     List<String> keyColumns = findKeyColumns(table);
     boolean isExcluded = Declarations.containsTable(declarations.excludedTables(), table.name());
-    boolean areTriggersSafe = Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name());
- String refusalReason = table.refusalReason();
+    boolean areTriggersSafe =
+        Declarations.containsTable(declarations.tablesWithSafeTriggers(), table.name());
+    String refusalReason = table.refusalReason();
     String keylessProblem = findKeylessProblem(table, declarations);
     if (isExcluded) {
       refusalReason = "it is excluded from global transactions";
@@ -117,7 +120,9 @@ public record TablePolicy(
         declared == null && refusalReason == null
             ? listUndeclaredVersions(table, declarations)
             : List.of(),
-        triggers, areTriggersSafe && !table.triggerNames().isEmpty(), belongsToOtherResource && !isExcluded);
+        triggers,
+        areTriggersSafe && !table.triggerNames().isEmpty(),
+        belongsToOtherResource && !isExcluded);
   }
 
   /** Returns the indexes of the columns that a trigger may assign, also during an undo. */
@@ -142,7 +147,10 @@ public record TablePolicy(
     return VERSION_NAME.matcher(columnName).matches();
   }
 
-  /** An undo must restore the values that identify and link rows, and those that it adds to. A trial of the undo proves the others, if it is repeatable. */
+  /**
+   * An undo must restore the values that identify and link rows, and those that it adds to. A trial
+   * of the undo proves the others, if it is repeatable.
+   */
   private static boolean canFireDuringUndo(
       TableMetadata table, TriggerEffects triggers, Declarations declarations) throws SQLException {
     List<String> names = new ArrayList<>(findKeyColumns(table));
@@ -158,12 +166,12 @@ public record TablePolicy(
     boolean hasUpdatesWithoutImages =
         !counters.isEmpty() || (version != null && !version.secondaryTables().isEmpty());
     return triggers.onlyAssignColumns()
-        && (!triggers.assignDataOnUpdate() || (triggers.areDeterministic() && !hasUpdatesWithoutImages))
+        && (!triggers.assignDataOnUpdate()
+            || (triggers.areDeterministic() && !hasUpdatesWithoutImages))
         && !findKeyColumns(table).isEmpty()
         && names.stream()
             .noneMatch(name -> triggers.assignedColumns().contains(findDeclaredColumn(table, name)))
-        && Collections.disjoint(
-            triggers.assignedColumns(), counters);
+        && Collections.disjoint(triggers.assignedColumns(), counters);
   }
 
   /**

@@ -1,8 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
 import dev.quorate.jdbc.internal.dialect.Column;
-import java.util.Locale;
-import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
@@ -15,7 +13,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What the triggers of a table do.
@@ -27,7 +27,11 @@ import java.util.Set;
  * @param areDeterministic whether those other values depend on the row alone
  */
 public record TriggerEffects(
-    Set<Integer> assignedColumns, boolean mayAssignOtherColumns, boolean onlyAssignColumns, boolean assignDataOnUpdate, boolean areDeterministic) {
+    Set<Integer> assignedColumns,
+    boolean mayAssignOtherColumns,
+    boolean onlyAssignColumns,
+    boolean assignDataOnUpdate,
+    boolean areDeterministic) {
 
   static TriggerEffects inspectTriggers(Connection connection, Dialect dialect, TableMetadata table)
       throws SQLException {
@@ -56,7 +60,12 @@ public record TriggerEffects(
         }
       }
     }
-    return new TriggerEffects(assignedColumns, mayAssignOtherColumns, onlyAssignColumns, assignDataOnUpdate, areDeterministic);
+    return new TriggerEffects(
+        assignedColumns,
+        mayAssignOtherColumns,
+        onlyAssignColumns,
+        assignDataOnUpdate,
+        areDeterministic);
   }
 
   /** Returns whether {@code body} uses no table and no stored routine. */

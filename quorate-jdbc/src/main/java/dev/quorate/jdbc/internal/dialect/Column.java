@@ -36,11 +36,13 @@ public record Column(
     TIMESTAMP,
     /** PostgreSQL's {@code oid}, which may reference a large object. */
     OBJECT_ID,
-    /** An expression that is not NULL if no undo could restore the row, as if it violates a CHECK. */
+    /**
+     * An expression that is not NULL if no undo could restore the row, as if it violates a CHECK.
+     */
     VIOLATION,
     /** SQLite's implicit row id, which only an undo may assign. */
- ROW_ID,
- /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
+    ROW_ID,
+    /** In a unique key, NULL equals NULL ({@code NULLS NOT DISTINCT}). */
     NULLS_NOT_DISTINCT
   }
 

@@ -19,7 +19,7 @@ public record ReadDefinition(
     Map<String, Comparison> comparisons,
     List<SqlBody> sources,
     List<SqlBody> triggers,
- List<SqlBody> updateTriggers,
+    List<SqlBody> updateTriggers,
     List<SqlBody> otherWriteBodies) {
   public List<SqlBody> listWriteBodies() {
     return Stream.concat(triggers.stream(), otherWriteBodies.stream()).toList();

@@ -82,7 +82,8 @@ public interface StoredCode {
    * Locks {@code relations} against DDL. Returns the last result of {@link #readCodeVersion} if the
    * same round trip shows that it is current, and otherwise null.
    */
-  default @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations) throws SQLException {
+  default @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations)
+      throws SQLException {
     return null;
   }
 

@@ -50,7 +50,9 @@ final class OperationGroup {
     long newSizeBytes = sizeBytes + estimateSizeBytes(operation);
     if (!operations.isEmpty()
         && (operations.size() == MAX_ROW_COUNT
-            || newSizeBytes > MAX_SIZE_BYTES || operation instanceof RowOperation.Correction || operation instanceof RowOperation.InUtc
+            || newSizeBytes > MAX_SIZE_BYTES
+            || operation instanceof RowOperation.Correction
+            || operation instanceof RowOperation.InUtc
             || !getShape(operation).equals(getShape(operations.get(0)))
             || keys.contains(operation.key()))) {
       return false;
@@ -122,7 +124,10 @@ final class OperationGroup {
         } else {
           appendCase(sql, valueAppender);
         }
-        separator = ", "; } } return sql.appendText(Update.formatKeyAssignments(table));
+        separator = ", ";
+      }
+    }
+    return sql.appendText(Update.formatKeyAssignments(table));
   }
 
   private void appendCase(SqlBuilder sql, Consumer<RowOperation> valueAppender) {

@@ -73,7 +73,8 @@ final class OrderApplier {
     }
     operations.addAll(versions.listRemainingIncrements());
     try (WriteTimeZone zone = new WriteTimeZone(session)) {
-      BatchWriter.applyOperations(session, zone.wrapAmbiguousOperations(List.of(operations)).get(0));
+      BatchWriter.applyOperations(
+          session, zone.wrapAmbiguousOperations(List.of(operations)).get(0));
     }
   }
 
@@ -100,7 +101,8 @@ final class OrderApplier {
     }
   }
 
-  static void applyPlan(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows) throws SQLException {
+  static void applyPlan(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows)
+      throws SQLException {
     References references = plan.references();
     try (WriteTimeZone zone = new WriteTimeZone(session)) {
       List<List<RowOperation>> statements = zone.wrapAmbiguousOperations(plan.statements());

@@ -1,19 +1,20 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.catalog.TablePolicy;
-import dev.quorate.jdbc.internal.session.Session;
-import java.util.Map;
-import java.util.List;
-import java.sql.SQLException;
-import java.util.HashMap;
 import dev.quorate.jdbc.internal.catalog.Table;
-import java.util.LinkedHashMap;
-import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.catalog.Tuple;
-import java.util.Collection;
 import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The rows as an undo must leave them. It compares them with the database before it commits, so
  * whatever the plan has not foreseen is a conflict and not a silent change.
@@ -61,7 +62,9 @@ final class RestoredRows {
           "The undo would %s a row of %s".formatted(actual == null ? "lose" : "not delete", table));
     }
     List<String> columnNames = new ArrayList<>(0);
-    for (int index = 0; expected != null && actual != null && index < table.getColumnCount(); index++) {
+    for (int index = 0;
+        expected != null && actual != null && index < table.getColumnCount();
+        index++) {
       Column column = table.getColumn(index);
       Object value = expected.getValue(index);
       if (isCompared(table, index)
@@ -77,7 +80,9 @@ final class RestoredRows {
                   columnNames,
                   table,
                   table.hasTriggers()
-                      ? ", whose triggers " + table.getMetadata().triggerNames() + " are not declared safe"
+                      ? ", whose triggers "
+                          + table.getMetadata().triggerNames()
+                          + " are not declared safe"
                       : ""));
     }
   }

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.catalog.KeylessRows;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.session.Session;
@@ -88,7 +88,9 @@ sealed interface RowOperation {
   record Update(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements Write {
     /** Keeps the database from setting an auto-updated key column. Each follows a comma. */
     static String formatKeyAssignments(Table table) {
-      return table.getKey().streamIndexes()
+      return table
+          .getKey()
+          .streamIndexes()
           .filter(index -> table.getColumn(index).hasTrait(Column.Trait.AUTO_UPDATED))
           .mapToObj(index -> ", %1$s = %1$s".formatted(table.getImageFormat().getColumnSql(index)))
           .collect(Collectors.joining());
@@ -123,18 +125,27 @@ sealed interface RowOperation {
               sql.addImageValue(codec, value);
             }
           });
-      sql.appendText(assignments + formatKeyAssignments(table) + " WHERE " + table.getKeyPredicate());
+      sql.appendText(
+          assignments + formatKeyAssignments(table) + " WHERE " + table.getKeyPredicate());
       return table.getKey().bindValues(sql, key);
     }
   }
 
-  /** Follows an {@link Insert} of {@code values}, and writes them again if a trigger changed one. */
-  record Correction(Table table, Tuple key, Map<Integer, @Nullable Object> values) implements RowOperation {
+  /**
+   * Follows an {@link Insert} of {@code values}, and writes them again if a trigger changed one.
+   */
+  record Correction(Table table, Tuple key, Map<Integer, @Nullable Object> values)
+      implements RowOperation {
     @Override
     public void applyOperation(Session session) throws SQLException {
       for (Tuple image : table.lockRows(session, List.of(key))) {
-        if (!values.keySet().stream().allMatch(index ->
-            table.getColumn(index).codec().matchesRecordedValue(image.getValue(index), values.get(index)))) {
+        if (!values.keySet().stream()
+            .allMatch(
+                index ->
+                    table
+                        .getColumn(index)
+                        .codec()
+                        .matchesRecordedValue(image.getValue(index), values.get(index)))) {
           new Update(table, key, values).applyOperation(session);
         }
       }

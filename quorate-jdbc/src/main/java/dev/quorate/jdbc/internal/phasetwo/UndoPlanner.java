@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.session.Parameters;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
@@ -8,6 +7,7 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
@@ -40,7 +40,10 @@ final class UndoPlanner {
    * @param statements the operations for each statement, last statement first
    */
   record UndoPlan(
-      List<List<RowOperation>> statements, References references, ConflictReport report, RestoredRows restoredRows) {}
+      List<List<RowOperation>> statements,
+      References references,
+      ConflictReport report,
+      RestoredRows restoredRows) {}
 
   private final Session session;
   private final boolean skipsMissingCounters;
@@ -48,7 +51,7 @@ final class UndoPlanner {
   private final VersionPlan versions;
   private final KeylessPlan keylessRows;
   private final ConflictReport report = new ConflictReport();
- private final RestoredRows restoredRows = new RestoredRows();
+  private final RestoredRows restoredRows = new RestoredRows();
 
   /** The existing rows of each table by key, as they are after the operations planned so far. */
   private final Map<Table, Map<Tuple, Tuple>> rows = new HashMap<>();
@@ -99,7 +102,8 @@ final class UndoPlanner {
     for (RowChange change : rowChanges) {
       Table table = planner.bindings.getBinding(change).table();
       if (!KeylessPlan.isKeyless(change)) {
-        planner.restoredRows.putRow(table, change.getKey(), planner.getRows(table).get(change.getKey()));
+        planner.restoredRows.putRow(
+            table, change.getKey(), planner.getRows(table).get(change.getKey()));
       }
     }
     return new UndoPlan(statements, references, planner.report, planner.restoredRows);
@@ -107,8 +111,12 @@ final class UndoPlanner {
 
   private static List<RowOperation> listCorrections(List<RowOperation> operations) {
     return operations.stream()
-        .filter(each -> each instanceof RowOperation.Insert && !each.table().getPolicy().triggerColumns().isEmpty())
-        .<RowOperation>map(each -> new RowOperation.Correction(each.table(), each.key(), each.values()))
+        .filter(
+            each ->
+                each instanceof RowOperation.Insert
+                    && !each.table().getPolicy().triggerColumns().isEmpty())
+        .<RowOperation>map(
+            each -> new RowOperation.Correction(each.table(), each.key(), each.values()))
         .toList();
   }
 
@@ -191,7 +199,7 @@ final class UndoPlanner {
     Tuple current = getRows(table).get(change.key());
     if (current != null) {
       @Nullable Object[] restored = copyForUpdate(table, current);
-      
+
       restored[columnIndex] =
           Counters.computeSum(table, columnIndex, restored[columnIndex], amount);
       getRows(table).put(change.key(), new Tuple(restored));
@@ -206,7 +214,9 @@ final class UndoPlanner {
   /** Returns {@code image} without the values that the database sets in an update. */
   private static @Nullable Object[] copyForUpdate(Table table, Tuple image) {
     @Nullable Object[] values = image.copyValues();
-    table.getUpdateTimeColumns().streamIndexes()
+    table
+        .getUpdateTimeColumns()
+        .streamIndexes()
         .filter(index -> !table.getKey().contains(index))
         .forEach(index -> values[index] = Parameters.UNKNOWN_VALUE);
     return values;
@@ -224,7 +234,8 @@ final class UndoPlanner {
         if (!column.codec().matchesRecordedValue(current.getValue(value.getKey()), value.getValue())
             && !mayChangeUnrecorded(table, value.getKey(), versionIndex)
             && !isUnreadTime(change, column)
-            && !(column.hasTrait(Trait.AUTO_UPDATED) && Parameters.UNKNOWN_VALUE.equals(current.getValue(value.getKey())))) {
+            && !(column.hasTrait(Trait.AUTO_UPDATED)
+                && Parameters.UNKNOWN_VALUE.equals(current.getValue(value.getKey())))) {
           columns.add(column.name());
         }
       }

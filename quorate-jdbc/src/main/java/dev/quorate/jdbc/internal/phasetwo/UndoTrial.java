@@ -1,16 +1,17 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
-import dev.quorate.jdbc.internal.session.StaleSchemaException;
-import dev.quorate.jdbc.internal.session.Session;
-import dev.quorate.jdbc.internal.undo.UndoRecord;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
-import java.sql.SQLException;
 import dev.quorate.jdbc.internal.catalog.Table;
-import dev.quorate.jdbc.internal.session.DeferredWriteException;
-import dev.quorate.jdbc.internal.dialect.FailureKind;
-import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.session.DeferredWriteException;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.StaleSchemaException;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.UndoRecord;
+import java.sql.SQLException;
+
 /**
  * Runs a branch's undo inside a savepoint before the branch commits, if the definitions of its
  * tables do not show that the undo is exact. An undo that would be a conflict is then a refusal.
@@ -25,11 +26,13 @@ public final class UndoTrial {
    *
    * @throws SQLFeatureNotSupportedException if the undo fails or is not exact
    */
-  public static void verifyUndo(Session session, Schema schema, UndoRecord record) throws SQLException {
+  public static void verifyUndo(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
     if (!needsTrial(session, schema, record)) {
       return;
     } else if (session.takeDeferredWrite() != null) {
-      throw new DeferredWriteException(new SQLException("A trial of the undo must follow the write"));
+      throw new DeferredWriteException(
+          new SQLException("A trial of the undo must follow the write"));
     }
     session.getWriteCounter().scheduleVerification(); // The server also counts the trial's rows.
     Dialect.SessionReset reset = session.getDialect().configureUndoTrial(session.getConnection());
@@ -43,9 +46,11 @@ public final class UndoTrial {
     }
   }
 
-  private static void applyUndo(Session session, Schema schema, UndoRecord record) throws SQLException {
+  private static void applyUndo(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
     try {
-      UndoPlanner.UndoPlan plan = UndoPlanner.planUndo(session, schema, record, /* skipsMissingCounters= */ false);
+      UndoPlanner.UndoPlan plan =
+          UndoPlanner.planUndo(session, schema, record, /* skipsMissingCounters= */ false);
       if (!plan.report().isEmpty()) {
         throw new UndoConflictException(plan.report().formatSummary());
       }
@@ -60,16 +65,20 @@ public final class UndoTrial {
         throw failure;
       }
       SQLException refusal =
-          SqlErrors.createRefusal("a write that it could not undo exactly. " + failure.getMessage());
+          SqlErrors.createRefusal(
+              "a write that it could not undo exactly. " + failure.getMessage());
       refusal.initCause(failure);
       throw refusal;
     }
   }
 
-  private static boolean needsTrial(Session session, Schema schema, UndoRecord record) throws SQLException {
+  private static boolean needsTrial(Session session, Schema schema, UndoRecord record)
+      throws SQLException {
     for (Change.RowChange change : record.listChanges(Change.RowChange.class)) {
       Table table =
-          change.before() == null ? null : schema.findTable(() -> session, change.layout().table()).orElse(null);
+          change.before() == null
+              ? null
+              : schema.findTable(() -> session, change.layout().table()).orElse(null);
       if (table != null && mayTriggerChangeData(table)) {
         return true;
       }

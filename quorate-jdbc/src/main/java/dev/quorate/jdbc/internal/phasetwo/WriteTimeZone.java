@@ -1,21 +1,22 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.session.Session;
-import java.util.Set;
-import java.util.stream.Stream;
-import dev.quorate.jdbc.internal.dialect.Column;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
-import java.util.List;
-import dev.quorate.jdbc.internal.dialect.support.UnixTimes;
-import java.util.stream.IntStream;
-import java.sql.SQLException;
 import dev.quorate.jdbc.internal.catalog.Table;
-import java.math.BigDecimal;
 import dev.quorate.jdbc.internal.catalog.Tuple;
-import java.util.HashSet;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.support.UnixTimes;
+import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Counters;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives the writes of phase two the time zone of the application's pool, in which MariaDB and MySQL
  * evaluate generated columns, constraints, triggers and {@code ON UPDATE}. Otherwise the session is
@@ -41,18 +42,29 @@ final class WriteTimeZone implements AutoCloseable {
   }
 
   /** Returns {@code statements}, in which each operation with an ambiguous time runs in UTC. */
-  List<List<RowOperation>> wrapAmbiguousOperations(List<List<RowOperation>> statements) throws SQLException {
+  List<List<RowOperation>> wrapAmbiguousOperations(List<List<RowOperation>> statements)
+      throws SQLException {
     String zone = timeZone;
     if (zone == null) {
       return statements;
     }
     Set<Long> ambiguousTimes =
         findAmbiguousTimes(
-            statements.stream().flatMap(List::stream).flatMap(WriteTimeZone::streamUnixTimes).distinct().toList());
+            statements.stream()
+                .flatMap(List::stream)
+                .flatMap(WriteTimeZone::streamUnixTimes)
+                .distinct()
+                .toList());
     return statements.stream()
-        .map(operations -> operations.stream()
-            .map(each -> streamUnixTimes(each).anyMatch(ambiguousTimes::contains) ? new RowOperation.InUtc(each, zone) : each)
-            .toList())
+        .map(
+            operations ->
+                operations.stream()
+                    .map(
+                        each ->
+                            streamUnixTimes(each).anyMatch(ambiguousTimes::contains)
+                                ? new RowOperation.InUtc(each, zone)
+                                : each)
+                    .toList())
         .toList();
   }
 
@@ -67,13 +79,18 @@ final class WriteTimeZone implements AutoCloseable {
     Set<Long> ambiguousTimes = new HashSet<>();
     for (int start = 0; start < unixTimes.size(); start += MAX_TIMES_PER_QUERY) {
       String source =
-          unixTimes.stream().skip(start).limit(MAX_TIMES_PER_QUERY)
+          unixTimes.stream()
+              .skip(start)
+              .limit(MAX_TIMES_PER_QUERY)
               .map(time -> "SELECT " + time + " AS unix_time")
               .collect(Collectors.joining(" UNION ALL "));
       ambiguousTimes.addAll(
           Queries.queryRows(
               session.getConnection(),
-              "SELECT unix_time FROM (" + source + ") AS t WHERE " + UnixTimes.formatAmbiguity("unix_time"),
+              "SELECT unix_time FROM ("
+                  + source
+                  + ") AS t WHERE "
+                  + UnixTimes.formatAmbiguity("unix_time"),
               row -> row.getLong(1)));
     }
     return ambiguousTimes;
@@ -83,11 +100,17 @@ final class WriteTimeZone implements AutoCloseable {
   private static Stream<Long> streamUnixTimes(RowOperation operation) {
     Table table = operation.table();
     Tuple image =
-        operation instanceof RowOperation.KeylessDelete ? operation.key() : table.createKeyImage(operation.key());
+        operation instanceof RowOperation.KeylessDelete
+            ? operation.key()
+            : table.createKeyImage(operation.key());
     return IntStream.range(0, table.getColumnCount())
         .filter(index -> table.getColumn(index).hasTrait(Column.Trait.TIMESTAMP))
         .boxed()
-        .flatMap(index -> Stream.ofNullable(Counters.toDecimal(operation.values().getOrDefault(index, image.getValue(index)))))
+        .flatMap(
+            index ->
+                Stream.ofNullable(
+                    Counters.toDecimal(
+                        operation.values().getOrDefault(index, image.getValue(index)))))
         .map(BigDecimal::longValue);
   }
 }

@@ -140,9 +140,9 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
         .map(Session::getDiagnostics);
   }
 
-
   /** The queries that plan a statement run outside its step, and can end the transaction too. */
-  private static Execution executeCommands(StatementRouter router, List<Command> commands, boolean isBatch) throws SQLException {
+  private static Execution executeCommands(
+      StatementRouter router, List<Command> commands, boolean isBatch) throws SQLException {
     try {
       return router.executeCommands(commands, isBatch);
     } catch (SQLException failure) {
@@ -152,5 +152,4 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
       throw failure;
     }
   }
-
 }

@@ -14,14 +14,14 @@ public final class CheckpointTable {
   private static final String KEY_PREDICATE = " WHERE resource_name = ? AND cluster_id = ?";
 
   private final String sqlName;
- private final String checkpointPlaceholder;
+  private final String checkpointPlaceholder;
   private final String resourceName;
   private final String clusterId;
 
   CheckpointTable(Dialect dialect, String resourceName, String clusterId) {
     this.sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
     this.checkpointPlaceholder = dialect.formatDurableValue("?");
- this.resourceName = resourceName;
+    this.resourceName = resourceName;
     this.clusterId = clusterId;
   }
 
@@ -48,7 +48,11 @@ public final class CheckpointTable {
   /** Of two concurrent calls, one fails. */
   void insertCheckpoint(Connection connection, long checkpoint) throws SQLException {
     String sql =
-        "INSERT INTO " + sqlName + " (log_index, resource_name, cluster_id) VALUES (" + checkpointPlaceholder + ", ?, ?)";
+        "INSERT INTO "
+            + sqlName
+            + " (log_index, resource_name, cluster_id) VALUES ("
+            + checkpointPlaceholder
+            + ", ?, ?)";
     writeRow(connection, sql, checkpoint, resourceName, clusterId);
   }
 
@@ -60,7 +64,8 @@ public final class CheckpointTable {
     String sql =
         "UPDATE "
             + sqlName
-            + " SET log_index = " + checkpointPlaceholder
+            + " SET log_index = "
+            + checkpointPlaceholder
             + KEY_PREDICATE
             + " AND log_index >= ? AND log_index < ?";
     return writeRow(

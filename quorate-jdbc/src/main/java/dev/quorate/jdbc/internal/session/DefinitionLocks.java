@@ -1,16 +1,12 @@
 package dev.quorate.jdbc.internal.session;
 
-import java.util.stream.Collectors;
-import dev.quorate.jdbc.internal.dialect.ImplicitCall;
-import dev.quorate.jdbc.internal.catalog.UsedNames;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.jdbc.internal.catalog.UsedNames;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.ImplicitCall;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.session.PreparedProbes.Probe;
@@ -19,8 +15,12 @@ import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +65,7 @@ public final class DefinitionLocks {
   private final List<Spelling> readTables = new ArrayList<>(0);
 
   private final Map<UsedNames, Set<String>> checkedCalls = new LinkedHashMap<>();
- private @Nullable ScheduledCheck scheduledCheck;
+  private @Nullable ScheduledCheck scheduledCheck;
   private @Nullable Target unqualifiedTarget;
 
   DefinitionLocks(Session session, StatementSender sender, @Nullable DefinitionProbes probes) {
@@ -79,7 +79,10 @@ public final class DefinitionLocks {
     return readTables;
   }
 
-  /** Returns the modifiable map from the transaction's statements to the versions of their functions. */
+  /**
+   * Returns the modifiable map from the transaction's statements to the versions of their
+   * functions.
+   */
   public Map<UsedNames, Set<String>> getCheckedCalls() {
     return checkedCalls;
   }
@@ -100,7 +103,8 @@ public final class DefinitionLocks {
 
   /** A default or a constraint may reach a function that has begun to write. */
   private boolean hasNewImplicitCall(ValidityCondition condition) {
-    List<ImplicitCall> calls = requireNonNull(session.getDialect().getStoredCode()).getImplicitCalls();
+    List<ImplicitCall> calls =
+        requireNonNull(session.getDialect().getStoredCode()).getImplicitCalls();
     return calls != condition.getImplicitCalls()
         && !describeCalls(condition.getImplicitCalls()).containsAll(describeCalls(calls));
   }

@@ -443,7 +443,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     diagnostics.endTransaction();
     writeCounter.endTransaction();
     definitionLocks.clearLocks();
- definitionLocks.getCheckedCalls().clear();
+    definitionLocks.getCheckedCalls().clear();
     deferredWrite = null;
   }
 

@@ -34,7 +34,8 @@ public record SqlEffects(
       "CREATE ALTER DROP RENAME GRANT REVOKE LOAD COMMIT ROLLBACK SAVEPOINT XA FLUSH ANALYZE OPTIMIZE GET_LOCK"
           .split(" ", -1);
   private static final String[] DYNAMIC_FUNCTIONS =
-      "query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat crosstab crosstab2 crosstab3 crosstab4 connectby dblink dblink_exec dblink_open dblink_fetch dblink_get_result query_to_xml_and_xmlschema table_to_xml_and_xmlschema".split(" ", -1);
+      "query_to_xml table_to_xml schema_to_xml database_to_xml ts_stat crosstab crosstab2 crosstab3 crosstab4 connectby dblink dblink_exec dblink_open dblink_fetch dblink_get_result query_to_xml_and_xmlschema table_to_xml_and_xmlschema"
+          .split(" ", -1);
 
   /** Returns null unless the text of {@code body} tells all of its effects. */
   public static @Nullable SqlEffects findStaticEffects(SqlBody body, SqlSyntax syntax) {

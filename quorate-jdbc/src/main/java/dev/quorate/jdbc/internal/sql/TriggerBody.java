@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.sql;
 
-import java.util.regex.Pattern;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,17 +1,17 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.sql.SQLFeatureNotSupportedException;
-import dev.quorate.jdbc.internal.catalog.Schema;
-import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
 import dev.quorate.client.BranchVote;
+import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.session.WrittenTables;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import org.jspecify.annotations.Nullable;
 
 /** The database's part of one local commit, which follows the coordinator's confirmation. */
@@ -52,7 +52,7 @@ final class DatabaseCommit {
   private void prepareCommit(boolean hasAttemptedWrite, boolean hasChangedSchema)
       throws SQLException {
     verifyCalls();
- scheduleWriteCount();
+    scheduleWriteCount();
     // Its own DDL would fail the verification. A branch's DDL was refused, and so did not run.
     if (hasChangedSchema && !(locks instanceof BranchLocks)) {
       return;
@@ -85,7 +85,7 @@ final class DatabaseCommit {
         transaction.replayTransaction(stale);
         transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
         verifyCalls();
- scheduleWriteCount();
+        scheduleWriteCount();
       }
     }
   }

@@ -154,7 +154,8 @@ public final class LocalTransaction {
     FailureKind kind = participant.sessions().getDialect().classifyFailure(failure);
     // The errors of the wrapper and of PostgreSQL have no code. A savepoint may recover from those.
     if (holder.isInTransaction()
-        && (kind == FailureKind.CONNECTION || (kind == FailureKind.TRANSACTION_ROLLBACK && failure.getErrorCode() != 0))) {
+        && (kind == FailureKind.CONNECTION
+            || (kind == FailureKind.TRANSACTION_ROLLBACK && failure.getErrorCode() != 0))) {
       abort(failure);
     }
   }

@@ -121,7 +121,12 @@ public final class UndoTable {
     for (int index = 0; index < payloads.length; index++) {
       payloads[index] = UndoEncoding.encodeRecord(rows.get(index).record);
     }
-    SqlBuilder insert = new SqlBuilder("INSERT INTO " + sqlName + POSTGRESQL_ROWS_SQL.formatted(dialect.formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")));
+    SqlBuilder insert =
+        new SqlBuilder(
+            "INSERT INTO "
+                + sqlName
+                + POSTGRESQL_ROWS_SQL.formatted(
+                    dialect.formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")));
     for (Object array :
         List.of(
             rows.stream().mapToLong(Row::transactionId).toArray(),

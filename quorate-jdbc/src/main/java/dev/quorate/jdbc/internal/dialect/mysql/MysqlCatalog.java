@@ -45,9 +45,14 @@ final class MysqlCatalog {
   private record Table(TableName name, String type, @Nullable String engine) {}
 
   private record ColumnRow(
-      String name, MysqlType type, boolean isNullable, boolean hasDefault, String extra, String expression) {}
+      String name,
+      MysqlType type,
+      boolean isNullable,
+      boolean hasDefault,
+      String extra,
+      String expression) {}
 
- private record Trigger(MysqlDefinition definition, String event) {}
+  private record Trigger(MysqlDefinition definition, String event) {}
 
   /** One part of an index: a column, a prefix of it, or an expression. */
   private record IndexPart(
@@ -134,7 +139,8 @@ final class MysqlCatalog {
     List<String> checkConstraints = readCheckConstraints(connection, name);
     for (String condition : listRestoreConditions(columnRows, checkConstraints)) {
       Column violation =
-          Column.createViolation(condition, IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE));
+          Column.createViolation(
+              condition, IntegerCodec.createSigned(SqlTemplate.IDENTITY, Integer.SIZE));
       columns.put(violation.name(), violation);
     }
     List<Trigger> triggers = readTriggers(connection, name);
@@ -147,7 +153,8 @@ final class MysqlCatalog {
         updateTriggerBodies.add(body);
       }
     }
-    List<String> triggerNames = triggers.stream().map(trigger -> trigger.definition.name()).toList();
+    List<String> triggerNames =
+        triggers.stream().map(trigger -> trigger.definition.name()).toList();
     DefinitionVersion version =
         new DefinitionVersion(
             Arrays.asList(
@@ -185,7 +192,9 @@ final class MysqlCatalog {
                     allIndexParts, IndexPart::indexName, IndexPart::columnName),
                 columnComparisons,
                 table.get().type().equals("VIEW") ? readViewQueries(connection, name) : List.of(),
-                triggerBodies, updateTriggerBodies, List.of())));
+                triggerBodies,
+                updateTriggerBodies,
+                List.of())));
   }
 
   /**
@@ -199,7 +208,9 @@ final class MysqlCatalog {
     for (ColumnRow column : columns) {
       if (column.extra.toLowerCase(Locale.ROOT).contains("stored generated")) {
         expressions.add(
-            MysqlDialect.quoteName(column.name) + " <=> " + column.type.getConversion().formatSql("(" + column.expression + ")"));
+            MysqlDialect.quoteName(column.name)
+                + " <=> "
+                + column.type.getConversion().formatSql("(" + column.expression + ")"));
       }
     }
     for (ColumnRow column : columns) {
@@ -208,7 +219,8 @@ final class MysqlCatalog {
       if (column.type.name().equals("timestamp") && !uses.isEmpty()) {
         conditions.addAll(uses);
         conditions.add("NOT (" + TimestampCodec.IS_AMBIGUOUS.formatSql(sql) + ")");
-        conditions.add(ServerSettings.TIME_ZONE_SQL + " = " + settings.quoteString(settings.timeZone()));
+        conditions.add(
+            ServerSettings.TIME_ZONE_SQL + " = " + settings.quoteString(settings.timeZone()));
       }
     }
     return conditions;
@@ -239,15 +251,22 @@ final class MysqlCatalog {
         view);
   }
 
-  private List<Trigger> readTriggers(Connection connection, TableName table)
-      throws SQLException {
+  private List<Trigger> readTriggers(Connection connection, TableName table) throws SQLException {
     return queryTableRows(
         connection,
         "SELECT event_object_schema, event_object_table, trigger_name, action_statement, sql_mode, event_manipulation"
             + " FROM information_schema.triggers"
             + " WHERE event_object_schema = ? AND event_object_table = ? ORDER BY 3",
         row ->
-            new Trigger(new MysqlDefinition("TRIGGER", table.schema(), row.getString(3), row.getString(4), row.getString(5), null), row.getString(6)),
+            new Trigger(
+                new MysqlDefinition(
+                    "TRIGGER",
+                    table.schema(),
+                    row.getString(3),
+                    row.getString(4),
+                    row.getString(5),
+                    null),
+                row.getString(6)),
         table);
   }
 
@@ -347,7 +366,8 @@ final class MysqlCatalog {
                   row.getString("collation_name")),
               row.getString("is_nullable").equals("YES"),
               defaultValue != null && !(settings.isMariadb() && defaultValue.equals("NULL")),
-              row.getString("extra"), unescapeExpression(Objects.toString(row.getString("generation_expression"), "")));
+              row.getString("extra"),
+              unescapeExpression(Objects.toString(row.getString("generation_expression"), "")));
         },
         table);
   }

@@ -22,7 +22,8 @@ record MysqlDefinition(
     String type,
     String schema,
     String name,
-    @Nullable String catalogText, String sqlMode,
+    @Nullable String catalogText,
+    String sqlMode,
     @Nullable String validitySql) {
   private static final Pattern HEADER =
       Pattern.compile("(?is)CREATE\\b.*?\\b(FOR\\s+EACH\\s+ROW|(FUNCTION|PROCEDURE) [^(]*)");
@@ -39,7 +40,10 @@ record MysqlDefinition(
               .map(definition -> HEADER.matcher(definition).replaceFirst(""))
               .orElse(null);
     }
-    return new SqlBody(text != null && settings.canParseBody(text, sqlMode) ? text : null, List.of(schema), validitySql);
+    return new SqlBody(
+        text != null && settings.canParseBody(text, sqlMode) ? text : null,
+        List.of(schema),
+        validitySql);
   }
 
   /** Maps a row with the schema, the name, the query and the query's hash of a view. */

@@ -380,7 +380,8 @@ final class MysqlDialect implements Dialect {
             readVariable(connection, "lock_wait_timeout"));
     String timeoutS = Long.toString(roundUpToSeconds(lockTimeout));
     connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-    Queries.executeSql(connection, formatSessionSql("+00:00", getUndoSqlMode(), timeoutS, timeoutS));
+    Queries.executeSql(
+        connection, formatSessionSql("+00:00", getUndoSqlMode(), timeoutS, timeoutS));
     return () -> {
       Queries.executeSql(connection, resetSql);
       connection.setTransactionIsolation(previousIsolation);

@@ -72,7 +72,8 @@ final class MysqlStoredCode implements StoredCode {
                     row.getString(2),
                     row.getString(3),
                     row.getString(4),
-                    row.getString(6), formatValidity(row)),
+                    row.getString(6),
+                    formatValidity(row)),
             names.toArray(String[]::new))) {
       SqlBody body = routine.readBody(connection, settings);
       SqlEffects effects = SqlEffects.findStaticEffects(body, settings.getSyntax());

@@ -17,7 +17,9 @@ record ServerSettings(
     ServerProduct product,
     String version,
     String homeSchema,
-    Set<String> sqlModes, String timeZone, boolean hasCaseSensitiveTableNames,
+    Set<String> sqlModes,
+    String timeZone,
+    boolean hasCaseSensitiveTableNames,
     long maxPacketBytes,
     long waitTimeoutS,
     boolean rollsBackOnLockTimeout,
@@ -40,14 +42,16 @@ record ServerSettings(
         Queries.queryRows(
                 connection,
                 "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
-                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout, " + TIME_ZONE_SQL,
+                    + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout, "
+                    + TIME_ZONE_SQL,
                 row ->
                     new ServerSettings(
                         product,
                         row.getString(6),
                         row.getString(1),
                         Set.of(row.getString(2).split(",", -1)),
-                        row.getString(8), row.getInt(3) == 0,
+                        row.getString(8),
+                        row.getInt(3) == 0,
                         row.getLong(4),
                         row.getLong(7),
                         row.getBoolean(5),
@@ -88,13 +92,18 @@ record ServerSettings(
     return "'" + escaped.replace("'", "''") + "'";
   }
 
-  /** Returns whether {@link #getSyntax} parses {@code body}, which was stored under {@code sqlMode}. */
+  /**
+   * Returns whether {@link #getSyntax} parses {@code body}, which was stored under {@code sqlMode}.
+   */
   boolean canParseBody(String body, String sqlMode) {
     List<String> modes = List.of(sqlMode.split(",", -1));
     return !modes.contains("ORACLE")
         && !modes.contains("MSSQL")
         && Map.of("ANSI_QUOTES", "\"", "NO_BACKSLASH_ESCAPES", "\\").entrySet().stream()
-            .allMatch(mode -> modes.contains(mode.getKey()) == sqlModes.contains(mode.getKey()) || !body.contains(mode.getValue()));
+            .allMatch(
+                mode ->
+                    modes.contains(mode.getKey()) == sqlModes.contains(mode.getKey())
+                        || !body.contains(mode.getValue()));
   }
 
   SqlSyntax getSyntax() {

@@ -1,17 +1,15 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import dev.quorate.jdbc.internal.dialect.support.UnixTimes;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.DecimalCodec;
+import dev.quorate.jdbc.internal.dialect.support.UnixTimes;
 import dev.quorate.protocol.LockKey;
 import java.math.BigDecimal;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +26,8 @@ record TimestampCodec(boolean isKeyColumn) implements ValueCodec {
               + " '1970-01-01 00:00:00.000000', '0000-00-00 00:00:00')",
           null);
 
-  static final SqlTemplate IS_AMBIGUOUS = new SqlTemplate(UnixTimes.formatAmbiguity("UNIX_TIMESTAMP({})"));
+  static final SqlTemplate IS_AMBIGUOUS =
+      new SqlTemplate(UnixTimes.formatAmbiguity("UNIX_TIMESTAMP({})"));
 
   @Override
   public String formatSelection(String columnSql) {

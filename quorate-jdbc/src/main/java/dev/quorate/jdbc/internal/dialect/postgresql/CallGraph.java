@@ -25,7 +25,8 @@ final class CallGraph {
 
   /**
    * Changes when one of the functions is created, altered or dropped. Every statement evaluates it,
-   * so it skips the functions of extensions that cannot write: languages 12 and 13 are internal and C.
+   * so it skips the functions of extensions that cannot write: languages 12 and 13 are internal and
+   * C.
    */
   static final String FINGERPRINT_SQL =
       """

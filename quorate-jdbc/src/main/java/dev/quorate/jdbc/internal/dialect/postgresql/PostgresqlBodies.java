@@ -118,7 +118,8 @@ final class PostgresqlBodies {
   }
 
   static List<SqlBody> readUpdateTriggers(Connection connection, String oid) throws SQLException {
-    return readFunctions(connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0", oid); // TRIGGER_TYPE_UPDATE
+    return readFunctions(
+        connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0", oid); // TRIGGER_TYPE_UPDATE
   }
 
   static List<SqlBody> readOtherWriteBodies(Connection connection, String oid) throws SQLException {

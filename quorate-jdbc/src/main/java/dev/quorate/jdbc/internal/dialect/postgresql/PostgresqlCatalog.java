@@ -62,7 +62,8 @@ final class PostgresqlCatalog {
         END
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE n.nspname = ? AND c.relname = ? AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
-      """.formatted(PostgresqlStoredCode.WRITING_C_FUNCTIONS_SQL);
+      """
+          .formatted(PostgresqlStoredCode.WRITING_C_FUNCTIONS_SQL);
 
   /** The attributes of a table or an index. The recursion descends from domains to base types. */
   private static final String ATTRIBUTES_SQL =
@@ -91,7 +92,10 @@ final class PostgresqlCatalog {
       ORDER BY a.attnum
       """;
 
-  /** A part with its own nondeterministic collation counts as an expression. An index that is invalid, or of one partition, counts as partial: its values are locked, but identify no row. */
+  /**
+   * A part with its own nondeterministic collation counts as an expression. An index that is
+   * invalid, or of one partition, counts as partial: its values are locked, but identify no row.
+   */
   private static final String INDEX_PARTS_SQL =
       """
       SELECT i.indexrelid, i.indisprimary AND i.indrelid = table_id AS indisprimary,
@@ -145,7 +149,9 @@ final class PostgresqlCatalog {
       WHERE conrelid = CAST(? AS oid) AND contype = 'c' ORDER BY oid
       """;
 
-  /** What an existing row must satisfy for an undo. The text of a tsquery omits some parentheses. */
+  /**
+   * What an existing row must satisfy for an undo. The text of a tsquery omits some parentheses.
+   */
   private static final String RESTORE_CONDITIONS_SQL =
       """
       SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint
@@ -259,7 +265,8 @@ final class PostgresqlCatalog {
       List<String> key = addKeyColumns(connection, parts, columns);
       if (parts.get(0).isPrimary()) {
         primaryKey = key;
-      } else if (!uniqueKeys.contains(key)) { uniqueKeys.add(key);
+      } else if (!uniqueKeys.contains(key)) {
+        uniqueKeys.add(key);
       }
     }
     return Optional.of(
@@ -285,7 +292,8 @@ final class PostgresqlCatalog {
                     oid),
                 comparisons,
                 PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
-                PostgresqlBodies.readTriggers(connection, oid), PostgresqlBodies.readUpdateTriggers(connection, oid),
+                PostgresqlBodies.readTriggers(connection, oid),
+                PostgresqlBodies.readUpdateTriggers(connection, oid),
                 PostgresqlBodies.readOtherWriteBodies(connection, oid))));
   }
 
@@ -360,7 +368,9 @@ final class PostgresqlCatalog {
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)
       throws SQLException {
     List<IndexPart> parts =
-        CatalogQueries.queryRows(connection, INDEX_PARTS_SQL,
+        CatalogQueries.queryRows(
+            connection,
+            INDEX_PARTS_SQL,
             row ->
                 new IndexPart(
                     row.getString("indexrelid"),

@@ -256,9 +256,7 @@ final class PostgresqlDialect implements Dialect {
     return homeSchema;
   }
 
-  /**
-   * The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. 
-   */
+  /** The WAL position exceeds that of every earlier commit, and leaves {@code lastval} alone. */
   @Override
   public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     return "INSERT INTO "
@@ -266,14 +264,18 @@ final class PostgresqlDialect implements Dialect {
         + " (transaction_id, branch_id, payload, sequence_number)"
         + " VALUES (?, "
         + new PostgresqlInspector().getExpiringValueSql()
-        + ", ?, " + formatDurableValue("pg_current_wal_insert_lsn() - '0/0'") + ")"
+        + ", ?, "
+        + formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")
+        + ")"
         + (commit == UndoCommit.NONE ? "" : "; COMMIT");
   }
 
   @Override
   public String formatDurableValue(String valueSql) {
     return "CASE WHEN current_setting('synchronous_commit') NOT IN ('off', 'local')"
-        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN " + valueSql + " END";
+        + " OR set_config('synchronous_commit', NULL, true) <> '' THEN "
+        + valueSql
+        + " END";
   }
 
   /** With {@code autosave}, the driver would release its savepoint after the commit. */

@@ -1,10 +1,9 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
-import java.util.Collections;
-import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.ImplicitCall;
+import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
@@ -13,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -215,7 +215,8 @@ final class PostgresqlStoredCode implements StoredCode {
   }
 
   @Override
-  public @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations) throws SQLException {
+  public @Nullable String lockAndConfirmCodeVersion(SqlExecutor executor, List<Name> relations)
+      throws SQLException {
     List<String> parameters = new ArrayList<>();
     for (Name name : relations) {
       Identifier schema = name.schema();
@@ -223,10 +224,14 @@ final class PostgresqlStoredCode implements StoredCode {
       parameters.add((schema == null ? "" : quoteName(schema) + ".") + quoteName(name.name()));
     }
     String lockSql =
-        relations.isEmpty() ? "" : LOCK_RELATIONS_FORMAT.formatted(String.join(", ", Collections.nCopies(relations.size(), "(?, ?)")));
+        relations.isEmpty()
+            ? ""
+            : LOCK_RELATIONS_FORMAT.formatted(
+                String.join(", ", Collections.nCopies(relations.size(), "(?, ?)")));
     String version = getCachedCalls().conditionSql();
     return executor.executeSql(
-            lockSql + "SELECT 1 WHERE " + IS_READ_COMMITTED_SQL + " AND " + version, parameters.toArray(String[]::new))
+            lockSql + "SELECT 1 WHERE " + IS_READ_COMMITTED_SQL + " AND " + version,
+            parameters.toArray(String[]::new))
         ? version
         : null;
   }

@@ -116,14 +116,18 @@ record PostgresqlValidity(
         lockSql,
         fingerprintSql + " = " + fingerprint,
         "%s(%s, '%s', ".formatted(checkFunction, formatRelations(tableOids), fingerprint),
-        dependencies.stream().map(Dependency::condition).collect(Collectors.joining()) + readIndexCondition(connection, tableOids),
+        dependencies.stream().map(Dependency::condition).collect(Collectors.joining())
+            + readIndexCondition(connection, tableOids),
         partitionOids.isEmpty(),
         dependencies.stream().map(Dependency::writingFunction).filter(Objects::nonNull).toList(),
         implicitCalls.calls());
   }
 
-  /** Returns a conjunct on the unique indexes that are invalid or of partitions, if one is needed. */
-  private static String readIndexCondition(Connection connection, List<String> tableOids) throws SQLException {
+  /**
+   * Returns a conjunct on the unique indexes that are invalid or of partitions, if one is needed.
+   */
+  private static String readIndexCondition(Connection connection, List<String> tableOids)
+      throws SQLException {
     String sql =
         "(SELECT coalesce(sum(CAST(indexrelid AS bigint)), 0) FROM pg_catalog.pg_index WHERE indrelid IN (%s) AND (indisunique OR indisexclusion) AND (indrelid <> '%s' OR NOT indisvalid))"
             .formatted(formatList(tableOids), tableOids.get(0));

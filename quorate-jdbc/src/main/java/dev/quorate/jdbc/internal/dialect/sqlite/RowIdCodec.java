@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
-import java.sql.ResultSet;
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
-import java.sql.PreparedStatement;
 import dev.quorate.protocol.LockKey;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row id of the table {@code tableSql}, which has no INTEGER PRIMARY KEY. VACUUM may change it,
@@ -17,7 +17,8 @@ record RowIdCodec(String tableSql) implements ValueCodec {
     return """
         (SELECT iif(EXISTS (SELECT 1 FROM %1$s WHERE _rowid_ = quorate_row_id),
           (SELECT max(_rowid_) + 1 FROM %1$s), quorate_row_id) FROM (SELECT ? AS quorate_row_id))\
-        """.formatted(tableSql);
+        """
+        .formatted(tableSql);
   }
 
   @Override
@@ -31,7 +32,8 @@ record RowIdCodec(String tableSql) implements ValueCodec {
   }
 
   @Override
-  public void bindValue(PreparedStatement statement, int parameterIndex, @Nullable Object value) throws SQLException {
+  public void bindValue(PreparedStatement statement, int parameterIndex, @Nullable Object value)
+      throws SQLException {
     statement.setObject(parameterIndex, value);
   }
 

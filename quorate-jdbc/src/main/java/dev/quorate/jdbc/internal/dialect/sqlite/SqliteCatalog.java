@@ -1,13 +1,12 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
-import dev.quorate.jdbc.internal.dialect.ValueCodec;
-import java.util.stream.Stream;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.sqlite.SqliteCodec.Affinity;
 import dev.quorate.jdbc.internal.dialect.support.CatalogRows;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table's definition from the pragma functions and the stored DDL. */
@@ -145,8 +145,10 @@ final class SqliteCatalog {
     for (ColumnRow row : columnRows) {
       columns.add(createColumn(row, hasRowIdKey && row.keyPosition > 0, definition, indexParts));
     }
-    if (!hasRowIdKey) { addRowId(); }
- List<List<String>> uniqueKeys = new ArrayList<>();
+    if (!hasRowIdKey) {
+      addRowId();
+    }
+    List<List<String>> uniqueKeys = new ArrayList<>();
     for (List<IndexPart> index : CatalogRows.groupRows(indexParts, IndexPart::indexName)) {
       if (!index.get(0).isPrimary) {
         uniqueKeys.add(createUniqueKey(index));
@@ -165,7 +167,8 @@ final class SqliteCatalog {
         definition.findCheckExpressions(),
         Queries.queryStrings(
             connection,
-            "SELECT name FROM (SELECT * FROM main.sqlite_schema UNION ALL SELECT * FROM temp.sqlite_schema)" + " WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
+            "SELECT name FROM (SELECT * FROM main.sqlite_schema UNION ALL SELECT * FROM temp.sqlite_schema)"
+                + " WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE",
             table.name()),
         findRefusalReason(definition, indexParts),
         null,
@@ -265,13 +268,18 @@ final class SqliteCatalog {
   private @Nullable String findRefusalReason(
       DefinitionParser definition, List<IndexPart> indexParts) {
     if (definition.hasConflictResolution()) {
-      return "one of its constraints has an ON CONFLICT clause"; }
+      return "one of its constraints has an ON CONFLICT clause";
+    }
     List<String> names = columns.stream().map(Column::name).toList();
     for (IndexPart part : indexParts) {
       int position = part.columnName == null ? -1 : names.indexOf(part.columnName);
       if (position >= 0
-          && Stream.of("NOCASE", "RTRIM").anyMatch(name -> definition.hasCollation(position, name) && !part.collation.equals(name))) {
-        return "its unique index %s admits values of %s that are equal in the column's collation".formatted(part.indexName, part.columnName);
+          && Stream.of("NOCASE", "RTRIM")
+              .anyMatch(
+                  name ->
+                      definition.hasCollation(position, name) && !part.collation.equals(name))) {
+        return "its unique index %s admits values of %s that are equal in the column's collation"
+            .formatted(part.indexName, part.columnName);
       }
     }
     return indexParts.stream()

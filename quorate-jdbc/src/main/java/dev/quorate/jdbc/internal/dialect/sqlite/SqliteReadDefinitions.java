@@ -41,7 +41,9 @@ final class SqliteReadDefinitions {
     Map<String, Comparison> comparisons = new HashMap<>();
     for (Column column : columns) {
       ValueCodec codec = column.codec();
-      if (codec instanceof SqliteCodec) { comparisons.put(column.name(), createComparison(codec)); }
+      if (codec instanceof SqliteCodec) {
+        comparisons.put(column.name(), createComparison(codec));
+      }
     }
     List<IndexPart> parts =
         Queries.queryRows(
@@ -53,11 +55,12 @@ final class SqliteReadDefinitions {
         .filter(part -> !part.hasBuiltInCollation)
         .forEach(part -> comparisons.remove(part.columnName));
     List<SqlBody> triggers = readBodies(connection, "trigger", table);
- return new ReadDefinition(
+    return new ReadDefinition(
         CatalogRows.listIndexColumns(parts, IndexPart::indexName, IndexPart::columnName),
         comparisons,
         readBodies(connection, "view", table),
-        triggers, triggers,
+        triggers,
+        triggers,
         List.of());
   }
 

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.dialect.support;
 
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+
 /** Conditions on the Unix times of MariaDB and MySQL. */
 public final class UnixTimes {
   private UnixTimes() {}
