@@ -31,15 +31,6 @@ public final class UndoTable {
   /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
   private static final int MAX_LIST_EXPONENT = 9;
 
-  private static final String POSTGRESQL_ROWS_SQL =
-      """
-       (transaction_id, branch_id, payload, sequence_number)
-      SELECT transaction_id, branch_id, payload, %s
-      FROM unnest(?, ?, ?, ?) AS new_row (transaction_id, branch_id, deadline_s, payload)
-      WHERE date_part('epoch', clock_timestamp()) < deadline_s
-      ON CONFLICT DO NOTHING RETURNING branch_id\
-      """;
-
   /** A branch's record, which the database refuses from {@code deadlineS} on. */
   public record Row(long transactionId, long branchId, long deadlineS, UndoRecord record) {}
 
@@ -125,8 +116,14 @@ public final class UndoTable {
         new SqlBuilder(
             "INSERT INTO "
                 + sqlName
-                + POSTGRESQL_ROWS_SQL.formatted(
-                    dialect.formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")));
+                + """
+       (transaction_id, branch_id, payload, sequence_number)
+      SELECT transaction_id, branch_id, payload, %s
+      FROM unnest(?, ?, ?, ?) AS new_row (transaction_id, branch_id, deadline_s, payload)
+      WHERE date_part('epoch', clock_timestamp()) < deadline_s
+      ON CONFLICT DO NOTHING RETURNING branch_id\
+      """
+                    .formatted(dialect.formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")));
     for (Object array :
         List.of(
             rows.stream().mapToLong(Row::transactionId).toArray(),

@@ -48,22 +48,6 @@ final class PostgresqlStoredCode implements StoredCode {
       """
           .formatted(WRITING_C_FUNCTIONS_SQL);
 
-  /**
-   * Takes the locks of a read on the relations of the rows {@code %s}, and skips a name that would
-   * cause an error.
-   */
-  private static final String LOCK_RELATIONS_FORMAT =
-      """
-      SELECT query_to_xml('SELECT FROM ' || relation_name || ' WHERE false', false, true, '')
-      FROM (VALUES %s) AS name (schema_name, relation_name),
-        LATERAL (SELECT CASE WHEN schema_name IN ('', '"pg_temp"')
-            OR has_schema_privilege(to_regnamespace(nullif(schema_name, '')), 'USAGE')
-          THEN to_regclass(relation_name) END OFFSET 0) AS relation (id),
-        pg_identify_object('pg_catalog.pg_class'::regclass, id, 0) AS object
-      WHERE id IS NOT NULL AND (object.type IN ('index', 'composite type', 'materialized view')) IS NOT TRUE
-        AND has_any_column_privilege(id, 'SELECT') IS NOT FALSE;
-      """;
-
   /** The grammar handles these words itself. Any other name can be overloaded. */
   private static final Set<String> KEYWORD_FUNCTIONS =
       Set.of(
@@ -223,11 +207,21 @@ final class PostgresqlStoredCode implements StoredCode {
       parameters.add(schema == null ? "" : quoteName(schema));
       parameters.add((schema == null ? "" : quoteName(schema) + ".") + quoteName(name.name()));
     }
+    // Takes the locks of a read, and skips a name that would cause an error.
     String lockSql =
         relations.isEmpty()
             ? ""
-            : LOCK_RELATIONS_FORMAT.formatted(
-                String.join(", ", Collections.nCopies(relations.size(), "(?, ?)")));
+            : """
+      SELECT query_to_xml('SELECT FROM ' || relation_name || ' WHERE false', false, true, '')
+      FROM (VALUES %s) AS name (schema_name, relation_name),
+        LATERAL (SELECT CASE WHEN schema_name IN ('', '"pg_temp"')
+            OR has_schema_privilege(to_regnamespace(nullif(schema_name, '')), 'USAGE')
+          THEN to_regclass(relation_name) END OFFSET 0) AS relation (id),
+        pg_identify_object('pg_catalog.pg_class'::regclass, id, 0) AS object
+      WHERE id IS NOT NULL AND (object.type IN ('index', 'composite type', 'materialized view')) IS NOT TRUE
+        AND has_any_column_privilege(id, 'SELECT') IS NOT FALSE;
+      """
+                .formatted(String.join(", ", Collections.nCopies(relations.size(), "(?, ?)")));
     String version = getCachedCalls().conditionSql();
     return executor.executeSql(
             lockSql + "SELECT 1 WHERE " + IS_READ_COMMITTED_SQL + " AND " + version,
