@@ -29,6 +29,7 @@ record LargeObjectGuard(Object delegate) implements InvocationHandler {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // It implements equals.
   public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
       throws Throwable {
     String name = method.getName();
