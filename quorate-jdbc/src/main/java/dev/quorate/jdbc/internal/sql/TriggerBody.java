@@ -60,7 +60,7 @@ public record TriggerBody(Set<String> assignedColumns, boolean mayRejectRow) {
           return false;
         }
         index = tokens.findSymbol(index, ",;");
-      } else if (tokens.isIdentifier(index) && tokens.isSymbol(index + 1, "(")
+      } else if ((tokens.isIdentifier(index) && tokens.isSymbol(index + 1, "("))
           ? !DETERMINISTIC_CALLS.contains(text)
           : !tokens.isSymbol(index - 1, ".") && SESSION_INPUT.matcher(text).matches()) {
         return false;
