@@ -61,7 +61,7 @@ final class ExactUndoPropertyTest {
       database.execute(timeZoneSql);
       int acceptedCount = 0;
       for (int seed = 0; seed < SEED_COUNT; seed++) {
-        Random random = new Random(seed * 1_000_003L + engine.ordinal());
+        Random random = new Random(seed * 1_000_003L);
         String table = "purchase_" + seed;
         List<String> definition = generateDefinition(engine, table, random);
         database.execute(definition.toArray(String[]::new));
