@@ -62,6 +62,13 @@ public record PhaseTwoBatch(
       boolean isBacklogRecent) {
     public static final Binding NONE = new Binding(0, 0, 0, 0, false);
 
+    /**
+     * Returns whether the batch has neither orders nor a new term, and only verifies the database.
+     */
+    public boolean isInspection() {
+      return serverId != 0 && newCheckpoint == 0 && finalCheckpoint == 0;
+    }
+
     /** Returns the binding to apply after the orders. */
     public Binding createFinalBinding() {
       return finalCheckpoint == 0

@@ -144,12 +144,33 @@ class DatabaseBindingTest {
 
   @Test
   void idleDatabaseStoresNoCheckpoints() {
+    long checkpoint = bindDatabase();
+    long startMs = cluster.timeMs;
+
+    for (int count = 0; count < 10; count++) {
+      OrderBatch batch = stock.applyOrders();
+      assertThat(batch.getNewCheckpoint() + batch.getFinalCheckpoint()).isZero();
+      assertThat(batch.getMinCheckpoint()).isEqualTo(checkpoint);
+    }
+    assertThat(cluster.timeMs - startMs).isEqualTo(10_000);
+  }
+
+  @Test
+  void clientThatGetsNoOrdersStartsNoBranch() {
     bindDatabase();
 
-    Call poll = stock.poll();
-    cluster.runFor(10_000);
+    assertThat(other.lock(cluster.begin(), 1).getStatus()).isEqualTo(Status.WRONG_DATABASE);
+  }
 
-    assertThat(poll.isAnswered()).isFalse();
+  @Test
+  void previousServerNeitherPassesChecksNorTakesOverAfterARebind() {
+    long checkpoint = bindDatabase();
+    stock.group.coordinator.getInspector().rebindResource(stock.resource, OTHER_SERVER_ID, 1);
+    claimDatabase(other, OTHER_SERVER_ID, ENDPOINT_ID, 0);
+
+    assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.WRONG_DATABASE);
+    assertThat(claimDatabase(stock, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
+        .isEqualTo(Status.WRONG_DATABASE);
   }
 
   @Test

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.GroupInspector.ParticipationState;
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.coordinator.state.SnapshotReader;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.BranchReference;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
+import dev.quorate.protocol.wire.PollRequest;
 import dev.quorate.protocol.wire.PreparedBranches;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoConflict;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import dev.quorate.protocol.wire.VoteRequest;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -333,6 +339,51 @@ class PhaseTwoTest {
     }
 
     assertThat(stock.getStatistics().delivery().oldestOrderAgeMs()).isLessThan(10_000);
+  }
+
+  @Test
+  void slowInstanceThatPassesTheProbeGetsTheFailedBatch() {
+    cluster.rollBack(stock.prepare(1));
+    stock.report(stock.receiveOrders(), OrderReport.newBuilder().setFailure("unreachable"));
+    TestInstance slow = cluster.connectInstance(1);
+    OrderBatch probe = slow.receiveOrders();
+    stock.poll();
+    cluster.runFor(400);
+
+    long resourceId = stock.resource.computeId();
+    Call poll =
+        slow.call(
+            (batch, id) ->
+                batch
+                    .addOrderReports(
+                        OrderReport.newBuilder()
+                            .setResourceId(resourceId)
+                            .setBatchId(probe.getBatchId()))
+                    .addPolls(PollRequest.newBuilder().setRequestId(id).setResourceId(resourceId)));
+
+    assertThat(poll.getReply().getOrders().getUndosList()).hasSize(1);
+  }
+
+  @Test
+  void parkingABacklogAddsLittleMemory() throws IOException {
+    IntStream.range(0, 1_000).forEach(row -> cluster.rollBack(stock.prepare(row)));
+    String description = "x".repeat(Limits.MAX_DESCRIPTION_LENGTH);
+    for (int parkedCount = 0; parkedCount < 1_000; ) {
+      OrderBatch batch = stock.receiveOrders();
+      OrderReport.Builder report = OrderReport.newBuilder();
+      listUndoIds(batch)
+          .forEach(
+              id -> report.addConflictsBuilder().setTransactionId(id).setDescription(description));
+      stock.report(batch, report);
+      parkedCount += batch.getUndosCount();
+    }
+
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    stock.group.coordinator.captureSnapshot().writeTo(snapshot);
+    assertThat(
+            SnapshotReader.read(1, new ByteArrayInputStream(snapshot.toByteArray()))
+                .estimateSizeBytes())
+        .isLessThan(2 << 20);
   }
 
   @Test

@@ -57,6 +57,9 @@ record DatabaseSetup(
       guard =
           new DatabaseGuard(
               client, name, UndoTable.NAME, dialect, connection.getMetaData(), "payload IS NULL");
+      if (options.checksDurability()) {
+        guard.monitorDurability(pool, dialect);
+      }
       ensureTables(connection, provider, dialect, options.createsTables());
       poolDefaults =
           new PoolDefaults(

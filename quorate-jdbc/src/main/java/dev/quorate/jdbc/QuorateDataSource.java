@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.capture.Planner;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.phasetwo.FormerRecordCheck;
 import dev.quorate.jdbc.internal.phasetwo.OutsideCatalogReader;
 import dev.quorate.jdbc.internal.phasetwo.PhaseTwoSession;
 import dev.quorate.jdbc.internal.phasetwo.PhaseTwoWorker;
@@ -44,13 +45,18 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
   private final DataSource pool;
   private final Participant participant;
   private final PhaseTwoSession phaseTwoSession;
+  private final FormerRecordCheck formerRecords;
   private volatile boolean isClosed;
 
   private QuorateDataSource(
-      DataSource pool, Participant participant, PhaseTwoSession phaseTwoSession) {
+      DataSource pool,
+      Participant participant,
+      PhaseTwoSession phaseTwoSession,
+      FormerRecordCheck formerRecords) {
     this.pool = pool;
     this.participant = participant;
     this.phaseTwoSession = phaseTwoSession;
+    this.formerRecords = formerRecords;
   }
 
   /** Wraps {@code pool} with {@link DataSourceOptions#DEFAULTS}. */
@@ -91,6 +97,11 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
             setup.resourceTable(),
             options.phaseTwoExecutor());
     try {
+      if (options.phaseTwoDataSource() != null) {
+        worker.verifyDatabase();
+      }
+      FormerRecordCheck formerRecords =
+          new FormerRecordCheck(setup.sessions(), undoTable, setup.resourceTable());
       Resource resource = client.openResource(name, worker);
       resource.witnessTerm(setup.storedTerm());
       return new QuorateDataSource(
@@ -113,8 +124,9 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               new Semaphore(options.retainsPhaseTwoConnection() ? MAX_WAITING_CONNECTION_COUNT : 0),
               options.lockWaitTimeout(),
               options.isStrict()),
-          phaseTwoSession);
-    } catch (RuntimeException failure) {
+          phaseTwoSession,
+          formerRecords);
+    } catch (SQLException | RuntimeException failure) {
       phaseTwoSession.close();
       throw failure;
     }
@@ -136,6 +148,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
     if (isClosed) {
       throw new SQLException("The data source is closed", "08003");
     }
+    formerRecords.checkDatabase();
     return LogicalConnection.openConnection(participant);
   }
 

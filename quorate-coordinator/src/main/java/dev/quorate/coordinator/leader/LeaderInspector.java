@@ -210,7 +210,13 @@ final class LeaderInspector implements GroupInspector {
         transactionId,
         state,
         participation.writeKeys().length + participation.reservationKeys().length,
-        participation instanceof Participation.Pending pending ? pending.conflict() : null);
+        participation instanceof Participation.Pending pending ? describeConflict(pending) : null);
+  }
+
+  private static @Nullable String describeConflict(Participation.Pending pending) {
+    return "".equals(pending.conflict())
+        ? "Resolve other conflicts, and then retry to see the description"
+        : pending.conflict();
   }
 
   private LockWaitView describeWait(PendingAcquire pending) {

@@ -60,6 +60,7 @@ public final class Resource {
   private DatabaseBinding binding = DatabaseBinding.getDefaultInstance();
   private long nextWaiterId;
   private long pendingBranchCount;
+  private long conflictCharacterCount;
 
   public Resource(
       ResourceName name,
@@ -204,7 +205,7 @@ public final class Resource {
     for (int index = 0; index < result.getSettledTransactionIdsCount(); index++) {
       if (pending.remove(result.getSettledTransactionIds(index)) instanceof Pending settled) {
         parkedIds.remove(settled.transactionId());
-        pendingBranchCount -= settled.preparedBranchIds().length;
+        addPendingSizes(settled, -1);
         release(settled);
       }
     }
@@ -309,6 +310,11 @@ public final class Resource {
     return barrierCleanupQueue;
   }
 
+  /** Returns the total length of the parked orders' descriptions. */
+  public long getConflictCharacterCount() {
+    return conflictCharacterCount;
+  }
+
   public int getOpenCount() {
     return open.size();
   }
@@ -343,17 +349,24 @@ public final class Resource {
 
   private long estimateOrderBytes() {
     return HeapSizes.PENDING_PARTICIPATION * pending.size()
-        + (long) Limits.MAX_DESCRIPTION_LENGTH * parkedIds.size()
+        + Character.BYTES * conflictCharacterCount
         + Long.BYTES * pendingBranchCount
         + verificationQueue.estimateSizeBytes()
         + cleanupQueue.estimateSizeBytes()
         + barrierCleanupQueue.estimateSizeBytes();
   }
 
+  private void addPendingSizes(Pending participation, long sign) {
+    pendingBranchCount += sign * participation.preparedBranchIds().length;
+    conflictCharacterCount +=
+        participation.conflict() == null ? 0 : sign * participation.conflict().length();
+  }
+
   private void putPending(Pending participation) {
-    if (pending.put(participation.transactionId(), participation) == null) {
-      pendingBranchCount += participation.preparedBranchIds().length;
+    if (pending.put(participation.transactionId(), participation) instanceof Pending replaced) {
+      addPendingSizes(replaced, -1);
     }
+    addPendingSizes(participation, 1);
     if (participation.conflict() != null) {
       parkedIds.add(participation.transactionId());
     }

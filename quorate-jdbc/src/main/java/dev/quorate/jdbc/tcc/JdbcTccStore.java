@@ -68,13 +68,19 @@ public final class JdbcTccStore implements TccStore {
   private final String name;
   private final DataSource pool;
   private final Dialect dialect;
+  private final boolean checksDurability;
   private final String insertSql;
   private final String timeSql;
   private volatile @Nullable DatabaseGuard guard;
   private volatile @Nullable ClockSample clockSample;
 
   private JdbcTccStore(
-      ResourceName resourceName, DataSource pool, Dialect dialect, ServerInspector inspector) {
+      ResourceName resourceName,
+      DataSource pool,
+      Dialect dialect,
+      ServerInspector inspector,
+      boolean checksDurability) {
+    this.checksDurability = checksDurability;
     this.insertSql = INSERT_PREFIX + inspector.getExpiringValueSql() + ")";
     this.timeSql = "SELECT " + inspector.getFractionalTimeSql();
     this.resourceName = resourceName;
@@ -105,7 +111,8 @@ public final class JdbcTccStore implements TccStore {
                 validName,
                 pool,
                 prepareDatabase(connection, validName, options),
-                Dialects.findProvider(connection.getMetaData()).getServerInspector()));
+                Dialects.findProvider(connection.getMetaData()).getServerInspector(),
+                options.checksDurability()));
   }
 
   /** Returns the idempotent DDL of the store's tables, for a name that QuorateSchema lists. */
@@ -151,6 +158,9 @@ public final class JdbcTccStore implements TccStore {
                       connection.getMetaData(),
                       "try_state = 'BARRIER' AND resource_name = '" + name + "'");
               created.verifyConnection(connection);
+              if (checksDurability) {
+                created.monitorDurability(pool, dialect);
+              }
               return created;
             });
   }
@@ -194,7 +204,15 @@ public final class JdbcTccStore implements TccStore {
   @Override
   public long computeDeadline() {
     DatabaseGuard current = guard;
-    return current == null ? Long.MAX_VALUE : current.getBarrierExpiry().computeDeadlineS();
+    if (current == null) {
+      return Long.MAX_VALUE;
+    }
+    try {
+      current.checkDurability();
+    } catch (SQLException refusal) {
+      throw new TccStoreException(String.valueOf(refusal.getMessage()), refusal);
+    }
+    return current.getBarrierExpiry().computeDeadlineS();
   }
 
   @Override
@@ -331,12 +349,18 @@ public final class JdbcTccStore implements TccStore {
           if (current != null) {
             current.verifyConnection(connection);
           }
+          T result;
           try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int index = 0; index < parameters.size(); index++) {
               statement.setObject(index + 1, parameters.get(index));
             }
-            return execution.apply(statement);
+            result = execution.apply(statement);
           }
+          // A pooler may have changed the server since the first verification.
+          if (current != null) {
+            current.verifyConnection(connection);
+          }
+          return result;
         });
   }
 

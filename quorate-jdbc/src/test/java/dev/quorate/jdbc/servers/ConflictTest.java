@@ -4,6 +4,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.protocol.wire.UndoOrder;
 import java.sql.SQLException;
@@ -121,6 +122,38 @@ final class ConflictTest extends EngineTest {
   }
 
   @Test
+  void lateDuplicateOfTheUndoDoesNotExtendRestore() throws Exception {
+    database.execute("UPDATE stock SET quantity = 50 WHERE id = 1");
+    transaction.rollback();
+    wrapped.waitForConflict();
+    database.execute("INSERT INTO stock VALUES (2, 0, 0)");
+    long term = Long.parseLong(database.queryRows("SELECT term FROM quorate_resource").get(0));
+    var undo =
+        new PhaseTwoBatch.Undo(transaction.getId(), List.of(), 2, PhaseTwoBatch.UndoMode.VERIFY);
+    wrapped
+        .getInstance()
+        .applyBatch(new PhaseTwoBatch(term, List.of(), List.of(), List.of(undo), List.of()))
+        .join();
+
+    submitChoice(UndoOrder.Mode.RESTORE);
+
+    assertThat(readStockOnceParkedOrSettled()).containsExactly("1,50,1", "2,0,0", "3,30,2");
+  }
+
+  @Test
+  void restoreInsertsNoRowThatWasDeletedAfterReport() throws Exception {
+    wrapped.execute(transaction, "INSERT INTO stock VALUES (2, 0, 0)");
+    database.execute("UPDATE stock SET quantity = 50 WHERE id = 1");
+    transaction.rollback();
+    wrapped.waitForConflict();
+    database.execute("DELETE FROM stock WHERE id = 2");
+
+    submitChoice(UndoOrder.Mode.RESTORE);
+
+    assertThat(readStockOnceParkedOrSettled()).containsExactly("1,50,1", "3,30,2");
+  }
+
+  @Test
   void keepResolvesUnreadableRecord() throws Exception {
     database.execute("UPDATE quorate_undo SET payload = " + chooseSql("x'09'", "'\\x09'", "x'09'"));
     transaction.rollback();
@@ -183,6 +216,13 @@ final class ConflictTest extends EngineTest {
     resolveConflict(UndoOrder.Mode.RESTORE);
 
     assertThat(readStock()).containsExactly("2,20,2", "3,30,2");
+  }
+
+  private List<String> readStockOnceParkedOrSettled() throws SQLException {
+    createWait()
+        .until(
+            wrapped::readStatus, status -> status.conflictCount() > 0 || status.lockCount() == 0);
+    return readStock();
   }
 
   private void submitChoice(UndoOrder.Mode mode) {

@@ -114,6 +114,22 @@ final class DatabaseIdentityTest {
   }
 
   @Test
+  void backupThatIsRestoredUnderAnIdleInstanceTakesNoWrite() throws Exception {
+    try (AccountService service = new AccountService(name, database.getUrl())) {
+      createWait().until(() -> !database.dumpTable("quorate_checkpoint").isEmpty());
+
+      database.execute("UPDATE quorate_checkpoint SET log_index = 1");
+
+      createWait()
+          .until(
+              () ->
+                  String.valueOf(TestCluster.readStatus(name).lastFailure())
+                      .contains("lacks commits"));
+      assertThatThrownBy(service::debitAccount).hasMessageContaining("lacks commits");
+    }
+  }
+
+  @Test
   void restoredDatabaseIsRepairedWhileItIsRefusedAndThenRebound() throws Exception {
     List<String> tables = List.of("account", "quorate_undo", "quorate_checkpoint");
     GlobalTransaction transaction;

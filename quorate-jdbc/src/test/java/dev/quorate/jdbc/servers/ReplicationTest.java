@@ -7,11 +7,16 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.internal.session.DurabilityMonitor;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.util.List;
+import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,7 +56,18 @@ final class ReplicationTest {
   void onlyASynchronousStandbyIsAcceptedAndTakesOverAPendingUndo() throws Exception {
     assertThatThrownBy(() -> new AccountService(name, serviceUrl))
         .hasMessageContaining("in a failover");
+    // An instance that has started before the standby finds the risk, and its end, later.
+    AtomicLong nanoClock = new AtomicLong();
+    DurabilityMonitor monitor =
+        new DurabilityMonitor(
+            new DriverDataSource(serviceUrl, null, new Properties(), null, null),
+            new ResourceName(name),
+            () -> nanoClock.addAndGet(TestCluster.TIMEOUT.toNanos()));
+    createWait()
+        .untilAsserted(
+            () -> assertThatThrownBy(monitor::checkDatabase).hasMessageContaining("in a failover"));
     servers.enableSynchronousReplication();
+    createWait().ignoreExceptions().untilAsserted(monitor::checkDatabase);
 
     try (AccountService service = new AccountService(name, serviceUrl);
         AccountService other = new AccountService(name, serviceUrl)) {

@@ -91,7 +91,7 @@ class RoundTripTest {
       try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
           WrappedDatabase wrapped = wrapDatabase(engine, counter, setting)) {
         assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
-            .isEqualTo(4 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
+            .isEqualTo(5 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
       }
     }
   }

@@ -62,6 +62,7 @@ final class GroupSession implements LeaderTracker.Listener {
   private List<Long> urgentTransactionIds = List.of();
   private @Nullable Runnable holdTimerCanceller;
   private long lastUseNanos;
+  private int unreportedBatchCount;
   private long leaderQueueDelayMs;
   private boolean isFlushScheduled;
 
@@ -116,6 +117,11 @@ final class GroupSession implements LeaderTracker.Listener {
   /** Makes later connections name the database server that the group has accepted. */
   void setServerId(ResourceRoute resource, long serverId) {
     serverIdsByResourceId.put(resource.id(), serverId);
+  }
+
+  /** A report is valid only on its batch's connection, which is therefore not idle meanwhile. */
+  void addUnreportedBatches(int batchCount) {
+    unreportedBatchCount += batchCount;
   }
 
   int getPendingCount() {
@@ -188,7 +194,7 @@ final class GroupSession implements LeaderTracker.Listener {
       lastUseNanos = nowNanos;
       pingIfSilent(nowNanos);
       tracker.searchForLeader(nowNanos);
-    } else if (nowNanos - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
+    } else if (unreportedBatchCount == 0 && nowNanos - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
       lastUseNanos = nowNanos;
       tracker.disconnect();
     }

@@ -59,6 +59,7 @@ final class PhaseTwoPoller {
 
   private void applyOrders(OrderBatch orders) {
     long connectionEpoch = session.getConnectionEpoch();
+    session.addUnreportedBatches(1);
     // Composing turns anything that the handler throws into a failed stage.
     CompletionStage<PhaseTwoReport> result =
         CompletableFuture.completedFuture(WireConversions.convertOrders(orders))
@@ -93,6 +94,9 @@ final class PhaseTwoPoller {
 
     @Override
     void routeToGroup(Dispatcher dispatcher, long nowNanos) {
+      if (report != null) {
+        session.addUnreportedBatches(-1);
+      }
       if (!handlers.isEmpty()) {
         session.submit(this, nowNanos);
       }

@@ -74,6 +74,17 @@ class PhaseTwoTest extends ClientFixture {
   }
 
   @Test
+  void connectionIsNotIdleWhileABatchIsApplied() {
+    CompletableFuture<PhaseTwoReport> report = new CompletableFuture<>();
+    deliverOrdersTo(batch -> report);
+    cluster.runFor(40_000);
+    report.complete(PhaseTwoReport.ALL_APPLIED);
+    cluster.runFor(100);
+
+    assertThat(cluster.listRequests(RequestBatch::getOrderReportsList)).hasSize(1);
+  }
+
+  @Test
   void reportIsDroppedOnAnotherConnection() {
     CompletableFuture<PhaseTwoReport> report = new CompletableFuture<>();
     deliverOrdersTo(batch -> report);

@@ -86,12 +86,22 @@ public final class DatabaseBinder {
 
   /** Returns whether the session may start a branch, and otherwise refuses {@code request}. */
   public boolean checkServer(Request request) {
-    long serverId = attachments.getServerId(request.session());
-    boolean isAllowed = serverId == NO_SERVER || serverId == getServerId();
+    boolean isAllowed = isOnBoundServer(request.session());
     if (!isAllowed) {
-      request.refuse(Status.WRONG_DATABASE, describeBinding());
+      boolean hasServer = attachments.getServerId(request.session()) != NO_SERVER;
+      request.refuse(
+          Status.WRONG_DATABASE,
+          describeBinding()
+              + (hasServer
+                  ? ""
+                  : ". This client has claimed no database; upgrade it if it is of release 0.1"));
     }
     return isAllowed;
+  }
+
+  /** Like {@link #checkServer}, for a check of locks and reads, which leads to no order. */
+  public boolean checkReadServer(Request request) {
+    return attachments.getServerId(request.session()) == NO_SERVER || checkServer(request);
   }
 
   public void removeSession(ClientSession session) {
@@ -241,6 +251,8 @@ public final class DatabaseBinder {
       return "it is read-only";
     } else if (getServerId() == NO_SERVER) {
       return attach.getClaim().getRole() == Role.PRIMARY ? null : "it is a replica";
+    } else if (binding.getRebindId() != 0 && binding.getCheckpoint() == 0) {
+      return "an operator has chosen the bound server, which has not stored a checkpoint yet";
     }
     return hasEndpoint(attach)
         ? null

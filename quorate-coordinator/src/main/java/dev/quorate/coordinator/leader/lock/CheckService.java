@@ -46,6 +46,7 @@ public final class CheckService {
     Request request = new Request(session, message.getRequestId());
     AttachedResource resource = resources.authorize(request, message.getResourceId());
     if (resource == null
+        || !resource.binder.checkReadServer(request)
         || !RequestLimits.checkSize(
             request, message.getKeysList(), List.of(), 0, message.getReadsList())) {
       return;

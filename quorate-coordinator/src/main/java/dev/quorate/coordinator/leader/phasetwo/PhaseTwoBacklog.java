@@ -7,6 +7,7 @@ import dev.quorate.coordinator.format.PhaseTwoDone;
 import dev.quorate.coordinator.leader.context.AlertLog;
 import dev.quorate.coordinator.resource.Participation.Pending;
 import dev.quorate.coordinator.resource.Resource;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.BranchReference;
 import dev.quorate.protocol.wire.OrderBatch;
@@ -31,10 +32,11 @@ import java.util.List;
 final class PhaseTwoBacklog {
   private static final long CLEANUP_INTERVAL_MS = Timeouts.SILENCE_MS;
 
-  /** Keeps a result within one log entry. Further conflicts are parked without a description. */
-  private static final int MAX_DESCRIBED_CONFLICT_COUNT = 64;
-
-  private static final String OMITTED_DESCRIPTION = "Retry to see the rows that differ";
+  /**
+   * Limits a resource's descriptions, and so a log entry and the memory that parking adds to an
+   * admitted backlog. Further conflicts are parked with an empty one.
+   */
+  private static final int MAX_CONFLICT_CHARACTER_COUNT = 64 * Limits.MAX_DESCRIPTION_LENGTH;
 
   private static final int MAX_ORDERS_PER_BATCH = PhaseTwoWindow.MAX_SIZE / ORDER_COST;
 
@@ -199,21 +201,26 @@ final class PhaseTwoBacklog {
       conflicts.put(conflict.getTransactionId(), conflict);
     }
     int returnedCost = 0;
+    long characterCount = resource.getConflictCharacterCount();
     LongArrayList barrierElements = new LongArrayList();
     PhaseTwoDone.Builder result = PhaseTwoDone.newBuilder().setResourceId(resource.getId());
     for (Pending order : claim.orders()) {
       long transactionId = order.transactionId();
       UndoConflict conflict = conflicts.get(transactionId);
       if (conflict != null) {
-        boolean isDescribed = result.getConflictsCount() < MAX_DESCRIBED_CONFLICT_COUNT;
+        String description =
+            characterCount < MAX_CONFLICT_CHARACTER_COUNT
+                ? AlertLog.truncate(conflict.getDescription())
+                : "";
+        characterCount += description.length();
         result.addConflicts(
             Conflict.newBuilder()
                 .setTransactionId(transactionId)
-                .setFingerprint(conflict.getFingerprint())
-                .setDescription(
-                    isDescribed
-                        ? AlertLog.truncate(conflict.getDescription())
-                        : OMITTED_DESCRIPTION));
+                .setFingerprint(
+                    order.mode() == UndoOrder.Mode.RESTORE
+                        ? order.conflictFingerprint()
+                        : conflict.getFingerprint())
+                .setDescription(description));
       } else if (blockedIds.contains(transactionId)) {
         returnedCost += orders.markBlocked(transactionId) <= MAX_RETURN_COUNT ? ORDER_COST : 0;
       } else {

@@ -50,6 +50,10 @@ public final class PhaseTwoDispatcher {
   private long serverId;
   private long nextBatchId = 1;
   private long lastLatencyMs;
+
+  /** An idle database then gets a batch that only reads its checkpoint, which reveals a restore. */
+  private long nextInspectionMs;
+
   private boolean isAwaitingQuorum;
 
   /** Whether the database has seen this leader's term, and so refuses earlier leaders (R8). */
@@ -188,8 +192,13 @@ public final class PhaseTwoDispatcher {
     return isProbeDue
         || !isFenced
         || binder.isCheckpointDue()
+        || isInspectionDue()
         || claim != null
         || backlog.isBatchDue(window.getCostLimit(), retryBackoff.hasElapsed(nowMs), nowMs);
+  }
+
+  private boolean isInspectionDue() {
+    return serverId != Attachments.NO_SERVER && context.nowMs >= nextInspectionMs;
   }
 
   private boolean isRetryDue() {
@@ -229,6 +238,7 @@ public final class PhaseTwoDispatcher {
   /** Returns null if the work that was due has been settled meanwhile. */
   private @Nullable SentBatch createBatch() {
     boolean isEmpty = isProbeDue || binder.isCheckpointDue();
+    boolean isInspection = false;
     if (claim == null && !isEmpty) {
       Claim next =
           backlog.claimWork(
@@ -237,13 +247,16 @@ public final class PhaseTwoDispatcher {
         window.recordClaim(next.getCost());
         claim = next;
       } else if (isFenced) {
-        return null;
+        if (!isInspectionDue()) {
+          return null;
+        }
+        isInspection = true;
       }
     }
     Claim content = isEmpty ? null : claim;
     OrderBatch.Builder message =
         content == null ? OrderBatch.newBuilder() : backlog.encodeClaim(content);
-    if (serverId != Attachments.NO_SERVER) {
+    if (serverId != Attachments.NO_SERVER && !isInspection) {
       addCheckpoints(message, content);
     }
     return new SentBatch(
@@ -266,8 +279,12 @@ public final class PhaseTwoDispatcher {
       SentBatch sent, ClientSession session, OrderReport report, long latencyMs) {
     batch = null;
     isFenced = true;
+    nextInspectionMs = context.nowMs + Timeouts.OUTAGE_MS;
+    // Otherwise a slow instance would get every probe, and a failing one every repetition.
+    boolean precedesRepetition = sent.claim == null && claim != null;
     boolean isPreferred =
-        report.getBlockedTransactionIdsCount() == 0 && latencyMs <= Timeouts.SILENCE_MS;
+        precedesRepetition
+            || (report.getBlockedTransactionIdsCount() == 0 && latencyMs <= Timeouts.SILENCE_MS);
     polls.setPreferredSession(isPreferred ? session : null);
     binder.onCheckpointStored(
         Math.max(sent.message.getNewCheckpoint(), sent.message.getFinalCheckpoint()));

@@ -15,6 +15,19 @@ public interface ServerInspector {
    */
   String describeServer(Connection connection) throws SQLException;
 
+  /**
+   * Returns whether {@code connection} certainly stays on its server. A pooler or a driver that
+   * reconnects can replace the server between two transactions.
+   */
+  default boolean keepsServer(Connection connection) throws SQLException {
+    return false;
+  }
+
+  /** Returns the source of the undo records' sequence numbers, if a dump does not preserve it. */
+  default Optional<String> findSequenceSourceSql() {
+    return Optional.empty();
+  }
+
   /** Returns an expression for the server's current time, in seconds since 1970. */
   String getTimeSql();
 

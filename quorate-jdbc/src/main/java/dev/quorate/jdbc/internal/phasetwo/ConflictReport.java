@@ -104,10 +104,12 @@ final class ConflictReport {
   @Nullable String computeDigest() {
     List<byte[]> rows = new ArrayList<>();
     for (Entry entry : entries) {
-      if (entry.current != null) {
-        Change row = new RowChange(entry.change.layout(), null, entry.current);
-        rows.add(UndoEncoding.encodeRecord(new UndoRecord(List.of(List.of(row)))));
-      }
+      // An absent row counts too, since a restore may insert it.
+      Change row =
+          entry.current == null
+              ? entry.change
+              : new RowChange(entry.change.layout(), null, entry.current);
+      rows.add(UndoEncoding.encodeRecord(new UndoRecord(List.of(List.of(row)))));
     }
     rows.sort(Arrays::compare);
     try {

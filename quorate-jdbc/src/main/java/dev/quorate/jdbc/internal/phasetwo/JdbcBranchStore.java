@@ -12,7 +12,6 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
-import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.sql.SQLDataException;
@@ -44,6 +43,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private final Catalog catalog;
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
+  private final FormerSchemas formerSchemas;
   private final @Nullable BackgroundUndo backgroundUndo;
 
   /** The transactions whose records become barriers with the commit, in one statement. */
@@ -69,6 +69,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     this.catalog = catalog;
     this.undoTable = undoTable;
     this.resourceTable = resourceTable;
+    formerSchemas = new FormerSchemas(resourceTable);
   }
 
   @Override
@@ -99,6 +100,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
                 "A branch committed while its transaction's records were claimed", "40001");
           }
           session.getWrittenTables().verifyDefinitions(null, null);
+          guard.verifyTransaction(session);
           session.commit();
         });
   }
@@ -138,7 +140,11 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     runAction(
         () ->
             getApplier()
-                .undoChanges(undo.transactionId(), records, undo.mode() == UndoMode.RESTORE));
+                .undoChanges(
+                    undo.transactionId(),
+                    records,
+                    undo.mode() == UndoMode.RESTORE,
+                    undo.conflictFingerprint()));
     appliedIds.add(undo.transactionId());
     appliedRecordCount += payloads.size();
   }
@@ -207,7 +213,10 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
         catalog.invalidateSchema();
       }
       throw new BranchStoreException(
-          classifyFailure(failure), ConflictReport.describeFailure(failure), failure);
+          classifyFailure(failure),
+          ConflictReport.describeFailure(failure),
+          failure,
+          failure instanceof UndoConflictException conflict ? conflict.getFingerprint() : 0);
     }
   }
 
@@ -229,11 +238,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     };
   }
 
-  private static List<UndoRecord> decodeRecords(List<byte[]> payloads) throws SQLException {
-    List<UndoRecord> records = new ArrayList<>();
-    for (byte[] payload : payloads) {
-      records.add(UndoEncoding.decodeRecord(payload));
-    }
-    return records;
+  private List<UndoRecord> decodeRecords(List<byte[]> payloads) throws SQLException {
+    return formerSchemas.decodeRecords(session, payloads);
   }
 }

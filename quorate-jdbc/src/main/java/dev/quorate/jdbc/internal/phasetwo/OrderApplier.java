@@ -8,10 +8,13 @@ import dev.quorate.jdbc.internal.undo.LargeObjects;
 import dev.quorate.jdbc.internal.undo.References;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.protocol.Digests;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the undo or the confirm of one transaction, in the session's open transaction. */
 final class OrderApplier {
@@ -34,13 +37,20 @@ final class OrderApplier {
   /**
    * With {@code restoresReportedRows}, overwrites the rows of the last report if they are
    * unchanged.
+   *
+   * @param fingerprint that of the logged report; null without a coordinator, when the database
+   *     stores it
    */
-  void undoChanges(long transactionId, List<UndoRecord> records, boolean restoresReportedRows)
+  void undoChanges(
+      long transactionId,
+      List<UndoRecord> records,
+      boolean restoresReportedRows,
+      @Nullable Long fingerprint)
       throws SQLException {
     UndoRecord record = UndoRecord.combineRecords(records);
     UndoPlanner.UndoPlan plan = UndoPlanner.planUndo(session, schema, record, restoresReportedRows);
     if (!plan.report().isEmpty()) {
-      checkReport(transactionId, record, plan.report(), restoresReportedRows);
+      checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }
     applyPlan(session, plan, reordersRows);
     if (!restoresReportedRows) {
@@ -79,21 +89,34 @@ final class OrderApplier {
   }
 
   /**
-   * Only a comparing undo stores its report's digest. If a restore did, its redelivery would
-   * overwrite rows that no operator has seen.
+   * A late duplicate of an order sees other rows than its logged report, so an order stores no
+   * digest. It stores a random salt once, without which a fingerprint would reveal short values.
    */
   private void checkReport(
-      long transactionId, UndoRecord record, ConflictReport report, boolean isRestore)
+      long transactionId,
+      UndoRecord record,
+      ConflictReport report,
+      boolean isRestore,
+      @Nullable Long fingerprint)
       throws SQLException {
     String digest = report.computeDigest();
+    String storedText = record.conflictDigest();
     if (!isRestore) {
+      String text =
+          fingerprint == null
+              ? digest
+              : Objects.requireNonNullElse(
+                  storedText, UUID.randomUUID().toString().replace("-", ""));
       // In the last attempt the order is alone in its transaction, and has written nothing.
-      if (reordersRows && !Objects.equals(digest, record.conflictDigest())) {
-        undoTable.storeConflictDigest(session, transactionId, digest);
+      if (reordersRows && !Objects.equals(text, storedText)) {
+        undoTable.storeConflictDigest(session, transactionId, text);
         session.commit();
       }
-      throw new UndoConflictException(report.formatSummary());
-    } else if (digest != null && !digest.equals(record.conflictDigest())) {
+      throw new UndoConflictException(report.formatSummary(), Digests.computeHash(text + digest));
+    } else if (digest != null
+        && (fingerprint == null
+            ? !digest.equals(storedText)
+            : fingerprint != Digests.computeHash(storedText + digest))) {
       throw new UndoConflictException(
           "Nothing was restored, because rows have changed since the conflict was reported; choose"
               + " retry for a new report. "

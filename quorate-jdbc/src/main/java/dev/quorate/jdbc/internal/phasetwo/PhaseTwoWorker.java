@@ -65,6 +65,15 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
             : new BackgroundUndo(sessions, this::executeBatch);
   }
 
+  /** Fails unless phase two reaches the bound database. Its address may then lead a takeover. */
+  public void verifyDatabase() throws SQLException {
+    phaseTwoSession.runAction(
+        session -> {
+          guard.verifySession(session);
+          return true;
+        });
+  }
+
   @Override
   public CompletionStage<PhaseTwoReport> applyBatch(PhaseTwoBatch batch) {
     return CompletableFuture.supplyAsync(() -> executeBatch(phaseTwoSession, batch), executor);
@@ -88,6 +97,11 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
             "The connection reaches a former server of the database", "55000");
       }
       guard.verifySession(session);
+      if (batch.binding().isInspection()) {
+        guard.applyBinding(session.getConnection(), batch.binding());
+        hasFailed = false;
+        return PhaseTwoReport.ALL_APPLIED;
+      }
       applyBinding(session, batch.binding());
       PhaseTwoReport report =
           BatchExecution.applyBatch(

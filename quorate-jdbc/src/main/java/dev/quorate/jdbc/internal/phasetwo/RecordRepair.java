@@ -1,20 +1,25 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
+import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.ChangeFormat;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
 
@@ -38,7 +43,7 @@ public final class RecordRepair implements AutoCloseable {
 
   private final PhaseTwoSession sessions;
   private final String clusterId;
-  private final Catalog catalog;
+  private final FormerSchemas formerSchemas;
   private final UndoTable undoTable;
 
   /** Fails unless {@code database} is that of {@code resourceName}. */
@@ -51,9 +56,7 @@ public final class RecordRepair implements AutoCloseable {
       checkIdentity("resource", storedName, resourceName);
       clusterId = Queries.queryString(connection, "SELECT cluster_id FROM " + ResourceTable.NAME);
     }
-    catalog =
-        new Catalog(
-            dialect, new Declarations(List.of(), List.of(), List.of(), List.of(), List.of(), null));
+    formerSchemas = new FormerSchemas(new ResourceTable(dialect, resourceName, clusterId));
     undoTable = new UndoTable(dialect);
     sessions = new PhaseTwoSession(new SessionSource(database, dialect, TIMEOUT), true);
   }
@@ -65,8 +68,7 @@ public final class RecordRepair implements AutoCloseable {
 
   /** Describes each recorded change of a transaction, in the order of the writes. */
   public List<String> describeChanges(long transactionId) throws SQLException {
-    List<UndoRecord> records =
-        runTransaction(session -> undoTable.readRecords(session, transactionId));
+    List<UndoRecord> records = runTransaction(session -> claimRecords(session, transactionId));
     return UndoRecord.combineRecords(records).listChanges(Change.class).stream()
         .map(ChangeFormat::formatChange)
         .toList();
@@ -76,10 +78,10 @@ public final class RecordRepair implements AutoCloseable {
   public List<String> describeConflicts(long transactionId) throws SQLException {
     return runTransaction(
         session -> {
-          UndoRecord record =
-              UndoRecord.combineRecords(undoTable.readRecords(session, transactionId));
+          List<UndoRecord> records = claimRecords(session, transactionId);
           try {
-            return UndoPlanner.planUndo(session, catalog.getVerifiedSchema(session), record, true)
+            return UndoPlanner.planUndo(
+                    session, loadSchema(session, records), UndoRecord.combineRecords(records), true)
                 .report()
                 .formatDetails();
           } catch (UndoConflictException conflict) {
@@ -96,15 +98,14 @@ public final class RecordRepair implements AutoCloseable {
   public void resolveRecords(long transactionId, Resolution resolution) throws SQLException {
     runTransaction(
         session -> {
+          List<UndoRecord> records = claimRecords(session, transactionId);
           OrderApplier applier =
-              new OrderApplier(session, catalog.getVerifiedSchema(session), undoTable, true);
+              new OrderApplier(session, loadSchema(session, records), undoTable, true);
           if (resolution == Resolution.COMMIT) {
-            applier.applyCredits(undoTable.claimRecords(session, transactionId));
+            applier.applyCredits(records);
           } else if (resolution != Resolution.DISCARD) {
             applier.undoChanges(
-                transactionId,
-                undoTable.claimRecords(session, transactionId),
-                resolution == Resolution.RESTORE);
+                transactionId, records, resolution == Resolution.RESTORE, /* fingerprint= */ null);
           }
           undoTable.deleteRecords(session, List.of(transactionId));
           session.getWrittenTables().verifyDefinitions(null, null);
@@ -116,6 +117,36 @@ public final class RecordRepair implements AutoCloseable {
   @Override
   public void close() {
     sessions.close();
+  }
+
+  private List<UndoRecord> claimRecords(Session session, long transactionId) throws SQLException {
+    List<byte[]> payloads = new ArrayList<>();
+    for (StoredBranch<byte[]> branch : undoTable.claimBranches(session, transactionId)) {
+      if (branch.record() != null) {
+        payloads.add(branch.record());
+      }
+    }
+    return formerSchemas.decodeRecords(session, payloads);
+  }
+
+  /**
+   * The service's declarations are unknown here, but only a reservable column has counter changes.
+   */
+  private static Schema loadSchema(Session session, List<UndoRecord> records) throws SQLException {
+    List<Declarations.Counter> counters =
+        UndoRecord.combineRecords(records).listChanges(Change.CounterChange.class).stream()
+            .map(Change::layout)
+            .distinct()
+            .map(
+                layout ->
+                    new Declarations.Counter(
+                        layout.table().toString(),
+                        layout.columns().get(layout.columns().size() - 1),
+                        BigDecimal.ZERO))
+            .toList();
+    Declarations declarations =
+        new Declarations(counters, List.of(), List.of(), List.of(), List.of(), null);
+    return new Catalog(session.getDialect(), declarations).getVerifiedSchema(session);
   }
 
   private static void checkIdentity(String kind, String stored, String expected)

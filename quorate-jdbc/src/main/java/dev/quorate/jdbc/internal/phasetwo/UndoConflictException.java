@@ -6,7 +6,19 @@ import java.sql.SQLException;
 final class UndoConflictException extends SQLException {
   private static final long serialVersionUID = 1;
 
+  private final long fingerprint;
+
   UndoConflictException(String description) {
+    this(description, 0);
+  }
+
+  /** {@code fingerprint} identifies the state of the conflicting rows. */
+  UndoConflictException(String description, long fingerprint) {
     super(description);
+    this.fingerprint = fingerprint;
+  }
+
+  long getFingerprint() {
+    return fingerprint;
   }
 }

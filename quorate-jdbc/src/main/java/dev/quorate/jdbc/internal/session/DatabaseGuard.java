@@ -11,18 +11,23 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.ServerInspector;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets an instance write only to the database that its resource is bound to. A pool's connections
- * can reach different servers, so each is identified before its first write. Thread-safe.
+ * can reach different servers, so each is identified before its first write. One whose server can
+ * change is identified again in each transaction that writes. Thread-safe.
  */
 public final class DatabaseGuard {
   /** A claim is refused if a checkpoint is stored and logged while it is in transit. */
@@ -31,15 +36,20 @@ public final class DatabaseGuard {
   /** A proxy can move a connection to another server, so phase two identifies it this often. */
   private static final long IDENTIFICATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** {@code endpoint} is the connection's own address, since phase two may have another pool. */
+  private record Route(String server, String endpoint, boolean keepsServer) {}
+
   private final QuorateClient client;
   private final ResourceName resourceName;
   private final String contentName;
-  private final String endpoint;
+  private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
   private final BarrierExpiry barrierExpiry;
-  private final Cache<Connection, String> serversByDriverConnection =
+  private final Cache<Connection, Route> serversByDriverConnection =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+  private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
+  private volatile @Nullable DurabilityMonitor durabilityMonitor;
   private volatile @Nullable String acceptedServer;
   private volatile long verifiedCheckpoint;
   private volatile long nextIdentificationNanos = System.nanoTime();
@@ -56,7 +66,7 @@ public final class DatabaseGuard {
     this.client = client;
     this.resourceName = resourceName;
     contentName = dialect.getHomeSchema() + "." + tableName + " in ";
-    endpoint = contentName + String.valueOf(database.getURL()).replaceFirst("\\?.*", "");
+
     inspector = Dialects.findProvider(database).getServerInspector();
     String sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), tableName));
     barrierExpiry =
@@ -64,18 +74,28 @@ public final class DatabaseGuard {
             inspector,
             "SELECT transaction_id, branch_id FROM " + sqlName + " WHERE " + barrierPredicate,
             System::nanoTime);
+    sequenceRebase =
+        inspector
+            .findSequenceSourceSql()
+            .filter(source -> tableName.equals(UndoTable.NAME))
+            .map(source -> new SequenceRebase(sqlName, source))
+            .orElse(null);
     checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
   }
 
   /** Returns whether {@code connection} is known to reach the bound database. It runs no SQL. */
   private boolean isAccepted(Connection connection) throws SQLException {
-    String server = findServer(connection);
-    return server != null && server.equals(acceptedServer);
+    Route route = findRoute(connection);
+    return route != null
+        && route.server.equals(acceptedServer)
+        && route.server.equals(acceptedServersByEndpoint.get(route.endpoint));
   }
 
   /** Returns whether {@code connection} was identified, and another server is accepted now. */
   public boolean isOnFormerServer(Connection connection) throws SQLException {
-    return acceptedServer != null && findServer(connection) != null && !isAccepted(connection);
+    Route route = findRoute(connection);
+    String server = acceptedServer;
+    return server != null && route != null && !route.server.equals(server);
   }
 
   /** Like {@link #verifyConnection}, before a write of {@code session}. */
@@ -87,8 +107,34 @@ public final class DatabaseGuard {
 
   /** Fails unless {@code connection} reaches the bound database, or one that may take over. */
   public void verifyConnection(Connection connection) throws SQLException {
-    if (!isAccepted(connection) && !readServer(connection).equals(acceptedServer)) {
-      claimDatabase(connection);
+    if (!isAccepted(connection) || mayChangeServer(connection)) {
+      readRoute(connection);
+      if (!isAccepted(connection)) {
+        claimDatabase(connection);
+      }
+    }
+  }
+
+  /** Like {@link #verifyConnection}, in a transaction that has written, before its commit. */
+  public void verifyTransaction(Session session) throws SQLException {
+    Connection connection = session.getConnectionForSettings();
+    if (!isAccepted(connection) || mayChangeServer(connection)) {
+      verifyConnection(session.getConnection());
+    }
+  }
+
+  /** Makes {@link #checkDurability} follow the settings of the database behind {@code pool}. */
+  public void monitorDurability(DataSource pool, Dialect dialect) {
+    if (dialect.getSingleWriter().isEmpty()) {
+      durabilityMonitor = new DurabilityMonitor(pool, resourceName, System::nanoTime);
+    }
+  }
+
+  /** Fails while the database is known to be able to lose a branch. It runs no SQL. */
+  public void checkDurability() throws SQLException {
+    DurabilityMonitor monitor = durabilityMonitor;
+    if (monitor != null) {
+      monitor.checkDatabase();
     }
   }
 
@@ -112,17 +158,24 @@ public final class DatabaseGuard {
       throws SQLException {
     if (isIdentified(binding)
         && isAccepted(connection)
+        && !mayChangeServer(connection)
+        && binding.newCheckpoint() > 0
         && checkpoints.raiseCheckpoint(
             connection, binding.minCheckpoint(), binding.newCheckpoint())) {
       verifiedCheckpoint = binding.newCheckpoint();
       return;
     }
-    long serverId = DatabaseIdentity.computeId(readServer(connection));
+    long serverId = DatabaseIdentity.computeId(readRoute(connection).server);
+    barrierExpiry.readTimeS(connection);
     long checkpoint = checkpoints.readCheckpoint(connection);
     if (serverId != binding.serverId()
         || checkpoint < binding.minCheckpoint()
         || !isAccepted(connection)) {
       claimDatabase(connection);
+    }
+    if (binding.serverId() != 0 && binding.serverId() != serverId) {
+      throw new SQLTransientException(
+          "The batch is for the previous server of the database", "55000");
     }
     if (checkpoint == 0 && binding.newCheckpoint() > 0) {
       checkpoints.insertCheckpoint(connection, binding.newCheckpoint());
@@ -146,27 +199,43 @@ public final class DatabaseGuard {
     return inspector.isReadOnlyFailure(failure);
   }
 
-  private @Nullable String findServer(Connection connection) throws SQLException {
+  private boolean mayChangeServer(Connection connection) throws SQLException {
+    Route route = findRoute(connection);
+    return route == null || !route.keepsServer;
+  }
+
+  private @Nullable Route findRoute(Connection connection) throws SQLException {
     return serversByDriverConnection.getIfPresent(connection.unwrap(Connection.class));
   }
 
-  private String readServer(Connection connection) throws SQLException {
+  private Route readRoute(Connection connection) throws SQLException {
     String server = "[" + contentName + inspector.describeServer(connection) + "]";
-    barrierExpiry.readTimeS(connection);
-    serversByDriverConnection.put(connection.unwrap(Connection.class), server);
-    return server;
+    Route route = findRoute(connection);
+    if (route == null || !route.server.equals(server)) {
+      barrierExpiry.readTimeS(connection);
+      String url = String.valueOf(connection.getMetaData().getURL()).replaceFirst("\\?.*", "");
+      route =
+          new Route(server, contentName + url, route == null && inspector.keepsServer(connection));
+      serversByDriverConnection.put(connection.unwrap(Connection.class), route);
+    }
+    return route;
   }
 
   private void claimDatabase(Connection connection) throws SQLException {
     for (int attemptCount = 1; ; attemptCount++) {
+      Route route = readRoute(connection);
       DatabaseIdentity identity =
           new DatabaseIdentity(
-              readServer(connection),
-              endpoint,
+              route.server,
+              route.endpoint,
               checkpoints.readCheckpoint(connection),
               inspector.readRole(connection));
       try {
         client.claimDatabase(resourceName, identity);
+        if (sequenceRebase != null && !route.server.equals(acceptedServer)) {
+          sequenceRebase.rebaseRecords(connection);
+        }
+        acceptedServersByEndpoint.put(route.endpoint, route.server);
         acceptedServer = identity.server();
         return;
       } catch (QuorateException failure) {

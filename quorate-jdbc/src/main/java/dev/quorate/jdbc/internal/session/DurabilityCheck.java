@@ -15,7 +15,10 @@ public final class DurabilityCheck {
 
   public static void checkDatabase(Connection connection, Dialect dialect, ResourceName name)
       throws SQLException {
-    List<String> risks = listRisks(connection, dialect);
+    checkRisks(listRisks(connection, dialect), name);
+  }
+
+  static void checkRisks(List<String> risks, ResourceName name) throws SQLException {
     if (!risks.isEmpty()) {
       throw new SQLNonTransientException(
           String.format(
@@ -30,10 +33,16 @@ public final class DurabilityCheck {
   public static List<String> listRisks(Connection connection, Dialect dialect) throws SQLException {
     List<String> risks = new ArrayList<>();
     dialect.findDurabilityRisk(connection).ifPresent(risk -> risks.add("a power loss: " + risk));
-    Dialects.findProvider(connection.getMetaData())
+    risks.addAll(listFailoverRisks(connection));
+    return risks;
+  }
+
+  static List<String> listFailoverRisks(Connection connection) throws SQLException {
+    return Dialects.findProvider(connection.getMetaData())
         .getServerInspector()
         .findFailoverRisk(connection)
-        .ifPresent(risk -> risks.add("a failover: " + risk));
-    return risks;
+        .map(risk -> "a failover: " + risk)
+        .stream()
+        .toList();
   }
 }

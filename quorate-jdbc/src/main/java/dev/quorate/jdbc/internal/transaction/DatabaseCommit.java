@@ -34,6 +34,9 @@ final class DatabaseCommit {
   }
 
   void runCommit(boolean hasAttemptedWrite, boolean hasChangedSchema) throws SQLException {
+    if (hasAttemptedWrite) {
+      participant.guard().verifyTransaction(holder.getSession());
+    }
     prepareCommit(hasAttemptedWrite, hasChangedSchema);
     mayHaveCommitted = true;
     holder.getSession().commit();

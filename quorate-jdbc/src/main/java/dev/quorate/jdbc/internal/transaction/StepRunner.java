@@ -235,6 +235,9 @@ final class StepRunner {
     Session session = holder.prepareSnapshot();
     if (step.getAccess() != Step.Access.READ) {
       participant.guard().verifySession(session);
+      if (branch != null) {
+        participant.guard().checkDurability();
+      }
     }
     session.setIdleTimeout(branch == null ? null : branch.getContext().getRemainingTime());
     if (!session.isInTransaction() && !isReplayPending) {

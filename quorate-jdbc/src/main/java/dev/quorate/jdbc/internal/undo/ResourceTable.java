@@ -2,7 +2,9 @@ package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.ResultSet;
@@ -58,6 +60,19 @@ public final class ResourceTable {
   /** Fails if the database has stored another resource name or cluster id. */
   public void verifyResource(Session session) throws SQLException {
     session.executeQuery(new SqlBuilder(selectSql), this::readTerm);
+  }
+
+  /** Returns whether {@code schema} is not the home schema, and has a copy of its identity. */
+  public boolean isCopyOfHomeSchema(Session session, String schema) throws SQLException {
+    if (schema.equalsIgnoreCase(dialect.getHomeSchema())
+        || dialect
+            .resolveTable(
+                session.getConnection(), new Identifier(schema, true), new Identifier(NAME, true))
+            .isEmpty()) {
+      return false;
+    }
+    String sql = "SELECT resource_name FROM " + dialect.quoteTable(new TableName(schema, NAME));
+    return Queries.queryStrings(session.getConnection(), sql).contains(resourceName);
   }
 
   /** Verifies the identity and returns the term, which cannot rise until the transaction ends. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,15 @@ public final class UndoEncoding {
    * @throws SQLDataException if {@code payload} is damaged or of another version
    */
   public static UndoRecord decodeRecord(byte[] payload) throws SQLDataException {
+    return decodeRecord(payload, UnaryOperator.identity());
+  }
+
+  /**
+   * Like {@link #decodeRecord(byte[])}, and replaces the schema of each table by {@code
+   * schemaMapper}.
+   */
+  public static UndoRecord decodeRecord(byte[] payload, UnaryOperator<String> schemaMapper)
+      throws SQLDataException {
     CodedInputStream input = CodedInputStream.newInstance(payload);
     try {
       int version = input.readUInt32();
@@ -107,7 +117,7 @@ public final class UndoEncoding {
       for (int statementCount = input.readUInt32(); statementCount > 0; statementCount--) {
         List<Change> statement = new ArrayList<>();
         for (int changeCount = input.readUInt32(); changeCount > 0; changeCount--) {
-          statement.add(readChange(input, layouts));
+          statement.add(readChange(input, layouts, schemaMapper));
         }
         record.statements().add(statement);
       }
@@ -145,10 +155,11 @@ public final class UndoEncoding {
     }
   }
 
-  private static Change readChange(CodedInputStream input, List<Layout> layouts)
+  private static Change readChange(
+      CodedInputStream input, List<Layout> layouts, UnaryOperator<String> schemaMapper)
       throws IOException {
     int kind = input.readUInt32();
-    Layout layout = readLayout(input, layouts);
+    Layout layout = readLayout(input, layouts, schemaMapper);
     int columnCount = layout.columns().size();
     return switch (kind) {
       case INSERT -> new RowChange(layout, null, readValues(input, new Object[columnCount], 0));
@@ -189,13 +200,14 @@ public final class UndoEncoding {
     }
   }
 
-  private static Layout readLayout(CodedInputStream input, List<Layout> layouts)
+  private static Layout readLayout(
+      CodedInputStream input, List<Layout> layouts, UnaryOperator<String> schemaMapper)
       throws IOException {
     int index = input.readUInt32();
     if (index < 0 || index > layouts.size()) {
       throw new IOException("it refers to the unknown layout " + index);
     } else if (index == layouts.size()) {
-      TableName table = new TableName(input.readString(), input.readString());
+      TableName table = new TableName(schemaMapper.apply(input.readString()), input.readString());
       int keyColumnCount = input.readUInt32();
       List<String> columns = new ArrayList<>();
       for (int columnCount = input.readUInt32(); columnCount > 0; columnCount--) {

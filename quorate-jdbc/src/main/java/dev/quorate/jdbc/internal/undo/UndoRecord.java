@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The changes of one branch, grouped by statement in execution order. Constraints hold between
  * statements, and not necessarily between the changes of one.
  *
- * @param conflictDigest identifies the conflicting rows that phase two last reported, if any
+ * @param conflictDigest the salt of phase two's conflict fingerprints, or the digest of the rows
+ *     that a repair has reported
  */
 public record UndoRecord(List<List<Change>> statements, @Nullable String conflictDigest) {
   /** A reservable column of one row. */

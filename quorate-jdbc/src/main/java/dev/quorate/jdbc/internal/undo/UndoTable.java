@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.BranchPredicate;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
@@ -177,12 +178,6 @@ public final class UndoTable {
     }
   }
 
-  /** Returns a transaction's records in the order of their writes. */
-  public List<UndoRecord> readRecords(Session session, long transactionId) throws SQLException {
-    return session.executeQuery(
-        new SqlBuilder(selectRecordsSql).addLong(transactionId), UndoTable::decodeRecords);
-  }
-
   /** Locks a transaction's rows, so that one instance at a time applies its records. */
   public List<StoredBranch<byte[]>> claimBranches(Session session, long transactionId)
       throws SQLException {
@@ -195,12 +190,6 @@ public final class UndoTable {
           }
           return branches;
         });
-  }
-
-  /** Like {@link #readRecords}, after {@link #claimBranches}. */
-  public List<UndoRecord> claimRecords(Session session, long transactionId) throws SQLException {
-    claimBranches(session, transactionId);
-    return readRecords(session, transactionId);
   }
 
   /** Returns the number of replaced records. */
@@ -242,6 +231,12 @@ public final class UndoTable {
     for (List<Long> chunk : splitIds(transactionIds)) {
       session.executeUpdate(createListStatement("DELETE FROM " + sqlName, chunk));
     }
+  }
+
+  /** Returns the payloads of a few arbitrary records. */
+  public List<byte[]> samplePayloads(Session session) throws SQLException {
+    String sql = "SELECT payload FROM " + sqlName + " WHERE payload IS NOT NULL LIMIT 8";
+    return Queries.queryRows(session.getConnection(), sql, row -> row.getBytes(1));
   }
 
   /** Returns the transaction id of each record of {@code transactionIds}. */
@@ -317,13 +312,5 @@ public final class UndoTable {
       ids.add(rows.getLong(1));
     }
     return ids;
-  }
-
-  private static List<UndoRecord> decodeRecords(ResultSet rows) throws SQLException {
-    List<UndoRecord> records = new ArrayList<>();
-    while (rows.next()) {
-      records.add(UndoEncoding.decodeRecord(rows.getBytes(1)));
-    }
-    return records;
   }
 }

@@ -32,6 +32,19 @@ final class Drivers {
     };
   }
 
+  /** Returns whether the driver has received {@code connectionId} in its handshake. */
+  static boolean hasHandshakeId(Connection connection, String connectionId) throws SQLException {
+    Connection driverConnection = connection.unwrap(Connection.class);
+    Class<?> type = driverConnection.getClass();
+    String methodName = type.getName().startsWith("org.mariadb.") ? "getThreadId" : "getId";
+    try {
+      return connectionId.equals(
+          String.valueOf(type.getMethod(methodName).invoke(driverConnection)));
+    } catch (ReflectiveOperationException unknownVersion) {
+      return false;
+    }
+  }
+
   /** JDBC does not expose the properties that were passed beside the URL. */
   private static boolean mayReconnect(Connection driverConnection) {
     try {

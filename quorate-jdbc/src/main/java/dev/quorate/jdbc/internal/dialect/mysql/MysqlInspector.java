@@ -33,6 +33,16 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
         .get(0);
   }
 
+  /**
+   * A proxy answers the handshake, and perhaps a plain {@code CONNECTION_ID()}, with its own id.
+   */
+  @Override
+  public boolean keepsServer(Connection connection) throws SQLException {
+    return Drivers.keepsServerSession(connection)
+        && Drivers.hasHandshakeId(
+            connection, Queries.queryString(connection, "SELECT 0 + CONNECTION_ID()"));
+  }
+
   @Override
   public String getTimeSql() {
     return "UNIX_TIMESTAMP()";

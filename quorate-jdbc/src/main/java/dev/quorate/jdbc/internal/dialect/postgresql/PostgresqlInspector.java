@@ -20,6 +20,26 @@ final class PostgresqlInspector implements ServerInspector {
         """);
   }
 
+  /** A pooler answers the handshake itself, with a process id of its own. */
+  @Override
+  public boolean keepsServer(Connection connection) throws SQLException {
+    try {
+      ClassLoader loader = connection.unwrap(Connection.class).getClass().getClassLoader();
+      Class<?> driverType = Class.forName("org.postgresql.PGConnection", false, loader);
+      return connection.isWrapperFor(driverType)
+          && String.valueOf(
+                  driverType.getMethod("getBackendPID").invoke(connection.unwrap(driverType)))
+              .equals(Queries.queryString(connection, "SELECT pg_backend_pid()"));
+    } catch (ReflectiveOperationException unknownDriver) {
+      return false;
+    }
+  }
+
+  @Override
+  public Optional<String> findSequenceSourceSql() {
+    return Optional.of("pg_current_wal_insert_lsn() - '0/0'");
+  }
+
   @Override
   public String getTimeSql() {
     return "date_part('epoch', clock_timestamp())";

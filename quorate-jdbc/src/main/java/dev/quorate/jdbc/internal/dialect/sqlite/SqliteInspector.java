@@ -26,6 +26,11 @@ final class SqliteInspector implements ServerInspector {
   }
 
   @Override
+  public boolean keepsServer(Connection connection) {
+    return true;
+  }
+
+  @Override
   public String getTimeSql() {
     return "(julianday('now') - 2440587.5) * 86400";
   }

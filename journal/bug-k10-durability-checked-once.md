@@ -1,0 +1,14 @@
+# Replication was checked only at startup
+
+**Found by.** A model, reading the code (K10).
+
+**Symptom.** An asynchronous standby that is added or connects later was accepted silently.
+
+**Cause.** `DurabilityCheck` ran once.
+
+**Fix.** While a database takes branches, `DurabilityMonitor` repeats the check of replication every 10 s, and new branches are refused
+while it finds a risk. Adding an asynchronous standby, or a fallback of semi-synchronous replication, therefore now stops global writes
+unless the check is skipped. A standby that never connects remains invisible; the checkpoint and the verification of commits reveal what its
+promotion loses.
+
+**Test.** `ReplicationTest#onlyASynchronousStandbyIsAcceptedAndTakesOverAPendingUndo`.

@@ -1,0 +1,30 @@
+package dev.quorate.jdbc.internal.session;
+
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+
+/**
+ * Keeps the undo records of a dump before those of the server that it is restored to, whose {@code
+ * sourceSql} can yield lower sequence numbers.
+ */
+record SequenceRebase(String tableSql, String sourceSql) {
+  /** Must precede an instance's first write to a server. A repetition keeps the order too. */
+  void rebaseRecords(Connection connection) throws SQLException {
+    String maximumSql =
+        "(SELECT max(sequence_number) FROM " + tableSql + " WHERE payload IS NOT NULL)";
+    if (Queries.queryStrings(connection, "SELECT 1 WHERE " + maximumSql + " > " + sourceSql)
+        .isEmpty()) {
+      return;
+    }
+    if (!connection.getAutoCommit()) {
+      throw new SQLTransientException(
+          "The database has moved during this transaction; repeat it", "55000");
+    }
+    Queries.executeSql(
+        connection,
+        "UPDATE %s SET sequence_number = sequence_number - %s WHERE payload IS NOT NULL"
+            .formatted(tableSql, maximumSql));
+  }
+}

@@ -1,0 +1,124 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.servers.AccountService.createAccount;
+import static dev.quorate.jdbc.servers.AccountService.executeSql;
+import static dev.quorate.jdbc.servers.AccountService.readBalance;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.zaxxer.hikari.util.DriverDataSource;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.testdatabases.DatabaseServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Properties;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Writes and orders reach only the bound database, and the bound schema in it. */
+final class DatabaseMoveTest {
+  @ParameterizedTest
+  @EnumSource(names = {"POSTGRESQL", "MARIADB"})
+  void undoIsAppliedToTheReboundCopyOfAnotherName(Engine engine) throws Exception {
+    try (ScratchDatabase previous = new ScratchDatabase(engine);
+        ScratchDatabase copy = new ScratchDatabase(engine)) {
+      String name = previous.getName();
+      createAccount(previous.getUrl());
+      createAccount(copy.getUrl());
+      try (AccountService first = new AccountService(name, previous.getUrl())) {
+        GlobalTransaction transaction = first.debitAccount();
+        Throwable refusal = catchThrowable(() -> new AccountService(name, copy.getUrl()));
+        copy.execute(
+            "UPDATE account SET balance = 90",
+            "INSERT INTO quorate_undo SELECT * FROM " + name + ".quorate_undo");
+        TestCluster.rebindResource(name, refusal.getMessage());
+
+        try (AccountService second = new AccountService(name, copy.getUrl())) {
+          assertThatThrownBy(second::debitAccount).hasMessageContaining("was named " + name);
+          transaction.rollback();
+          TestCluster.waitUntilIdle(name);
+
+          assertThat(readBalance(copy.getUrl())).isEqualTo(100);
+          assertThat(readBalance(previous.getUrl())).isEqualTo(90);
+          second.debitAccount().commit();
+        }
+      }
+    }
+  }
+
+  @Test
+  void recordOfAServerWithAHigherWalPositionIsUndoneLast() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.POSTGRESQL)) {
+      createAccount(wrapped.getDatabase().getUrl());
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "UPDATE account SET balance = 90");
+      wrapped.getDatabase().execute("UPDATE quorate_undo SET sequence_number = 1e15");
+      ServiceInstance restarted = wrapped.startInstance();
+      try (var ignored = transaction.getContext().bind();
+          Connection connection = restarted.getDataSource().getConnection()) {
+        Queries.executeSql(connection, "UPDATE account SET balance = 80");
+      }
+
+      wrapped.rollBack(transaction);
+
+      assertThat(readBalance(wrapped.getDatabase().getUrl())).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void phaseTwoPoolOfACopyDoesNotTakeOver() throws Exception {
+    String name = "phase_two_original";
+    String url = Engine.POSTGRESQL.getJdbcUrl(name);
+    String administrationUrl = Engine.POSTGRESQL.getJdbcUrl("postgres");
+    executeSql(administrationUrl, "CREATE DATABASE " + name);
+    try (AccountService ignored = new AccountService(name, url)) {
+      WrappedDatabase.createWait()
+          .until(
+              () -> !AccountService.queryRows(url, "SELECT 1 FROM quorate_checkpoint").isEmpty());
+    }
+    executeSql(administrationUrl, "CREATE DATABASE phase_two_copy TEMPLATE " + name);
+    var copy =
+        new DriverDataSource(
+            Engine.POSTGRESQL.getJdbcUrl("phase_two_copy"), null, new Properties(), null, null);
+
+    assertThatThrownBy(
+            () ->
+                new AccountService(
+                    name, url, DataSourceOptions.builder().setPhaseTwoDataSource(copy)))
+        .hasMessageContaining("another address");
+  }
+
+  /** A function that hides the server's start time stands for the pooler's new server. */
+  @Test
+  void writesFailOnceAPoolerHasChangedTheServer() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    createAccount(database.getUrl());
+    String debit = "UPDATE account SET balance = balance - 10 WHERE id = 1";
+    try (DatabaseServer pgbouncer =
+            Engine.POSTGRESQL.getServer().startPgbouncer(database.getName() + ", pg_catalog");
+        WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres")),
+                DataSourceOptions.builder());
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      wrapped.getInstance().stopClusterDeliveries();
+      Queries.executeSql(connection, debit);
+
+      database.execute(
+          "CREATE FUNCTION pg_postmaster_start_time() RETURNS timestamptz LANGUAGE sql AS 'SELECT to_timestamp(0)'",
+          "CREATE FUNCTION pg_is_in_recovery() RETURNS boolean LANGUAGE sql AS 'SELECT true'");
+
+      assertThatThrownBy(() -> Queries.executeSql(connection, debit))
+          .hasMessageContaining("WRONG_DATABASE");
+      assertThatThrownBy(() -> wrapped.execute(wrapped.beginTransaction(), debit))
+          .isInstanceOf(SQLException.class)
+          .hasMessageContaining("WRONG_DATABASE");
+      assertThat(readBalance(database.getUrl())).isEqualTo(90);
+    }
+  }
+}
