@@ -17,11 +17,14 @@ import dev.quorate.jdbc.internal.undo.Counters;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.protocol.LockKey;
 import java.math.BigDecimal;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to run a statement or a batch: what it may use, and what it locks and changes. */
@@ -61,6 +64,20 @@ public final class Capture implements SessionSupplier {
   @Override
   public Session getSession() throws SQLException {
     return sessions.getSession();
+  }
+
+  @Override
+  public boolean isIsolationUncertain() {
+    return sessions.isIsolationUncertain();
+  }
+
+  /** Returns whether a locking read keeps others from inserting rows that it would have found. */
+  boolean locksMissingRows() throws SQLException {
+    Session session = getSession();
+    return session.getDialect().getSingleWriter().isPresent()
+        || (!isIsolationUncertain()
+            && session.getConnection().getTransactionIsolation()
+                > Connection.TRANSACTION_READ_COMMITTED);
   }
 
   public Schema getSchema() {
@@ -213,7 +230,7 @@ public final class Capture implements SessionSupplier {
       if (before.equals(after)) {
         return;
       }
-      checkLowerBounds(table, before, after);
+      checkLowerBounds(table, List.of(before), List.of(after));
       columns = table.getChangedColumns(before, after);
     }
     table.getMarkFormat().addMarks(before, after, locks);
@@ -226,6 +243,25 @@ public final class Capture implements SessionSupplier {
       throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
     }
     addChange(change);
+  }
+
+  /**
+   * Records the changes of one statement in the order that its undo reverses. An updated row may
+   * free a unique value for an inserted one, or may reference it, so that its deletion cascades.
+   */
+  void recordInsertsAndUpdates(Table table, List<Tuple> inserted, Action updateRecorder)
+      throws SQLException {
+    boolean referencesItself =
+        table.getChildKeys().stream().anyMatch(key -> key.childTable().equals(table.getName()));
+    if (!referencesItself) {
+      updateRecorder.runAction();
+    }
+    for (Tuple image : inserted) {
+      recordRow(table, null, image);
+    }
+    if (referencesItself) {
+      updateRecorder.runAction();
+    }
   }
 
   static SQLException createBoundViolation(Table table, int columnIndex) {
@@ -244,19 +280,30 @@ public final class Capture implements SessionSupplier {
         throw SqlErrors.createRefusal(
             "a write to a row of "
                 + table
-                + " that violates a CHECK constraint, because no undo could restore it; repair it outside a global transaction");
+                + " that violates a CHECK constraint, depends on another time_zone than that of the pool, or has a value without an exact text, because no undo could restore it; repair it outside a global transaction");
       }
     }
   }
 
-  private static void checkLowerBounds(Table table, Tuple before, Tuple after) throws SQLException {
+  /** Checks an update of the rows {@code before} to {@code after}, which are paired by value. */
+  static void checkLowerBounds(Table table, List<Tuple> before, List<Tuple> after)
+      throws SQLException {
     for (Map.Entry<Integer, BigDecimal> bound : table.getPolicy().lowerBounds().entrySet()) {
-      BigDecimal oldValue = Counters.toDecimal(before.getValue(bound.getKey()));
-      BigDecimal newValue = Counters.toDecimal(after.getValue(bound.getKey()));
-      if (newValue != null
-          && newValue.compareTo(bound.getValue()) < 0
-          && (oldValue == null || newValue.compareTo(oldValue) < 0)) {
-        throw createBoundViolation(table, bound.getKey());
+      Comparator<Tuple> byValue =
+          Comparator.comparing(
+              image ->
+                  Objects.requireNonNullElse(
+                      Counters.toDecimal(image.getValue(bound.getKey())), bound.getValue()));
+      List<Tuple> oldRows = before.stream().sorted(byValue).toList();
+      List<Tuple> newRows = after.stream().sorted(byValue).toList();
+      for (int index = 0; index < newRows.size(); index++) {
+        BigDecimal oldValue = Counters.toDecimal(oldRows.get(index).getValue(bound.getKey()));
+        BigDecimal newValue = Counters.toDecimal(newRows.get(index).getValue(bound.getKey()));
+        if (newValue != null
+            && newValue.compareTo(bound.getValue()) < 0
+            && (oldValue == null || newValue.compareTo(oldValue) < 0)) {
+          throw createBoundViolation(table, bound.getKey());
+        }
       }
     }
   }

@@ -70,11 +70,68 @@ final class ConflictFinder {
   /** Returns the rows that agree with one of {@code rows} on the known part of a unique key. */
   List<Tuple> findConflicts(Session session, List<ProposedRow> rows, String lockingClause)
       throws SQLException {
+    return findMatches(session, rows, uniqueKeys, false, lockingClause);
+  }
+
+  /** Locks the rows that agree with one of {@code rows} on all columns of one of {@code keys}. */
+  List<Tuple> lockCompleteMatches(Session session, List<ProposedRow> rows, List<ColumnList> keys)
+      throws SQLException {
+    return findMatches(session, rows, keys, true, dialect.getLockingClause(null));
+  }
+
+  /**
+   * Returns alternatives, each with a leading OR, that hold only for rows which {@link
+   * #findConflicts} would return.
+   *
+   * @param hasOtherTables whether the unqualified names of an indexed expression may be ambiguous
+   */
+  SqlBuilder composeAlternatives(List<ProposedRow> rows, String qualifier, boolean hasOtherTables)
+      throws SQLException {
+    List<ColumnList> keys =
+        uniqueKeys.stream()
+            .filter(
+                key ->
+                    !hasOtherTables || key.streamIndexes().noneMatch(expressionInputs::containsKey))
+            .toList();
+    SqlBuilder alternatives = new SqlBuilder("");
+    for (List<ProposedRow> chunk : splitRows(rows)) {
+      alternatives.appendText(" OR (1 = 0");
+      for (ProposedRow row : chunk) {
+        appendAlternatives(alternatives, row, keys, qualifier);
+      }
+      alternatives.appendText(")");
+    }
+    return alternatives;
+  }
+
+  /** Returns those of {@code keys} whose columns are all constants of {@code row}. */
+  static List<ColumnList> selectKnownKeys(ProposedRow row, List<ColumnList> keys)
+      throws SQLException {
+    List<ColumnList> knownKeys = new ArrayList<>();
+    for (ColumnList key : keys) {
+      boolean isKnown = true;
+      for (int position = 0; position < key.size(); position++) {
+        isKnown &= row.findSource(key.getIndex(position)) == Source.CONSTANT;
+      }
+      if (isKnown) {
+        knownKeys.add(key);
+      }
+    }
+    return knownKeys;
+  }
+
+  private List<Tuple> findMatches(
+      Session session,
+      List<ProposedRow> rows,
+      List<ColumnList> keys,
+      boolean needsWholeKey,
+      String lockingClause)
+      throws SQLException {
     Set<Tuple> images = new LinkedHashSet<>();
     for (List<ProposedRow> chunk : splitRows(rows)) {
       SqlBuilder query = new SqlBuilder(table.getImageQueryPrefix()).appendText("1 = 0");
       for (ProposedRow row : chunk) {
-        appendAlternatives(query, row);
+        appendAlternatives(query, row, needsWholeKey ? selectKnownKeys(row, keys) : keys, "");
       }
       images.addAll(
           session.executeSelect(
@@ -89,7 +146,7 @@ final class ConflictFinder {
       SqlBuilder query = new SqlBuilder("SELECT 1 = 1");
       for (ProposedRow row : chunk) {
         query.appendText(" AND EXISTS (SELECT 1 FROM " + table.getSqlName() + " WHERE 1 = 0");
-        appendAlternatives(query, row);
+        appendAlternatives(query, row, uniqueKeys, "");
         query.appendText(dialect.getLockingClause(null) + ")");
       }
       if (!session.executeSelect(query, result -> result.next() && result.getBoolean(1))) {
@@ -109,13 +166,18 @@ final class ConflictFinder {
     return null;
   }
 
-  private void appendAlternatives(SqlBuilder query, ProposedRow row) throws SQLException {
-    for (ColumnList key : uniqueKeys) {
+  private void appendAlternatives(
+      SqlBuilder query, ProposedRow row, List<ColumnList> keys, String qualifier)
+      throws SQLException {
+    for (ColumnList key : keys) {
       List<Source> sources = listSources(row, key);
       String separator = " OR ";
       for (int position = 0; position < sources.size(); position++) {
         if (sources.get(position) == Source.CONSTANT) {
-          appendComparison(query.appendText(separator), row, key.getIndex(position));
+          int columnIndex = key.getIndex(position);
+          query.appendText(
+              separator + (expressionInputs.containsKey(columnIndex) ? "" : qualifier));
+          appendComparison(query, row, columnIndex);
           separator = " AND ";
         }
       }

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a statement may delete, and the rows that foreign-key actions then change. */
@@ -67,6 +68,18 @@ final class Deletion {
 
   /** Reads the rows again and records their changes, children first so that undo ends with them. */
   void recordChanges() throws SQLException {
+    recordChanges(Set.of());
+  }
+
+  /** Also records {@code replacedRows} of {@code table} as deleted, although their keys exist. */
+  void recordChanges(Table table, List<Tuple> replacedRows) throws SQLException {
+    recordChanges(
+        table.selectKeys(replacedRows).stream()
+            .map(key -> new RowId(table.getName(), key, 1))
+            .collect(Collectors.toSet()));
+  }
+
+  private void recordChanges(Set<RowId> replacedIds) throws SQLException {
     for (int index = affectedRows.size() - 1; index >= 0; index--) {
       Table table = affectedRows.get(index).table;
       List<Tuple> images = affectedRows.get(index).images;
@@ -80,7 +93,9 @@ final class Deletion {
       Map<Tuple, Tuple> remaining =
           table.indexImages(table.lockRows(capture.getSession(), table.selectKeys(images)));
       for (Tuple before : images) {
-        capture.recordRow(table, before, remaining.get(table.getKey().selectValues(before)));
+        Tuple key = table.getKey().selectValues(before);
+        boolean isReplaced = replacedIds.contains(new RowId(table.getName(), key, 1));
+        capture.recordRow(table, before, isReplaced ? null : remaining.get(key));
       }
     }
   }
@@ -101,10 +116,9 @@ final class Deletion {
       reason = child.getMetadata().missingPrivilege();
     }
     if (child == null || reason != null) {
-      if (capture.getBranch() != null) {
-        throw createRefusal(foreignKey, reason);
-      }
-      return;
+      // A local write then runs uncaptured, and waits for the writers of the tables that it
+      // reaches.
+      throw createRefusal(foreignKey, reason);
     }
     capture.prepareWrite(child);
     ColumnList parentColumns = parent.table.createColumnList(foreignKey.parentColumns());

@@ -10,15 +10,18 @@ import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.IntegerCodec;
 import dev.quorate.jdbc.internal.dialect.support.Numbers;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.BatchResult;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +36,12 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
   /** Returns null, without any effect, unless the keys of all rows will be known. */
   @Nullable List<WriteResult> executeBatch(
       Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
-    if (!DriverBatches.savesRoundTrips(capture, entries)
+    // A driver that rewrites the batch gives LAST_INSERT_ID() another value than separate inserts.
+    boolean mayBeRewritten =
+        entries.size() > 1
+            && dialect.hasDiagnosticsArea()
+            && InsertedRowFinder.findCounterColumn(table) >= 0;
+    if (!(DriverBatches.savesRoundTrips(capture, entries) || mayBeRewritten)
         || statement.rows().size() != 1
         || (maySkipRows() && !(dialect.returnsAllColumnsAsGeneratedKeys() && table.hasKey()))
         || !statement.returningList().isEmpty()
@@ -71,6 +79,13 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
     capture.countWrittenRows(inserted.size());
     plan.checkRowCount(keys.rows().size(), keyColumns == null ? 0 : inserted.size());
     List<Object> generatedValues = readGeneratedValues(keys, generatedIndex);
+    boolean isRewritten =
+        generatedIndex >= 0
+            && dialect.hasDiagnosticsArea()
+            && result.updateCounts().contains(Statement.SUCCESS_NO_INFO);
+    if (isRewritten) {
+      generatedValues = applySessionIncrement(capture.getSession(), generatedValues);
+    }
     capture.beginStatement();
     plan.recordInserts(
         capture,
@@ -81,7 +96,33 @@ record InsertBatch(InsertPlan plan, Insert statement, Table table, Dialect diale
     if (hasCounter) {
       capture.getSession().getDiagnostics().recordGeneratedKey();
     }
-    return listResults(result, keyRequest, hasCounter ? generatedValues : null);
+    List<WriteResult> results =
+        listResults(result, keyRequest, hasCounter ? generatedValues : null);
+    return isRewritten ? LastInsertId.deferToLastEntry(capture.getSession(), results) : results;
+  }
+
+  /**
+   * The server reports only the first key of a rewritten statement. Connector/J derives the others
+   * with the increment that the session had when it connected.
+   */
+  private static List<Object> applySessionIncrement(Session session, List<Object> reportedKeys)
+      throws SQLException {
+    BigDecimal increment =
+        new BigDecimal(
+            Queries.queryString(session.getConnection(), "SELECT @@auto_increment_increment"));
+    List<BigDecimal> reported =
+        reportedKeys.stream().map(key -> new BigDecimal(key.toString())).toList();
+    BigDecimal driverIncrement = reported.get(1).subtract(reported.get(0));
+    List<Object> keys = new ArrayList<>(reported.size());
+    BigDecimal key = BigDecimal.ZERO;
+    for (int index = 0; index < reported.size(); index++) {
+      boolean isDerived =
+          index > 0
+              && reported.get(index - 1).add(driverIncrement).compareTo(reported.get(index)) == 0;
+      key = isDerived ? key.add(increment) : reported.get(index);
+      keys.add(Numbers.narrowToLong(key));
+    }
+    return keys;
   }
 
   private boolean maySkipRows() {

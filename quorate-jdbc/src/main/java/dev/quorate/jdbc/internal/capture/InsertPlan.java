@@ -11,6 +11,7 @@ import dev.quorate.jdbc.internal.session.BufferedRows.ColumnDescription;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
@@ -35,9 +36,17 @@ final class InsertPlan implements Plan.Write {
   private final Dialect dialect;
   private final InsertRows rows;
   private final ConflictFinder conflicts;
+  private final @Nullable SourceQuery sourceQuery;
   private volatile @Nullable Map<String, String> defaults;
 
+  /** For a statement with VALUES or SET. */
   InsertPlan(Insert statement, Table table, Dialect dialect) throws SQLException {
+    this(statement, table, dialect, null);
+  }
+
+  InsertPlan(Insert statement, Table table, Dialect dialect, @Nullable SourceQuery sourceQuery)
+      throws SQLException {
+    this.sourceQuery = sourceQuery;
     this.statement = statement;
     this.table = table;
     this.dialect = dialect;
@@ -80,7 +89,9 @@ final class InsertPlan implements Plan.Write {
             && (result.rows() != null || !dialect.returnsAllColumnsAsGeneratedKeys());
     return keepsKeys
         ? new InsertPlan(
-            createRewriter().assignCounterValues(result.counterValues()), table, dialect)
+            createRewriter().assignCounterValues(result.counterValues(), result.lastInsertId()),
+            table,
+            dialect)
         : this;
   }
 
@@ -101,9 +112,31 @@ final class InsertPlan implements Plan.Write {
   @Override
   public List<WriteResult> executeBatch(
       Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
+    Session session = capture.getSession();
+    InsertBatch batch = new InsertBatch(this, statement, table, dialect);
+    boolean isOneStatement =
+        entries.size() > 1
+            && sourceQuery == null
+            && !keyRequest.isRequested()
+            && InsertedRowFinder.findCounterColumn(table) >= 0
+            && dialect.sendsInsertBatchInBulk(session.getConnectionForSettings());
+    // The batch requests the generated keys, for which the driver sends separate statements.
     List<WriteResult> results =
-        new InsertBatch(this, statement, table, dialect).executeBatch(capture, entries, keyRequest);
-    return results != null ? results : Plan.Write.super.executeBatch(capture, entries, keyRequest);
+        isOneStatement && DiagnosticCalls.mayContain(statement.source().text(), "last_insert_id")
+            ? null
+            : batch.executeBatch(capture, entries, keyRequest);
+    if (!isOneStatement) {
+      return results != null
+          ? results
+          : Plan.Write.super.executeBatch(capture, entries, keyRequest);
+    } else if (results == null) {
+      results =
+          LastInsertId.executeAsOneStatement(
+              capture, table, entries, entry -> execute(capture, entry, keyRequest));
+    } else if (!results.get(0).counterValues().isEmpty()) {
+      LastInsertId.assignValue(session, results.get(0).counterValues().get(0));
+    }
+    return LastInsertId.deferToLastEntry(session, results);
   }
 
   /** Returns nothing unless the counter has generated a value for each row of VALUES. */
@@ -144,14 +177,14 @@ final class InsertPlan implements Plan.Write {
   }
 
   List<ProposedRow> listProposedRows(Session session, Parameters parameters) throws SQLException {
-    return statement.rows().isEmpty()
-        ? new SourceQuery(statement, table, rows, conflicts).readProposedRows(session, parameters)
+    return sourceQuery != null
+        ? sourceQuery.readProposedRows(session, parameters)
         : rows.listProposedRows(parameters);
   }
 
   /**
-   * Returns the statement with a known key in each row, or null if it lacks a value that has no
-   * default, so that the database will reject it.
+   * Returns the statement with a known key in each row, or null if a value is missing or invalid.
+   * If the database accepts that statement, its rows are not found, and it is refused.
    */
   InsertRewriter.@Nullable BoundInsert evaluateKeys(Session session, Parameters parameters)
       throws SQLException {
@@ -159,7 +192,7 @@ final class InsertPlan implements Plan.Write {
       throw SqlErrors.createRefusal(
           "INSERT ... SELECT with a default in the key of "
               + table
-              + ", on a database without RETURNING");
+              + ", or a volatile expression, on a database without RETURNING");
     }
     Map<String, String> currentDefaults = defaults;
     if (currentDefaults == null) {
@@ -282,22 +315,22 @@ final class InsertPlan implements Plan.Write {
           List.of());
     }
     List<Tuple> existing =
-        image != null || (insertsAllOrNone && table.hasKey())
+        image != null || (insertsAllOrNone && !finder.mayMatchOlderRows())
             ? List.of()
             : finder.findKnownRows(session);
     finder.excludeLaterInserts(session);
     sql.appendFragment(
         " RETURNING ", statement.returningList(), parameters); // For the server's error.
     WriteResult result = WriteExecutor.executeWithGeneratedKeys(capture, sql, table);
-    List<Tuple> images = new ArrayList<>();
-    if (image != null) {
-      images.add(image);
-    } else if (result.updateCount() > 0) {
-      images.addAll(RowSets.subtractRows(table, finder.findKnownRows(session), existing));
-      List<Tuple> generated =
-          finder.findGeneratedRows(session, result.rows(), result.updateCount());
-      images.addAll(RowSets.subtractRows(table, generated, images));
-    }
+    List<Tuple> images =
+        image != null
+            ? List.of(image)
+            : finder.findInsertedRows(
+                session,
+                existing,
+                result,
+                result.updateCount(),
+                insertsAllOrNone && statement.conflictAction() == ConflictAction.FAIL);
     checkRowCount(images.size(), result.updateCount());
     return new Outcome(result.selectKeys(keyRequest), images);
   }

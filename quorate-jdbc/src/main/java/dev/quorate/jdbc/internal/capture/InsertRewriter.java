@@ -19,11 +19,13 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.InsertRow;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.Subqueries;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,18 +33,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives an insert from one that has VALUES or SET. */
 record InsertRewriter(Insert statement, Table table, InsertRows rows, Dialect dialect) {
+  /** The codes of MariaDB and MySQL for a value that is out of range, truncated or invalid. */
+  private static final Set<Integer> DATA_WARNING_CODES =
+      Set.of(1264, 1265, 1292, 1300, 1365, 1366, 1406, 1411, 1916, 1977);
+
   /** A statement with the parameters of one execution. */
   record BoundInsert(Insert statement, Parameters parameters) {}
 
   /** Returns the statement for a replay, with the keys that a counter never yields again. */
-  Insert assignCounterValues(List<Long> keys) {
+  Insert assignCounterValues(List<Long> keys, @Nullable Long lastInsertId) {
     int columnIndex = InsertedRowFinder.findCounterColumn(table);
     List<Map<Integer, Value>> replacements = new ArrayList<>();
     for (Long key : keys) {
       // Only the last value of all sets it, because the others may read it.
       String text =
-          replacements.size() == keys.size() - 1 && dialect.hasDiagnosticsArea()
-              ? "LAST_INSERT_ID(" + keys.get(0) + ") + " + (key - keys.get(0))
+          replacements.size() == keys.size() - 1
+                  && dialect.hasDiagnosticsArea()
+                  && lastInsertId != null
+              ? "LAST_INSERT_ID(" + lastInsertId + ") + " + (key - lastInsertId)
               : key.toString();
       replacements.add(
           Map.of(
@@ -51,9 +59,12 @@ record InsertRewriter(Insert statement, Table table, InsertRows rows, Dialect di
     return replaceValues(replacements);
   }
 
-  /** Evaluates the expressions and defaults in the key, such as {@code UUID()}, and binds them. */
-  BoundInsert evaluateKeys(Session session, Parameters parameters, Map<String, String> defaults)
-      throws SQLException {
+  /**
+   * Evaluates the expressions and defaults in the key, such as {@code UUID()}, and binds them.
+   * Returns null if a conversion warns, because strict mode would reject that value in a write.
+   */
+  @Nullable BoundInsert evaluateKeys(
+      Session session, Parameters parameters, Map<String, String> defaults) throws SQLException {
     List<@Nullable Argument> arguments = new ArrayList<>(parameters.arguments());
     List<Map<Integer, Value>> replacements = new ArrayList<>();
     List<ValueCodec> codecs = new ArrayList<>();
@@ -83,23 +94,33 @@ record InsertRewriter(Insert statement, Table table, InsertRows rows, Dialect di
       }
       replacements.add(values);
     }
-    session.executeSelect(
-        new SqlBuilder(selections.toString())
-            .appendSql(expressions)
-            .appendText(") AS quorate_keys"),
-        result -> {
-          boolean hasRow = result.next();
-          for (int index = 0; index < codecs.size(); index++) {
-            ValueCodec codec = codecs.get(index);
-            Object value = codec.readValue(result, index + 1);
-            arguments.add(
-                new Argument(
-                    Parameters.UNKNOWN_VALUE,
-                    (insert, position) -> codec.bindValue(insert, position, value)));
-          }
-          return hasRow;
-        });
-    return new BoundInsert(replaceValues(replacements), new Parameters(arguments));
+    boolean isValid =
+        session.executeSelect(
+            new SqlBuilder(selections.toString())
+                .appendSql(expressions)
+                .appendText(") AS quorate_keys"),
+            result -> {
+              boolean hasRow = result.next();
+              for (int index = 0; index < codecs.size(); index++) {
+                ValueCodec codec = codecs.get(index);
+                Object value = codec.readValue(result, index + 1);
+                arguments.add(
+                    new Argument(
+                        Parameters.UNKNOWN_VALUE,
+                        (insert, position) -> codec.bindValue(insert, position, value)));
+              }
+              return hasRow && !hasDataWarning(result.getStatement().getWarnings());
+            });
+    return isValid ? new BoundInsert(replaceValues(replacements), new Parameters(arguments)) : null;
+  }
+
+  private static boolean hasDataWarning(@Nullable SQLWarning first) {
+    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+      if (DATA_WARNING_CODES.contains(warning.getErrorCode())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the statement with only {@code row}; if {@code failsOnConflict}, as a plain insert. */

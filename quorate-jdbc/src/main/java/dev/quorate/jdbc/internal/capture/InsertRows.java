@@ -74,7 +74,7 @@ final class InsertRows {
     Object value = parameters.evaluateOperand(operand);
     boolean isDefault = operand instanceof Operand.Default;
     if (column.hasTrait(Trait.AUTO_INCREMENT)
-        && (isDefault || value == null || (zeroGeneratesKey && value.equals(0L)))) {
+        && (isDefault || value == null || (zeroGeneratesKey && isStoredAsZero(value)))) {
       return Source.AUTO_INCREMENT;
     } else if (column.hasTrait(Trait.GENERATED)
         || (isDefault && column.hasTrait(Trait.HAS_DEFAULT))) {
@@ -144,5 +144,12 @@ final class InsertRows {
         positions[columnIndex] = position++;
       }
     }
+  }
+
+  private static boolean isStoredAsZero(Object value) {
+    return value instanceof Number number
+        ? Math.abs(number.doubleValue()) < 0.5
+        : value.equals(false)
+            || (value instanceof String text && text.matches("\\s*[+-]?0+(\\.0*)?\\s*"));
   }
 }

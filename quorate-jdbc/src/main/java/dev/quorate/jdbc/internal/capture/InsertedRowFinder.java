@@ -5,15 +5,19 @@ import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.session.Binding;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.ConflictAction;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,24 +34,40 @@ final class InsertedRowFinder {
   private final int rowCount;
   private final boolean hasConsecutiveKeys;
 
-  /** The rows of an upsert are looked up by value if possible, because they may not be inserted. */
+  /** The unique keys that no trigger assigns. */
+  private final List<ColumnList> stableKeys;
+
+  /** The rows of a REPLACE are looked up by value if possible, which also verifies its lookup. */
   InsertedRowFinder(Insert statement, Table table, ConflictFinder conflicts, List<ProposedRow> rows)
       throws SQLException {
     this.table = table;
     this.conflicts = conflicts;
     rowCount = rows.size();
     counterIndex = findCounterColumn(table);
+    stableKeys =
+        conflicts.getUniqueKeys().stream()
+            .filter(
+                key -> key.streamIndexes().noneMatch(table.getPolicy().triggerColumns()::contains))
+            .toList();
+    // The server reports one key, from which only its own counter derives the others.
+    boolean canUseCounter =
+        statement.rows().size() == 1 || !table.getPolicy().triggerColumns().contains(counterIndex);
     int generatedCount = 0;
     for (ProposedRow row : rows) {
-      generatedCount += isGenerated(row) ? 1 : 0;
+      generatedCount += canUseCounter && isGenerated(row) ? 1 : 0;
     }
     // The server reserves the keys of such a statement at once.
     hasConsecutiveKeys = generatedCount == rowCount && !statement.rows().isEmpty();
-    boolean prefersCounter = generatedCount == rowCount && !InsertRows.isUpsert(statement);
+    boolean prefersCounter =
+        generatedCount == rowCount
+            && (!InsertRows.isUpsert(statement)
+                || (hasConsecutiveKeys && statement.conflictAction() == ConflictAction.UPDATE));
     for (ProposedRow row : rows) {
-      if (!prefersCounter && (!table.hasKey() || hasKnownKey(row))) {
+      if (!prefersCounter
+          && (!table.hasKey()
+              || !ConflictFinder.selectKnownKeys(row, conflicts.getUniqueKeys()).isEmpty())) {
         knownRows.add(row);
-      } else if (isGenerated(row)) {
+      } else if (canUseCounter && isGenerated(row)) {
         generatedRows.add(row);
       }
     }
@@ -72,12 +92,53 @@ final class InsertedRowFinder {
     return knownRows;
   }
 
-  boolean hasConsecutiveKeys() {
-    return hasConsecutiveKeys;
+  /** Returns whether a row may be inserted although an older row has its looked-up values. */
+  boolean mayMatchOlderRows() throws SQLException {
+    for (ProposedRow row : knownRows) {
+      if (ConflictFinder.selectKnownKeys(row, stableKeys).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  int getGeneratedRowCount() {
-    return generatedRows.size();
+  /**
+   * Returns the new rows of a statement that has inserted exactly {@code insertCount}. A result of
+   * another size proves nothing.
+   *
+   * @param existing the matching rows from before the statement
+   * @param hasInsertedAll whether every proposed row was inserted
+   */
+  List<Tuple> findInsertedRows(
+      Session session,
+      List<Tuple> existing,
+      WriteResult result,
+      long insertCount,
+      boolean hasInsertedAll)
+      throws SQLException {
+    if (insertCount == 0) {
+      return List.of();
+    }
+    List<Tuple> known = RowSets.subtractRows(table, findKnownRows(session), existing);
+    if (known.size() < Math.min(insertCount, knownRows.size()) && !mayMatchOlderRows()) {
+      // The database may have stored another value in one key of a row.
+      List<Tuple> matches =
+          removeZeroKeys(session, conflicts.lockCompleteMatches(session, knownRows, stableKeys));
+      matches = RowSets.subtractRows(table, matches, existing);
+      if (hasInsertedAll) {
+        known = matches;
+      } else if (matches.size() > known.size()) {
+        return known;
+      }
+    }
+    if (known.size() >= insertCount) {
+      return known; // The reported key may be that of an updated row.
+    }
+    List<Tuple> generated =
+        RowSets.subtractRows(
+            table, findGeneratedRows(session, result.rows(), insertCount), existing);
+    return Stream.concat(known.stream(), RowSets.subtractRows(table, generated, known).stream())
+        .toList();
   }
 
   /**
@@ -110,7 +171,17 @@ final class InsertedRowFinder {
       List<Tuple> found = session.executeSelect(query, table.getImageFormat()::readImages);
       images.addAll(RowSets.subtractRows(table, found, images));
     }
-    return images;
+    return removeZeroKeys(session, images);
+  }
+
+  /** An expression whose value is 0 matches the row with that key, but generates another key. */
+  private List<Tuple> removeZeroKeys(Session session, List<Tuple> images) {
+    return counterIndex >= 0
+            && session.getDialect().getSyntax().hasFeature(SqlSyntax.Feature.ZERO_GENERATES_KEY)
+        ? images.stream()
+            .filter(image -> !Objects.equals(image.getValue(counterIndex), 0L))
+            .toList()
+        : images;
   }
 
   /**
@@ -143,18 +214,5 @@ final class InsertedRowFinder {
 
   private boolean isGenerated(ProposedRow row) throws SQLException {
     return counterIndex >= 0 && row.findSource(counterIndex) == Source.AUTO_INCREMENT;
-  }
-
-  private boolean hasKnownKey(ProposedRow row) throws SQLException {
-    for (ColumnList key : conflicts.getUniqueKeys()) {
-      boolean isKnown = true;
-      for (int position = 0; position < key.size(); position++) {
-        isKnown &= row.findSource(key.getIndex(position)) == Source.CONSTANT;
-      }
-      if (isKnown) {
-        return true;
-      }
-    }
-    return false;
   }
 }

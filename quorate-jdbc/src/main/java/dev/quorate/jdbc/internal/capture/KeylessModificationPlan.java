@@ -50,7 +50,7 @@ final class KeylessModificationPlan implements Plan.Write {
     capture.beginStatement();
     KeylessRows rows = new KeylessRows(table);
     RowSelection selection = statement.selection();
-    List<Tuple> selected = selector.lockRows(session, parameters);
+    List<Tuple> selected = selector.lockRows(capture, parameters);
     List<Tuple> scope = selected.stream().map(this::selectUnchangingValues).toList();
     boolean deletesSelectedRows =
         statement.kind() == WriteKind.DELETE
@@ -72,6 +72,8 @@ final class KeylessModificationPlan implements Plan.Write {
     long deleteCount = statement.kind() == WriteKind.DELETE ? outcome.result().updateCount() : 0;
     if (before.size() - after.size() != deleteCount) {
       throw ConcurrentInsertException.forTable(table);
+    } else if (statement.kind() == WriteKind.UPDATE) {
+      Capture.checkLowerBounds(table, before, after);
     }
     for (Tuple image : selected) {
       capture.recordRow(table, image, image);

@@ -4,17 +4,27 @@ import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.LockingRead;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.Volatility;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of {@code SELECT ... FOR UPDATE}, in each table that it names. */
 public final class LockingReadPlan implements Plan {
+  private static final Pattern SUBQUERY = Pattern.compile("(?i)\\bSELECT\\b");
+
   private final LockingRead statement;
   private final List<RowSelector> selectors;
   private final boolean hasRowLocks;
+  private final boolean isConfined;
   private final List<LockingReadPlan> nestedPlans;
   private final @Nullable String refusal;
 
@@ -22,11 +32,13 @@ public final class LockingReadPlan implements Plan {
       LockingRead statement,
       List<RowSelector> selectors,
       boolean hasRowLocks,
+      boolean isConfined,
       List<LockingReadPlan> nestedPlans,
       @Nullable String refusal) {
     this.statement = statement;
     this.selectors = selectors;
     this.hasRowLocks = hasRowLocks;
+    this.isConfined = isConfined;
     this.nestedPlans = nestedPlans;
     this.refusal = refusal;
   }
@@ -43,6 +55,56 @@ public final class LockingReadPlan implements Plan {
   /** Returns false if the outermost query has no rows that global transactions write. */
   public boolean selectsRows() {
     return !selectors.isEmpty();
+  }
+
+  /** Returns whether a {@link SkipLockedQuery} must select the rows ahead of the query. */
+  public boolean needsConfinement(Parameters parameters) throws SQLException {
+    return statement.waitPolicy() == WaitPolicy.SKIP_LOCKED
+        ? selectsRows()
+        : isConfined && selectors.get(0).computeKeys(parameters) == null;
+  }
+
+  /** Returns whether a confined query omits its predicate, which may not hold a second time. */
+  boolean omitsPredicate() {
+    return isConfined && hasUnstablePredicate();
+  }
+
+  private boolean hasUnstablePredicate() {
+    return selectors.stream()
+            .anyMatch(selector -> selector.getTraits().filter() != Volatility.STABLE)
+        || SUBQUERY.matcher(statement.selection().predicate().text()).find();
+  }
+
+  /** Returns whether a row that the query has locked can be absent from its next run. */
+  private boolean mayLoseRows() {
+    RowSelection selection = statement.selection();
+    return hasUnstablePredicate()
+        || !selection.limitClause().isEmpty()
+        || !selection.prefix().isEmpty()
+        || selection.sources().stream().anyMatch(source -> SUBQUERY.matcher(source.text()).find())
+        || nestedPlans.stream().anyMatch(LockingReadPlan::mayLoseRows);
+  }
+
+  /**
+   * Runs before a query that is not confined, and returns the argument of {@link #checkRowsRemain}.
+   */
+  public Set<LockKey> lockInitialRows(Capture capture, Parameters parameters) throws SQLException {
+    if (!mayLoseRows()) {
+      return Set.of();
+    }
+    Capture initial = new Capture(capture, capture.getSchema(), null);
+    collectLocks(initial, parameters);
+    return initial.getLocks().getWriteKeys();
+  }
+
+  /** Follows {@link #collectLocks}, which may have missed a returned row if any row has left. */
+  public static void checkRowsRemain(Capture capture, Set<LockKey> initialKeys)
+      throws SQLException {
+    if (!capture.getLocks().getWriteKeys().containsAll(initialKeys)) {
+      throw new ConcurrentInsertException(
+          SqlErrors.createSerializationFailure(
+              "the rows of a locking read changed while it ran", null));
+    }
   }
 
   List<RowSelector> getSelectors() {

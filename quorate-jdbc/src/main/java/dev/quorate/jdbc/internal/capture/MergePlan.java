@@ -16,9 +16,22 @@ import java.util.Set;
 /**
  * Runs a MERGE of PostgreSQL, which has no RETURNING before version 17. The rows that join the
  * source are locked and read before it, and read again after it. A guard fails for a matched row
- * that is not locked, and the update count proves that every inserted row was found.
+ * that is not locked, and the update count proves that every inserted row was found. The statement
+ * runs in a subtransaction, whose id distinguishes its rows from others that have begun to join.
  */
 record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
+  /**
+   * Holds for a visible row that is uncommitted, and not older than the open subtransaction. Each
+   * open level holds a lock on its id; pgJDBC's autosave adds levels.
+   */
+  private static final String IS_WRITTEN_BY_MERGE_SQL =
+      """
+      CASE WHEN age(xmin) <= (SELECT min(age(transactionid)) FROM pg_catalog.pg_locks
+          WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock')
+        THEN pg_xact_status(CAST(CAST(txid_current() + age(xid(pg_current_xact_id())) - age(xmin)
+          AS text) AS xid8)) = 'in progress' END\
+      """;
+
   @Override
   public Table getTable() {
     return selector.getTable();
@@ -30,10 +43,10 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
     Session session = capture.getSession();
     Table table = getTable();
     capture.beginStatement();
-    List<Tuple> matched = selector.lockRows(session, parameters);
+    List<Tuple> matched = selector.lockRows(capture, parameters);
     Deletion affectedRows = new Deletion(capture);
     affectedRows.addLockedRows(table, matched, statement.mayDelete());
-    Set<String> writtenVersions = readRowVersions(session, matched);
+    Set<String> writtenVersions = readRowVersions(session, matched, "true");
     SqlBuilder sql =
         new SqlBuilder("")
             .markApplicationWrite()
@@ -43,6 +56,7 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
                 WriteExecutor.composeGuard(
                     session.getDialect(), table, statement.table().labelSql(), matched))
             .appendFragment(" THEN DO NOTHING ", statement.whenClauses(), parameters);
+    session.executeSql("SAVEPOINT quorate_merge");
     long updateCount;
     try {
       updateCount = session.executeUpdate(sql);
@@ -53,32 +67,37 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
     }
     capture.markWritten();
     capture.countWrittenRows(updateCount);
-    writtenVersions.removeAll(readRowVersions(session, matched));
-    affectedRows.recordChanges();
+    writtenVersions.removeAll(readRowVersions(session, matched, "true"));
+
     long insertCount = updateCount - writtenVersions.size();
     List<Tuple> inserted =
         insertCount <= 0
             ? List.of()
-            : RowSets.subtractRows(table, selector.lockRows(session, parameters), matched);
-    if (inserted.size() > insertCount) {
-      throw ConcurrentInsertException.forTable(table);
-    } else if (inserted.size() < insertCount) {
+            : RowSets.subtractRows(table, selector.lockRows(capture, parameters), matched);
+    if (readRowVersions(session, inserted, IS_WRITTEN_BY_MERGE_SQL).size() < insertCount) {
       throw SqlErrors.createRefusal(
-          "a MERGE that inserts a row which its ON condition does not match");
+          "a MERGE that inserts a row which its ON condition does not match, or whose source changes");
+    } else if (inserted.size() > insertCount) {
+      throw ConcurrentInsertException.forTable(table);
     }
-    for (Tuple image : inserted) {
-      capture.recordRow(table, null, image);
-    }
+    session.executeSql("RELEASE SAVEPOINT quorate_merge");
+    capture.recordInsertsAndUpdates(table, inserted, affectedRows::recordChanges);
     return new WriteResult(updateCount, null);
   }
 
   /** Every update moves a row, even one that changes no value. */
-  private Set<String> readRowVersions(Session session, List<Tuple> images) throws SQLException {
+  private Set<String> readRowVersions(Session session, List<Tuple> images, String condition)
+      throws SQLException {
     ColumnList key = getTable().getKey();
     Set<String> versions = new HashSet<>();
     for (List<Tuple> chunk : ConflictFinder.splitRows(images)) {
       SqlBuilder query =
-          new SqlBuilder("SELECT tableoid, ctid FROM " + getTable().getSqlName() + " WHERE ")
+          new SqlBuilder(
+                  "SELECT tableoid, ctid FROM "
+                      + getTable().getSqlName()
+                      + " WHERE "
+                      + condition
+                      + " AND ")
               .appendText(key.formatPredicate(session.getDialect(), "", key, chunk.size()));
       chunk.forEach(image -> key.bindValues(query, key.selectValues(image)));
       session.executeSelect(

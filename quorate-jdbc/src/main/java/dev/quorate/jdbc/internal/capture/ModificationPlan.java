@@ -16,6 +16,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.Volatility;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +50,9 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
                 ? !table.hasTriggers()
                     && table.getChildKeys().stream()
                         .allMatch(key -> key.deleteAction() == ForeignKey.Action.RESTRICT)
-                : WriteExecutor.returnsFinalRows(table) && selector.namesUniqueKey());
+                : WriteExecutor.returnsFinalRows(table)
+                    && selector.namesUniqueKey()
+                    && !selector.getTraits().getVolatility().isAtLeast(Volatility.RANDOM));
   }
 
   @Override
@@ -81,7 +84,7 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     if (takesOneRoundTrip) {
       return executeAsWritten(capture, keys, parameters, keyRequest);
     }
-    List<Tuple> images = lockRows(session, keys, parameters);
+    List<Tuple> images = lockRows(capture, keys, parameters);
     if (keys != null && keys.size() != images.size()) {
       selector.addKeyLocks(capture, keys);
     }
@@ -186,12 +189,12 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     table.getMarkFormat().predictMarks(before, after, capture.getLocks());
   }
 
-  private List<Tuple> lockRows(Session session, @Nullable List<Tuple> keys, Parameters parameters)
+  private List<Tuple> lockRows(Capture capture, @Nullable List<Tuple> keys, Parameters parameters)
       throws SQLException {
     if (keys != null) {
-      return table.lockRows(session, keys);
+      return table.lockRows(capture.getSession(), keys);
     }
-    List<Tuple> images = selector.lockRows(session, parameters);
+    List<Tuple> images = selector.lockRows(capture, parameters);
     for (Tuple image : images) {
       if (table.getKey().selectValues(image).containsNull()) {
         throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
@@ -207,20 +210,31 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
     SqlBuilder sql = new SqlBuilder("").appendFragment("", statement.head(), parameters);
     // A query has evaluated the predicate. Evaluating it again could select other rows.
     boolean keepsClauses = keys != null || selection.isJoin();
+    // MariaDB and MySQL reject in a write what only warns in a query, also for a row that does not
+    // match. IF keeps the keys from narrowing the rows that they examine.
+    boolean keepsScan =
+        keys == null
+            && dialect.locksSubqueriesOfWrites()
+            && !selector.getTraits().filter().isAtLeast(Volatility.RANDOM);
     sql.appendText(" WHERE ");
     if (keys != null && keys.size() == images.size()) {
       sql.appendFragment("", selection.predicate(), parameters);
     } else {
-      if (keepsClauses && !selection.predicate().isEmpty()) {
+      if ((keepsClauses || keepsScan) && !selection.predicate().isEmpty()) {
         sql.appendFragment("(", selection.predicate(), parameters).appendText(") AND ");
       }
-      sql.appendText(
+      String confinement =
           images.size() == 1 && !selection.isJoin()
               ? table.getKeyPredicate()
               : table
                   .getKey()
-                  .formatPredicate(
-                      dialect, selector.getQualifier(), table.getKey(), images.size()));
+                  .formatPredicate(dialect, selector.getQualifier(), table.getKey(), images.size());
+      if (keepsScan) {
+        // The server would evaluate a constant before it examines any row.
+        confinement =
+            "IF(%1$s <> %1$s OR %2$s, 1, 0)".formatted(selector.getKeyColumnSql(0), confinement);
+      }
+      sql.appendText(confinement);
       images.forEach(image -> table.getKey().bindValues(sql, table.getKey().selectValues(image)));
     }
     sql.appendFragment(" ", selection.orderClause(), parameters);

@@ -33,7 +33,7 @@ record MultiTablePlan(Modification statement, List<RowSelector> selectors) imple
     for (RowSelector selector : selectors) {
       Table table = selector.getTable();
       capture.prepareWrite(table);
-      List<Tuple> images = selector.lockRows(session, parameters);
+      List<Tuple> images = selector.lockRows(capture, parameters);
       affectedRows.addLockedRows(table, images, statement.kind() == WriteKind.DELETE);
       ColumnList key = table.getKey();
       // An outer join may have no row of the table.

@@ -73,6 +73,8 @@ public final class Planner {
       }
       if (writeRefusal != null) {
         return writeRefusal;
+      } else if (write instanceof LockingWritePlan locking && locking.refusal() != null) {
+        return locking.refusal();
       }
       boolean mayUseDefault = !(statement instanceof Modification) || calls.mentionsDefault();
       return mayUseDefault ? write.getTable().getPolicy().defaultRefusal() : null;
@@ -168,22 +170,32 @@ public final class Planner {
     private final SessionSupplier sessions;
     private final Schema schema;
     private final String namespace;
+    private final QueryInspector inspector;
     private boolean hasMissingTable;
 
     Resolver(SessionSupplier sessions, Schema schema, String namespace) {
       this.sessions = sessions;
       this.schema = schema;
       this.namespace = namespace;
+      inspector = new QueryInspector(dialect, sessions, schema, namespace);
     }
 
     Plan createPlan(ParsedStatement statement, String sql) throws SQLException {
       if (statement instanceof Direct direct) {
         return new Plan.Unmodified(direct);
       } else if (statement instanceof LockingRead read) {
-        return new LockingReadPlanner(dialect, sessions, this::resolveTable).createPlan(read, sql);
+        return new LockingReadPlanner(inspector, this::resolveTable).createPlan(read, sql);
       } else if (statement instanceof Unsupported unsupported) {
         return planUnsupported(unsupported);
       }
+      Plan plan = planWrite(statement);
+      return plan instanceof Plan.Write write
+          ? new LockingReadPlanner(inspector, this::resolveTable)
+              .addLockingSubqueries(write, statement, sql)
+          : plan;
+    }
+
+    private Plan planWrite(ParsedStatement statement) throws SQLException {
       Map<TableReference, List<Assignment>> targets = findTargets(statement);
       if (targets.size() != 1) {
         return planSeveralTargets((Modification) statement, targets);
@@ -202,9 +214,10 @@ public final class Planner {
             table.getPolicy().isExcluded());
       } else if (statement instanceof Insert insert) {
         ConflictAction action = insert.conflictAction();
+        SourceQuery source = SourceQuery.createQuery(insert, table, inspector);
         return action == ConflictAction.FAIL || action == ConflictAction.SKIP
-            ? new InsertPlan(insert, table, dialect)
-            : new UpsertPlan(insert, table, dialect);
+            ? new InsertPlan(insert, table, dialect, source)
+            : new UpsertPlan(insert, table, dialect, source);
       } else if (statement instanceof Merge merge) {
         if (table.getMetadata().validityCondition() == null) {
           throw SqlErrors.createRefusal("MERGE, which only PostgreSQL has");
@@ -248,7 +261,12 @@ public final class Planner {
     private RowSelector createSelector(Table table, TableReference target, RowSelection selection)
         throws SQLException {
       return new RowSelector(
-          table, target, Subqueries.addLocks(selection, dialect), SqlFragment.EMPTY);
+          table,
+          target,
+          Subqueries.addLocks(selection, dialect),
+          SqlFragment.EMPTY,
+          List.of(),
+          inspector.inspectSelection(selection));
     }
 
     private Plan planUnsupported(Unsupported statement) throws SQLException {
@@ -275,6 +293,7 @@ public final class Planner {
       }
       for (Assignment assignment : statement.assignments()) {
         Identifier qualifier = assignment.column().qualifier();
+        boolean hasTarget = false;
         for (TableReference candidate : statement.targets()) {
           boolean isTarget =
               qualifier != null
@@ -286,7 +305,12 @@ public final class Planner {
                       .isPresent();
           if (isTarget) {
             targets.computeIfAbsent(candidate, absent -> new ArrayList<>()).add(assignment);
+            hasTarget = true;
           }
+        }
+        if (!hasTarget) {
+          throw SqlErrors.createRefusal(
+              "an UPDATE that assigns to none of its tables: " + assignment.column().name());
         }
       }
       if (targets.isEmpty()) {

@@ -111,8 +111,7 @@ final class ReservationPlan implements Plan.Write {
       if (result != null) {
         return result;
       }
-      List<Tuple> images =
-          keyImages != null ? keyImages : selector.lockRows(capture.getSession(), parameters);
+      List<Tuple> images = keyImages != null ? keyImages : selector.lockRows(capture, parameters);
       reservation = createReservation(capture, images, amounts);
     }
     if (reservation == null) {
@@ -245,7 +244,7 @@ final class ReservationPlan implements Plan.Write {
   private WriteResult executeExclusively(
       Capture capture, Parameters parameters, KeyRequest keyRequest) throws SQLException {
     if (shape.addsToReservableColumn() && Versions.isSecondaryTable(table)) {
-      for (Tuple key : table.selectKeys(selector.lockRows(capture.getSession(), parameters))) {
+      for (Tuple key : table.selectKeys(selector.lockRows(capture, parameters))) {
         incrementSharedVersion(capture, key);
       }
     }
@@ -306,7 +305,7 @@ final class ReservationPlan implements Plan.Write {
             : WriteExecutor.executeWrite(capture, sql, table, false, returningList, parameters)
                 .result();
     if (result.updateCount() == 0) {
-      if (debitedIndex >= 0 && !selector.lockRows(capture.getSession(), parameters).isEmpty()) {
+      if (debitedIndex >= 0 && !selector.lockRows(capture, parameters).isEmpty()) {
         if (namesKey) {
           // An undo or a credit may have replenished the row before it was locked.
           return applyDebit(capture, reservation, false, parameters, keyRequest);

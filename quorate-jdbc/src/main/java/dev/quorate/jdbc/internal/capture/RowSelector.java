@@ -11,7 +11,9 @@ import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Equality;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.RowSelection;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.TableReference;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.Volatility;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of one table that a statement selects, from its parameters or by a query. */
@@ -29,6 +32,7 @@ final class RowSelector {
   private final TableReference reference;
   private final RowSelection selection;
   private final SqlFragment selectList;
+  private final QueryInspector.SelectionTraits traits;
 
   /** The quoted columns that hold the key; empty unless {@code reference} is a view. */
   private final List<String> viewKeyColumns;
@@ -38,16 +42,13 @@ final class RowSelector {
 
   /** {@code selectList} is what the ORDER BY of a query may refer to. */
   RowSelector(
-      Table table, TableReference reference, RowSelection selection, SqlFragment selectList) {
-    this(table, reference, selection, selectList, List.of());
-  }
-
-  RowSelector(
       Table table,
       TableReference reference,
       RowSelection selection,
       SqlFragment selectList,
-      List<String> viewKeyColumns) {
+      List<String> viewKeyColumns,
+      QueryInspector.SelectionTraits traits) {
+    this.traits = traits;
     this.viewKeyColumns = viewKeyColumns;
     this.table = table;
     this.reference = reference;
@@ -71,6 +72,11 @@ final class RowSelector {
 
   /** Returns a selector that queries with {@code predicate} instead of the statement's. */
   RowSelector replacePredicate(SqlFragment predicate) {
+    return replaceClauses(predicate, selection.orderClause(), selection.limitClause());
+  }
+
+  RowSelector replaceClauses(
+      SqlFragment predicate, SqlFragment orderClause, SqlFragment limitClause) {
     RowSelection replaced =
         new RowSelection(
             selection.prefix(),
@@ -80,9 +86,18 @@ final class RowSelector {
             predicate,
             selection.equalities(),
             selection.predicateNames(),
-            selection.orderClause(),
-            selection.limitClause());
-    return new RowSelector(table, reference, replaced, selectList, viewKeyColumns);
+            orderClause,
+            limitClause);
+    return new RowSelector(table, reference, replaced, selectList, viewKeyColumns, traits);
+  }
+
+  /** Returns whether the statement's only source is a table with a key. */
+  boolean selectsKeyedTableOnly() {
+    return !selection.isJoin() && viewKeyColumns.isEmpty() && table.hasKey();
+  }
+
+  QueryInspector.SelectionTraits getTraits() {
+    return traits;
   }
 
   Table getTable() {
@@ -158,13 +173,29 @@ final class RowSelector {
         query.appendText(" SELECT " + table.getImageFormat().getSelection()), parameters);
   }
 
-  /** Returns the images of the matching rows, without database locks. */
+  /**
+   * Returns the images of the matching rows, without database locks; none if that has side effects.
+   */
   List<Tuple> previewRows(Session session, Parameters parameters) throws SQLException {
-    return queryRows(session, parameters, "", "");
+    return traits.getVolatility() == Volatility.SIDE_EFFECTS
+        ? List.of()
+        : queryRows(session, parameters, "", "");
   }
 
-  /** Returns the images of the matching rows, and locks them. */
-  List<Tuple> lockRows(Session session, Parameters parameters) throws SQLException {
+  /** Returns the images of the rows that a write matches, and locks them. */
+  List<Tuple> lockRows(Capture capture, Parameters parameters) throws SQLException {
+    // Only the keys of a single table can replace a predicate.
+    boolean repeatsFilter = selection.isJoin() || !table.hasKey();
+    if (traits.getVolatility() == Volatility.SIDE_EFFECTS
+        || (repeatsFilter && traits.filter() == Volatility.RANDOM)) {
+      throw SqlErrors.createRefusal(
+          "a write to "
+              + table
+              + " that selects its rows with a random value or a side effect, which would be evaluated twice");
+    } else if (traits.mayReadSnapshot()) {
+      verifyLatestRows(capture, parameters);
+    }
+    Session session = capture.getSession();
     Dialect dialect = session.getDialect();
     return queryRows(
         session,
@@ -182,7 +213,10 @@ final class RowSelector {
   List<Tuple> queryRows(
       Session session, Parameters parameters, String selectionSuffix, String imageSuffix)
       throws SQLException {
-    boolean selectsImages = !selection.isJoin() && selectList.isEmpty() && viewKeyColumns.isEmpty();
+    boolean selectsImages =
+        !selection.isJoin()
+            && (selectList.isEmpty() || !table.hasKey())
+            && viewKeyColumns.isEmpty();
     if (!selectsImages && !table.hasKey()) {
       SqlBuilder join =
           new SqlBuilder("")
@@ -217,6 +251,24 @@ final class RowSelector {
         ? session.executeSelect(query, table.getImageFormat()::readImages)
         : table.readRows(
             session, key, key, session.executeSelect(query, this::readKeys), imageSuffix);
+  }
+
+  private void verifyLatestRows(Capture capture, Parameters parameters) throws SQLException {
+    ColumnList identity = table.hasKey() ? table.getKey() : table.getStoredColumns();
+    List<String> labels = new ArrayList<>();
+    StringJoiner selections = new StringJoiner(", ", " SELECT ", "");
+    for (int position = 0; position < identity.size(); position++) {
+      labels.add("quorate_key_" + position);
+      selections.add(
+          getQualifier() + identity.getColumnSql(position) + " AS " + labels.get(position));
+    }
+    SqlBuilder query = new SqlBuilder("").appendFragment("", selection.prefix(), parameters);
+    SnapshotCheck.verifyLatestRows(
+        capture,
+        table,
+        appendClauses(query.appendText(selections.toString()), parameters)
+            .appendText(capture.getSession().getDialect().getLockingClause(null)),
+        labels);
   }
 
   /** Appends the statement's clauses from FROM on. */

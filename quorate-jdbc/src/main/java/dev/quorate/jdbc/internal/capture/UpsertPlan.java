@@ -17,21 +17,33 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.InsertRow;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
-import java.sql.Connection;
+import dev.quorate.jdbc.internal.sql.Volatility;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an upsert or a REPLACE. It locks and reads the rows that conflict on any unique key, and
  * then sends the statement once. A guard in the conflict clause fails rather than update a row that
- * was inserted meanwhile and has no before image.
+ * was inserted meanwhile and has no before image. Without RETURNING, a {@link ConflictCounter}
+ * gives the number of inserted rows, all of which must be found.
  */
 final class UpsertPlan implements KeyedBatch.KeyedWrite {
+  /** The server compares each repeated key with every proposed row of the guard. */
+  private static final int MAX_GUARD_ROW_COUNT = 10_000;
+
+  private record Execution(
+      Capture capture,
+      Parameters parameters,
+      KeyRequest keyRequest,
+      List<ProposedRow> rows,
+      InsertedRowFinder finder) {}
+
+  private final @Nullable SourceQuery sourceQuery;
   private final Insert statement;
   private final Table table;
   private final Dialect dialect;
@@ -41,14 +53,22 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   private final boolean isReplace;
   private final boolean returnsImages;
 
-  UpsertPlan(Insert statement, Table table, Dialect dialect) throws SQLException {
+  /**
+   * Whether the write precedes the lookup of its conflicts. That lookup locks the gap of an absent
+   * key, so two upserts into one gap deadlock; but a failed write consumes an auto-increment value.
+   */
+  private volatile boolean hasDeadlocked;
+
+  UpsertPlan(Insert statement, Table table, Dialect dialect, @Nullable SourceQuery sourceQuery)
+      throws SQLException {
     if (!table.hasKey()) {
       throw SqlErrors.createRefusal("an upsert into " + table + ", which has no primary key");
     }
     this.statement = statement;
     this.table = table;
     this.dialect = dialect;
-    insertPlan = new InsertPlan(statement, table, dialect);
+    this.sourceQuery = sourceQuery;
+    insertPlan = new InsertPlan(statement, table, dialect, sourceQuery);
     conflicts = insertPlan.getConflictFinder();
     clauseParts = ConflictGuard.splitClause(statement, dialect.getSyntax());
     returnsImages =
@@ -65,12 +85,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   public void predictLocks(Capture capture, Parameters parameters, boolean mayRead)
       throws SQLException {
     insertPlan.predictLocks(capture, parameters, mayRead);
-    boolean areKeysKnown = true;
-    for (InsertRow row : statement.rows()) {
-      Tuple proposed = insertPlan.getRows().computeImage(row, parameters);
-      areKeysKnown &= table.getLockKeyFormat().createRowKey(proposed) != null;
-    }
-    if (mayRead && !areKeysKnown) {
+    if (mayRead && sourceQuery == null && !areKeysKnown(parameters)) {
       Session session = capture.beginWritePreview(table);
       for (Tuple image :
           conflicts.findConflicts(session, insertPlan.listProposedRows(session, parameters), "")) {
@@ -86,86 +101,28 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     capture.beginStatement();
     List<ProposedRow> rows = insertPlan.listProposedRows(session, parameters);
 
+    if (sourceQuery != null) {
+      sourceQuery.verifyLatestRows(capture, parameters);
+    }
     InsertedRowFinder finder = new InsertedRowFinder(statement, table, conflicts, rows);
     InsertRewriter.BoundInsert evaluated =
         returnsImages || finder.canFindAllRows()
             ? null
             : insertPlan.evaluateKeys(session, parameters);
     if (evaluated != null) {
-      return new UpsertPlan(evaluated.statement(), table, dialect)
+      return new UpsertPlan(evaluated.statement(), table, dialect, null)
           .execute(capture, evaluated.parameters(), keyRequest);
     }
-    List<Tuple> before = conflicts.findConflicts(session, rows, dialect.getLockingClause(null));
-    Deletion deletion = null;
-    if (isReplace) {
-      // REPLACE has no clause for a guard.
-      ColumnList key = findUnknownKey(rows);
-      if (key != null) {
-        throw SqlErrors.createRefusal(
-            "a REPLACE into %s whose unique key %s is not given as literals or parameters"
-                .formatted(table, key.getNames()));
-      }
-      if ((rows.size() > 1 || before.isEmpty()) && !locksMissingRows(session)) {
-        return executeRowByRow(capture, parameters, keyRequest);
-      }
-      deletion = Deletion.prepareDeletion(capture, table, before);
+    List<Tuple> before =
+        hasDeadlocked && !finder.mayMatchOlderRows()
+            ? List.of()
+            : conflicts.findConflicts(session, rows, dialect.getLockingClause(null));
+    Execution execution = new Execution(capture, parameters, keyRequest, rows, finder);
+    Outcome outcome =
+        isReplace ? executeReplace(execution, before) : executeUpsert(execution, before);
+    if (outcome == null) {
+      return executeRowByRow(capture, parameters, keyRequest);
     }
-    Outcome outcome;
-    try {
-      outcome =
-          executeWrite(
-              capture,
-              composeGuardedSql(
-                  WriteExecutor.composeGuard(dialect, table, statement.table().labelSql(), before),
-                  parameters),
-              parameters,
-              keyRequest);
-    } catch (SQLException failure) {
-      if (!dialect.getAssertion().isFailure(failure)) {
-        throw failure;
-      } else if (rows.size() == 1 || !dialect.canUpsertRowTwice()) {
-        throw createUnknownConflictFailure(failure);
-      }
-      // The guard also fails for a row that this statement has inserted.
-      if (!locksMissingRows(session) || findUnknownKey(rows) != null || usesCurrentDate()) {
-        return executeRowByRow(capture, parameters, keyRequest);
-      }
-      SqlBuilder sql =
-          insertPlan
-              .getRows()
-              .composeHead(parameters)
-              .appendFragment(" ", statement.conflictClause(), parameters);
-      outcome = executeWrite(capture, sql, parameters, keyRequest);
-    }
-    List<Tuple> inserted;
-    if (deletion != null) {
-      deletion.recordChanges();
-    }
-    if (returnsImages) {
-      // SQLite returns a row once for each change.
-      Map<Tuple, Tuple> after = new LinkedHashMap<>();
-      outcome.images().forEach(image -> after.put(table.getKey().selectValues(image), image));
-      inserted = RowSets.subtractRows(table, List.copyOf(after.values()), before);
-      if (!isReplace) {
-        // A new key is that of an inserted row only if no old one has vanished.
-        boolean mayHaveChangedKey =
-            !inserted.isEmpty() && after.size() - inserted.size() < before.size();
-        before.forEach(image -> after.putIfAbsent(table.getKey().selectValues(image), image));
-        recordUpdates(capture, before, mayHaveChangedKey ? readAgain(session, before) : after);
-      }
-    } else {
-      long changedCount =
-          isReplace ? 0 : recordUpdates(capture, before, readAgain(session, before));
-      long unexplainedCount = outcome.result().updateCount() - 2 * changedCount;
-      inserted =
-          unexplainedCount == 0
-              ? List.of()
-              : findInsertedRows(session, finder, before, outcome.result());
-      if (unexplainedCount != inserted.size()) {
-        checkCompleteness(session, finder, parameters, before, inserted);
-      }
-    }
-    insertPlan.recordInserts(capture, inserted);
     return returnsImages
         ? insertPlan.addGeneratedKeys(outcome, keyRequest)
         : outcome.result().selectKeys(keyRequest);
@@ -175,7 +132,9 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   public List<WriteResult> executeBatch(
       Capture capture, List<Parameters> entries, KeyRequest keyRequest) throws SQLException {
     KeyedBatch batch =
-        DriverBatches.savesRoundTrips(capture, entries) && !keyRequest.isRequested()
+        DriverBatches.savesRoundTrips(capture, entries)
+                && !keyRequest.isRequested()
+                && !requestsCounterValue(entries)
             ? createBatch()
             : null;
     if (batch == null) {
@@ -197,6 +156,23 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     return composeGuardedSql(
         WriteExecutor.composeGuard(dialect, table, statement.table().labelSql(), List.of(row)),
         parameters);
+  }
+
+  /** Returns whether an entry gives the counter a value, such as 0, that generates another key. */
+  private boolean requestsCounterValue(List<Parameters> entries) throws SQLException {
+    int counterIndex = InsertedRowFinder.findCounterColumn(table);
+    InsertRows rows = insertPlan.getRows();
+    for (InsertRow row : counterIndex < 0 ? List.<InsertRow>of() : statement.rows()) {
+      Operand operand = rows.getOperand(row, counterIndex);
+      for (Parameters parameters : entries) {
+        if (!(operand instanceof Operand.Default)
+            && rows.findSource(operand, counterIndex, parameters)
+                == ProposedRow.Source.AUTO_INCREMENT) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns null unless the statement has one row, which can conflict on only one key. */
@@ -233,12 +209,144 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     return sql;
   }
 
-  private Outcome executeWrite(
-      Capture capture, SqlBuilder sql, Parameters parameters, KeyRequest keyRequest)
+  private boolean areKeysKnown(Parameters parameters) throws SQLException {
+    for (InsertRow row : statement.rows()) {
+      if (table.getLockKeyFormat().createRowKey(insertPlan.getRows().computeImage(row, parameters))
+          == null) {
+        return false;
+      }
+    }
+    return sourceQuery == null;
+  }
+
+  /** Returns null, without any effect, if the statement must run row by row. */
+  private @Nullable Outcome executeReplace(Execution execution, List<Tuple> before)
       throws SQLException {
+    Capture capture = execution.capture;
+    ColumnList key = findUnknownKey(execution.rows);
+    if (key != null) {
+      throw SqlErrors.createRefusal(
+          "a REPLACE into %s whose unique key %s is not given as literals or parameters"
+              .formatted(table, key.getNames()));
+    } else if ((execution.rows.size() > 1 || before.isEmpty()) && !capture.locksMissingRows()) {
+      return null;
+    }
+    Replacement replacement =
+        new Replacement(capture, insertPlan, before, areKeysKnown(execution.parameters));
+    Outcome outcome =
+        executeWrite(execution, composeGuardedSql(new SqlBuilder(""), execution.parameters));
+    List<Tuple> written =
+        returnsImages
+            ? replacement.findRemainingRows(execution.finder, outcome.images())
+            : replacement.findWrittenRows(
+                execution.finder, execution.rows.size(), outcome.result());
+    checkSourceRows(execution, before, written);
+    replacement.recordChanges(written);
+    return outcome;
+  }
+
+  /** Returns null, without any effect, if the statement must run row by row. */
+  private @Nullable Outcome executeUpsert(Execution execution, List<Tuple> lockedRows)
+      throws SQLException {
+    Outcome outcome = tryUpsert(execution, lockedRows, new SqlBuilder(""));
+    if (outcome != null) {
+      return outcome;
+    }
+    // The failed statement keeps its lock on a row that another transaction has inserted.
+    List<Tuple> before =
+        conflicts.findConflicts(
+            execution.capture.getSession(), execution.rows, dialect.getLockingClause(null));
+    if (before.size() > lockedRows.size()) {
+      return executeUpsert(execution, before);
+    } else if (execution.rows.size() > 1) {
+      // The guard also fails for a row that this statement has inserted. If the lookup has locked
+      // the absent rows, every other row that it would now find is such a row.
+      if (!execution.capture.locksMissingRows()
+          || usesCurrentDate()
+          || execution.rows.size() > MAX_GUARD_ROW_COUNT) {
+        return null;
+      }
+      boolean hasOtherTables = sourceQuery != null && dialect.getSingleWriter().isEmpty();
+      outcome =
+          tryUpsert(
+              execution,
+              before,
+              conflicts.composeAlternatives(
+                  execution.rows, statement.table().labelSql() + ".", hasOtherTables));
+    }
+    if (outcome == null) {
+      throw createUnknownConflictRefusal();
+    }
+    return outcome;
+  }
+
+  /** Runs the upsert and records its changes, or returns null if its guard fails. */
+  private @Nullable Outcome tryUpsert(
+      Execution execution, List<Tuple> before, SqlBuilder alternatives) throws SQLException {
+    Capture capture = execution.capture;
+    Session session = capture.getSession();
+    SqlBuilder guard =
+        WriteExecutor.composeGuard(
+            dialect, table, statement.table().labelSql(), before, alternatives);
+    boolean countsConflicts =
+        !returnsImages && !(before.isEmpty() && alternatives.getText().isEmpty());
+    if (countsConflicts) {
+      ConflictCounter.resetCount(session);
+      guard.appendText(ConflictCounter.INCREMENT_SQL);
+    }
+    Outcome outcome;
+    try {
+      outcome = executeWrite(execution, composeGuardedSql(guard, execution.parameters));
+    } catch (SQLException failure) {
+      if (dialect.isDeadlock(failure) && dialect.canUpsertRowTwice() && sourceQuery == null) {
+        hasDeadlocked =
+            Volatility.classifyText(statement.source().text(), dialect.getSyntax())
+                != Volatility.SIDE_EFFECTS;
+      }
+      if (!dialect.getAssertion().isFailure(failure)) {
+        throw failure;
+      } else if (!dialect.canUpsertRowTwice()) { // The error has aborted the transaction.
+        throw mayMissConflicts(execution.rows)
+            ? new ConcurrentInsertException(createUnknownConflictRefusal())
+            : createUnknownConflictFailure(failure);
+      }
+      return null;
+    }
+    Map<Tuple, Tuple> after;
+    List<Tuple> inserted;
+    if (returnsImages) {
+      // SQLite returns a row once for each change.
+      Map<Tuple, Tuple> returned = new LinkedHashMap<>();
+      outcome.images().forEach(image -> returned.put(table.getKey().selectValues(image), image));
+      inserted = RowSets.subtractRows(table, List.copyOf(returned.values()), before);
+      // A new key is that of an inserted row only if no old one has vanished.
+      boolean mayHaveChangedKey =
+          !inserted.isEmpty() && returned.size() - inserted.size() < before.size();
+      before.forEach(image -> returned.putIfAbsent(table.getKey().selectValues(image), image));
+      after = mayHaveChangedKey ? readAgain(session, before) : returned;
+    } else {
+      after = readAgain(session, before);
+      checkKeysAreUnchanged(before, after);
+      long changedCount =
+          before.stream()
+              .filter(image -> !image.equals(after.get(table.getKey().selectValues(image))))
+              .count();
+      // A changed row counts twice, so no further row was inserted if that explains the count.
+      inserted =
+          outcome.result().updateCount() == 2 * changedCount
+              ? List.of()
+              : findInsertedRows(execution, before, outcome.result(), countsConflicts);
+    }
+    recordChanges(capture, before, after, inserted);
+    return outcome;
+  }
+
+  private Outcome executeWrite(Execution execution, SqlBuilder sql) throws SQLException {
     return returnsImages
-        ? insertPlan.executeReturning(capture, sql, parameters, keyRequest)
-        : new Outcome(WriteExecutor.executeWithGeneratedKeys(capture, sql, table), List.of());
+        ? insertPlan.executeReturning(
+            execution.capture, sql, execution.parameters, execution.keyRequest)
+        : new Outcome(
+            WriteExecutor.executeWithGeneratedKeys(execution.capture, sql, table), List.of());
   }
 
   private boolean usesCurrentDate() {
@@ -250,62 +358,73 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     return table.indexImages(table.lockRows(session, table.selectKeys(images)));
   }
 
-  /** Returns the number of rows that have changed. */
-  private long recordUpdates(Capture capture, List<Tuple> images, Map<Tuple, Tuple> afterImages)
+  private void checkKeysAreUnchanged(List<Tuple> before, Map<Tuple, Tuple> after)
       throws SQLException {
-    long changedCount = 0;
-    for (Tuple before : images) {
-      Tuple after = afterImages.get(table.getKey().selectValues(before));
-      if (after == null) {
-        throw SqlErrors.createRefusal("an upsert that changes the primary key of " + table);
-      }
-      RowSets.checkCascadingColumns(table, before, after);
-      capture.recordRow(table, before, after);
-      changedCount += before.equals(after) ? 0 : 1;
+    if (!after.keySet().containsAll(table.selectKeys(before))) {
+      throw SqlErrors.createRefusal("an upsert that changes the primary key of " + table);
     }
-    return changedCount;
+  }
+
+  private void recordChanges(
+      Capture capture, List<Tuple> images, Map<Tuple, Tuple> afterImages, List<Tuple> inserted)
+      throws SQLException {
+    checkKeysAreUnchanged(images, afterImages);
+    capture.recordInsertsAndUpdates(
+        table,
+        inserted,
+        () -> {
+          for (Tuple before : images) {
+            Tuple after =
+                Objects.requireNonNull(afterImages.get(table.getKey().selectValues(before)));
+            RowSets.checkCascadingColumns(table, before, after);
+            capture.recordRow(table, before, after);
+          }
+        });
   }
 
   private List<Tuple> findInsertedRows(
-      Session session, InsertedRowFinder finder, List<Tuple> before, WriteResult result)
+      Execution execution, List<Tuple> before, WriteResult result, boolean countsConflicts)
       throws SQLException {
+    Session session = execution.capture.getSession();
+    long conflictCount = countsConflicts ? ConflictCounter.readCount(session) : 0;
+    long insertCount =
+        conflictCount == 0 ? result.updateCount() : execution.rows.size() - conflictCount;
     List<Tuple> inserted =
-        new ArrayList<>(RowSets.subtractRows(table, finder.findKnownRows(session), before));
-    int insertCount = inserted.size() + finder.getGeneratedRowCount();
-    List<Tuple> generated = finder.findGeneratedRows(session, result.rows(), insertCount);
-    inserted.addAll(
-        RowSets.subtractRows(table, RowSets.subtractRows(table, generated, before), inserted));
-    if (!finder.hasConsecutiveKeys()) {
-      insertPlan.checkRowCount(inserted.size(), insertCount);
+        execution.finder.findInsertedRows(
+            session, before, result, insertCount, conflictCount == 0 && sourceQuery == null);
+    insertPlan.checkRowCount(inserted.size(), insertCount);
+    if (conflictCount > 0) {
+      checkSourceRows(execution, before, inserted);
     }
     return inserted;
   }
 
-  /**
-   * The update count includes a row that the statement left unchanged or changed twice, so it does
-   * not prove that all inserted rows were found.
-   */
-  private void checkCompleteness(
-      Session session,
-      InsertedRowFinder finder,
-      Parameters parameters,
-      List<Tuple> before,
-      List<Tuple> inserted)
+  /** Fails if the source query has gained a written row, with time or by another transaction. */
+  private void checkSourceRows(Execution execution, List<Tuple> before, List<Tuple> written)
       throws SQLException {
-    boolean isComplete = conflicts.areAllPresent(session, finder.getKnownRows());
-    if (statement.rows().isEmpty() && !locksMissingRows(session)) {
-      List<Tuple> current =
-          conflicts.findConflicts(
-              session,
-              insertPlan.listProposedRows(session, parameters),
-              dialect.getLockingClause(null));
-      isComplete &=
-          RowSets.subtractRows(table, RowSets.subtractRows(table, current, before), inserted)
-              .isEmpty();
+    if (sourceQuery == null
+        || dialect.supportsReturning(WriteKind.UPSERT)
+        || (sourceQuery.traits().volatility() == Volatility.STABLE
+            && execution.capture.locksMissingRows())) {
+      return;
     }
-    if (!isComplete) {
+    Session session = execution.capture.getSession();
+    List<ProposedRow> rows = sourceQuery.readProposedRows(session, execution.parameters);
+    List<Tuple> current = conflicts.findConflicts(session, rows, dialect.getLockingClause(null));
+    // A row without a known key has no conflict to find.
+    int unknownRowCount =
+        rows.size()
+            - new InsertedRowFinder(statement, table, conflicts, rows).getKnownRows().size();
+    if (unknownRowCount > execution.rows.size() - execution.finder.getKnownRows().size()
+        || !RowSets.subtractRows(table, RowSets.subtractRows(table, current, before), written)
+            .isEmpty()) {
       throw insertPlan.createMissingRowFailure();
     }
+  }
+
+  private boolean mayMissConflicts(List<ProposedRow> rows) throws SQLException {
+    return findUnknownKey(rows) != null
+        || table.getPolicy().triggerColumns().stream().anyMatch(conflicts::isKeyColumn);
   }
 
   private @Nullable ColumnList findUnknownKey(List<ProposedRow> rows) throws SQLException {
@@ -318,13 +437,6 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     return null;
   }
 
-  /** Returns whether a locking read keeps others from inserting rows that it would have found. */
-  private boolean locksMissingRows(Session session) throws SQLException {
-    return dialect.getSingleWriter().isPresent()
-        || session.getConnection().getTransactionIsolation()
-            > Connection.TRANSACTION_READ_COMMITTED;
-  }
-
   /**
    * Sends a REPLACE of one row without a conflict as a plain insert, which fails if one has
    * appeared since.
@@ -334,23 +446,40 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     if (statement.rows().isEmpty()) {
       throw SqlErrors.createRefusal(
           (isReplace ? "REPLACE ... SELECT" : "an upsert from a query that repeats a key")
-              + " under READ COMMITTED, or with a default in a unique key");
+              + " under READ COMMITTED or an isolation level that SQL has set"
+              + (isReplace ? "" : ", or among more than " + MAX_GUARD_ROW_COUNT + " rows"));
     }
-    List<WriteResult> results = new ArrayList<>();
-    for (InsertRow row : statement.rows()) {
-      boolean isPlain = statement.rows().size() == 1;
-      Insert part = insertPlan.createRewriter().selectRow(row, isPlain);
-      Plan.Write plan =
-          isPlain ? new InsertPlan(part, table, dialect) : new UpsertPlan(part, table, dialect);
-      try {
-        results.add(plan.execute(capture, parameters, keyRequest));
-      } catch (SQLException failure) {
-        throw isPlain && dialect.classifyFailure(failure) == FailureKind.DUPLICATE_KEY
-            ? createUnknownConflictFailure(failure)
-            : failure;
-      }
-    }
-    return WriteResult.combineResults(results);
+
+    boolean isPlain = statement.rows().size() == 1;
+    LastInsertId.PartExecutor<InsertRow> executor =
+        row -> {
+          Insert part = insertPlan.createRewriter().selectRow(row, isPlain);
+          Plan.Write plan =
+              isPlain
+                  ? new InsertPlan(part, table, dialect)
+                  : new UpsertPlan(part, table, dialect, null);
+          try {
+            return plan.execute(capture, parameters, keyRequest);
+          } catch (SQLException failure) {
+            if (!isPlain || dialect.classifyFailure(failure) != FailureKind.DUPLICATE_KEY) {
+              throw failure;
+            }
+            Session session = capture.getSession();
+            List<ProposedRow> rows = insertPlan.listProposedRows(session, parameters);
+            throw conflicts.findConflicts(session, rows, dialect.getSharedLockingClause()).isEmpty()
+                ? createUnknownConflictRefusal()
+                : createUnknownConflictFailure(failure);
+          }
+        };
+    return WriteResult.combineResults(
+        LastInsertId.executeAsOneStatement(capture, table, statement.rows(), executor));
+  }
+
+  private SQLException createUnknownConflictRefusal() {
+    return SqlErrors.createRefusal(
+        "an upsert that conflicts with a row of "
+            + table
+            + " that a lookup by its inserted values does not find");
   }
 
   private SQLException createUnknownConflictFailure(SQLException cause) {

@@ -26,6 +26,11 @@ final class WriteExecutor {
   /** A write's result for the application, and the after images if they were asked for. */
   record Outcome(WriteResult result, List<Tuple> images) {}
 
+  @FunctionalInterface
+  private interface WriteSender<T> {
+    T sendWrite() throws SQLException;
+  }
+
   private WriteExecutor() {}
 
   /** Returns the list that the application expects back, by its own clause or its driver's. */
@@ -71,7 +76,10 @@ final class WriteExecutor {
     sql.markApplicationWrite();
     session.getWriteCounter().prepareForFailure();
     if (!returnsImages && returningList.isEmpty() && condition == null) {
-      outcome = new Outcome(new WriteResult(session.executeUpdate(sql), null), List.of());
+      outcome =
+          new Outcome(
+              sendWrite(capture, () -> new WriteResult(session.executeUpdate(sql), null)),
+              List.of());
     } else {
       boolean hasSeparator = condition != null || !returningList.isEmpty();
       ResultReader<Outcome> reader =
@@ -103,7 +111,10 @@ final class WriteExecutor {
             sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
             return session.executeQuery(sql, reader);
           };
-      outcome = session.getDefinitionLocks().runCheckedWrite(table.getMetadata(), write);
+      outcome =
+          sendWrite(
+              capture,
+              () -> session.getDefinitionLocks().runCheckedWrite(table.getMetadata(), write));
     }
     capture.countWrittenRows(outcome.result().updateCount());
 
@@ -117,30 +128,54 @@ final class WriteExecutor {
   /** Executes {@code sql} without RETURNING, and returns the driver's own generated keys. */
   static WriteResult executeWithGeneratedKeys(Capture capture, SqlBuilder sql, Table table)
       throws SQLException {
-    return capture
-        .getSession()
-        .executeWithGeneratedKeys(
-            sql.markApplicationWrite(),
-            (write, updateCount) -> {
-              if (updateCount > 0 || table.hasTriggers()) {
-                capture.markWritten();
-              }
-              return new WriteResult(updateCount, BufferedRows.readAll(write.getGeneratedKeys()));
-            });
+    Session.StatementReader<WriteResult> reader =
+        (write, updateCount) -> {
+          if (updateCount > 0 || table.hasTriggers()) {
+            capture.markWritten();
+          }
+          return new WriteResult(updateCount, BufferedRows.readAll(write.getGeneratedKeys()));
+        };
+    return sendWrite(
+        capture,
+        () -> capture.getSession().executeWithGeneratedKeys(sql.markApplicationWrite(), reader));
+  }
+
+  /**
+   * Only an error code of the server proves that a write has failed. Connector/J reports a timeout
+   * or a cancellation even if the server has completed the statement.
+   */
+  private static <T> T sendWrite(Capture capture, WriteSender<T> sender) throws SQLException {
+    boolean hasErrorCodes = capture.getSession().getDialect().hasDiagnosticsArea();
+    try {
+      return sender.sendWrite();
+    } catch (SQLException failure) {
+      if (hasErrorCodes && failure.getErrorCode() <= 0) {
+        capture.markWritten();
+      }
+      throw failure;
+    }
   }
 
   /** Returns a condition that fails unless the row of {@code labelSql} is one of {@code images}. */
   static SqlBuilder composeGuard(
       Dialect dialect, Table table, String labelSql, List<Tuple> images) {
+    return composeGuard(dialect, table, labelSql, images, new SqlBuilder(""));
+  }
+
+  /** Also accepts a row that matches one of {@code alternatives}, each of which starts with OR. */
+  static SqlBuilder composeGuard(
+      Dialect dialect, Table table, String labelSql, List<Tuple> images, SqlBuilder alternatives) {
     ColumnList key = table.getKey();
     // The server would evaluate a constant before it meets any row.
     String condition = "%1$s.%2$s <> %1$s.%2$s".formatted(labelSql, key.getColumnSql(0));
     if (!images.isEmpty()) {
       condition += " OR " + key.formatPredicate(dialect, labelSql + ".", key, images.size());
     }
-    SqlBuilder guard = new SqlBuilder(dialect.getAssertion().template().formatSql(condition));
+    SqlBuilder guard =
+        new SqlBuilder(
+            dialect.getAssertion().template().formatSql(condition + alternatives.getText()));
     images.forEach(image -> key.bindValues(guard, key.selectValues(image)));
-    return guard;
+    return guard.addBindings(alternatives);
   }
 
   private static Outcome readOutcome(

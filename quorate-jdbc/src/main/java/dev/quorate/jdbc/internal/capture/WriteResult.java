@@ -10,8 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows the generated keys if they were requested, or else the result of RETURNING
  * @param counterValues the auto-increment value of each row of VALUES, if a replay can repeat them
+ * @param lastInsertId what such a replay assigns to {@code LAST_INSERT_ID()}; null for nothing
  */
-public record WriteResult(long updateCount, @Nullable BufferedRows rows, List<Long> counterValues) {
+public record WriteResult(
+    long updateCount,
+    @Nullable BufferedRows rows,
+    List<Long> counterValues,
+    @Nullable Long lastInsertId) {
+  public WriteResult(long updateCount, @Nullable BufferedRows rows, List<Long> counterValues) {
+    this(updateCount, rows, counterValues, counterValues.isEmpty() ? null : counterValues.get(0));
+  }
+
   public WriteResult(long updateCount, @Nullable BufferedRows rows) {
     this(updateCount, rows, List.of());
   }

@@ -171,6 +171,13 @@ public interface Dialect {
     return false;
   }
 
+  /**
+   * Returns whether the driver sends an insert batch as one statement, unless keys are requested.
+   */
+  default boolean sendsInsertBatchInBulk(Connection connection) throws SQLException {
+    return false;
+  }
+
   /** Returns whether the statements of one call share a transaction in autocommit mode. */
   default boolean runsScriptAtomically() {
     return false;

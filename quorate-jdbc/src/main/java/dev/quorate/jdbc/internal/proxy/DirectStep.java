@@ -206,7 +206,8 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     Statement opened = openStatement(session, sql);
     try {
       request.options.applySettings(opened);
-      if (request.fetchesAllRows) {
+      // A cursor would lock its rows only as it fetches them, after their global locks were taken.
+      if (request.fetchesAllRows || access == Access.LOCK) {
         opened.setFetchSize(0);
       }
       session.setActiveStatement(opened);

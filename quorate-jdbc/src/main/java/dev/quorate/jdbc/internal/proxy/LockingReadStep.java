@@ -23,7 +23,7 @@ final class LockingReadStep implements Step {
   private final Command command;
   private final WaitPolicy waitPolicy;
   private final ValidatedStep query;
-  private final @Nullable SkipLockedQuery skipLockedQuery;
+  private final SkipLockedQuery skipLockedQuery;
   private @Nullable Set<LockKey> lockedKeys;
 
   LockingReadStep(
@@ -37,8 +37,7 @@ final class LockingReadStep implements Step {
     this.command = command;
     this.waitPolicy = waitPolicy;
     this.query = query;
-    skipLockedQuery =
-        waitPolicy == WaitPolicy.SKIP_LOCKED ? new SkipLockedQuery(command.parameters()) : null;
+    skipLockedQuery = new SkipLockedQuery(command.parameters());
   }
 
   @Override
@@ -58,7 +57,7 @@ final class LockingReadStep implements Step {
 
   @Override
   public boolean skipRows(Set<LockKey> keys) {
-    return skipLockedQuery != null && skipLockedQuery.skipRows(keys);
+    return waitPolicy == WaitPolicy.SKIP_LOCKED && skipLockedQuery.skipRows(keys);
   }
 
   @Override
@@ -79,17 +78,12 @@ final class LockingReadStep implements Step {
     return runQuery(capture, true);
   }
 
-  @Override
-  public boolean isStreaming() throws SQLException {
-    return query.isStreaming();
-  }
-
   private boolean runQuery(Capture capture, boolean isReplay) throws SQLException {
     LockingReadPlan plan = getPlan(capture);
     Parameters parameters = command.parameters();
     Set<LockKey> previousKeys = lockedKeys;
     lockedKeys = null;
-    SkipLockedQuery confined = plan.selectsRows() ? skipLockedQuery : null;
+    SkipLockedQuery confined = plan.needsConfinement(parameters) ? skipLockedQuery : null;
     SqlFragment replacement =
         confined == null
             ? plan.getReplacementQuery().orElse(null)
@@ -99,6 +93,8 @@ final class LockingReadStep implements Step {
           .getStatement()
           .replaceQuery(replacement, confined == null ? parameters : confined.getParameters());
     }
+    Set<LockKey> initialKeys =
+        confined == null ? plan.lockInitialRows(capture, parameters) : Set.of();
     boolean isSame = true;
     if (isReplay) {
       isSame = query.replay(capture);
@@ -108,7 +104,13 @@ final class LockingReadStep implements Step {
     if (confined == null && plan.selectsRows() && query.getPlan().readsOnlyLockedRows()) {
       capture.getSession().getWriteCounter().recordCommand();
     }
-    int rowCount = confined == null ? plan.collectLocks(capture, parameters) : -1;
+    int rowCount = -1;
+    if (confined == null || !confined.isConfined()) {
+      rowCount = plan.collectLocks(capture, parameters);
+      LockingReadPlan.checkRowsRemain(capture, initialKeys);
+    } else if (waitPolicy != WaitPolicy.SKIP_LOCKED) {
+      rowCount = confined.getRowCount();
+    }
     if (rowCount >= 0) {
       getRead().recordLockedRows(rowCount);
       lockedKeys = capture.getLocks().getWriteKeys();

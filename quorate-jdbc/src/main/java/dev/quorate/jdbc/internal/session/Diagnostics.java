@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * overwrite the server's copy, so the application's questions are answered from this one.
  */
 public final class Diagnostics {
+  /** The user variable that the wrapper assigns inside an application's upsert. */
+  public static final String COUNTER_VARIABLE = "@quorate_conflict_count";
+
+  /** Occurs in MySQL's deprecation warning for that assignment. */
+  private static final String ASSIGNMENT_WARNING_TEXT = "Setting user variables within expressions";
+
   private static final Pattern SHOW_WARNINGS =
       Pattern.compile("(?i)\\s*SHOW\\s+WARNINGS(?:\\s+LIMIT\\s+(\\d{1,9}))?[\\s;]*");
   private static final Pattern SHOW_WARNING_COUNT =
@@ -43,6 +50,15 @@ public final class Diagnostics {
     if (warnings != null) {
       try (Statement query = statement.getConnection().createStatement()) {
         warningRows = BufferedRows.readAll(query.executeQuery("SHOW WARNINGS"));
+      }
+      if (sql.contains(COUNTER_VARIABLE)) {
+        warnings = removeAssignmentWarning(warnings);
+        List<List<BufferedRows.Cell>> rows = warningRows.rows();
+        rows.stream()
+            .filter(row -> String.valueOf(row.get(2).text()).contains(ASSIGNMENT_WARNING_TEXT))
+            .findFirst()
+            .ifPresent(rows::remove);
+        warningRows = rows.isEmpty() ? null : warningRows;
       }
     }
     if (isQuery) {
@@ -127,5 +143,17 @@ public final class Diagnostics {
     return value == null || !dialect.hasDiagnosticsArea()
         ? sql
         : DiagnosticCalls.substituteValue(sql, dialect.getSyntax(), name, value);
+  }
+
+  /** Returns the chain from {@code first} on, without the warning that the wrapper has caused. */
+  private static @Nullable SQLWarning removeAssignmentWarning(@Nullable SQLWarning first) {
+    if (first == null) {
+      return null;
+    } else if (String.valueOf(first.getMessage()).contains(ASSIGNMENT_WARNING_TEXT)) {
+      return first.getNextWarning();
+    }
+    SQLWarning copy = new SQLWarning(first.getMessage(), first.getSQLState(), first.getErrorCode());
+    copy.setNextWarning(removeAssignmentWarning(first.getNextWarning()));
+    return copy;
   }
 }

@@ -13,6 +13,11 @@ public interface SessionSupplier {
     return null;
   }
 
+  /** Returns whether SQL may have set an isolation level that the driver does not report. */
+  default boolean isIsolationUncertain() {
+    return false;
+  }
+
   /** Returns whether the application depends on the session, so that no other may replace it. */
   default boolean isPinned() {
     return false;

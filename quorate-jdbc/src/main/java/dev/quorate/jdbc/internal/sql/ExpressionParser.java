@@ -18,6 +18,12 @@ final class ExpressionParser {
       "NULL TRUE FALSE AS CAST LOWER UPPER TRIM CONCAT REPLACE UNHEX UUID_TO_BIN MD5 DECODE"
           .split(" ", -1);
 
+  /** Functions without parentheses, which take precedence over a column of the same name. */
+  private static final String[] NILADIC_FUNCTIONS =
+      ("CURRENT_CATALOG CURRENT_DATE CURRENT_ROLE CURRENT_SCHEMA CURRENT_TIME CURRENT_TIMESTAMP CURRENT_USER"
+              + " LOCALTIME LOCALTIMESTAMP SESSION_USER SYSTEM_USER USER UTC_DATE UTC_TIME UTC_TIMESTAMP")
+          .split(" ", -1);
+
   private ExpressionParser() {}
 
   static Operand parseOperand(Tokens tokens) throws SQLException {
@@ -40,7 +46,10 @@ final class ExpressionParser {
       return new Operand.Expression(true);
     }
     int signIndex = tokens.findSymbol(0, "+-");
-    ColumnReference column = parseColumn(tokens.slice(0, signIndex));
+    ColumnReference column =
+        signIndex == 1 && tokens.isKeyword(0, NILADIC_FUNCTIONS)
+            ? null
+            : parseColumn(tokens.slice(0, signIndex));
     if (column != null && signIndex == tokens.size()) {
       return column;
     }

@@ -45,7 +45,11 @@ final class TableParser {
     }
     Identifier schema = nameEnd == 1 ? null : tokens.getIdentifier(0);
     Identifier name = tokens.getIdentifier(nameEnd - 1);
-    int aliasIndex = tokens.isKeyword(nameEnd, "AS") ? nameEnd + 1 : nameEnd;
+    int aliasIndex =
+        tokens.isKeyword(nameEnd, "PARTITION") && tokens.isSymbol(nameEnd + 1, "(")
+            ? tokens.skipToken(nameEnd + 1)
+            : nameEnd;
+    aliasIndex += tokens.isKeyword(aliasIndex, "AS") ? 1 : 0;
     if (tokens.isIdentifier(aliasIndex) && !tokens.isKeyword(aliasIndex, NON_ALIAS_WORDS)) {
       String aliasSql = tokens.slice(aliasIndex, aliasIndex + 1).toFragment().text();
       return new TableReference(schema, name, tokens.getIdentifier(aliasIndex), aliasSql, aliasSql);

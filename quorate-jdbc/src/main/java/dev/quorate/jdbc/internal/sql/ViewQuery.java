@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the rows of a view come from.
  *
- * @param sources empty if its rows are groups or a set operation's, which no database locks
  * @param columns each item of the select list: a column, {@link #STAR}, or else null
  */
 public record ViewQuery(List<TableReference> sources, List<@Nullable ColumnReference> columns) {
@@ -30,7 +29,7 @@ public record ViewQuery(List<TableReference> sources, List<@Nullable ColumnRefer
     if (tokens.findKeyword(0, "GROUP", "UNION", "INTERSECT", "EXCEPT") < tokens.size()
         || selectList.isKeyword(0, "DISTINCT")
         || SelectionParser.hasAggregate(selectList)) {
-      return new ViewQuery(List.of(), List.of());
+      return null; // No database locks the rows behind groups or a set operation.
     }
     Tokens sources =
         tokens.slice(

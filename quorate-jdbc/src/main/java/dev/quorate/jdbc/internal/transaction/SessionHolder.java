@@ -111,6 +111,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     markSessionModified();
   }
 
+  @Override
+  public boolean isIsolationUncertain() {
+    return isSessionModified && participant.hasSqlSetIsolation().get();
+  }
+
   /** Returns whether a query can see a write whose marks have not been granted. */
   public boolean mayReadUncommitted() {
     return (hasSetReadUncommitted || isolationLevel == Connection.TRANSACTION_READ_UNCOMMITTED)

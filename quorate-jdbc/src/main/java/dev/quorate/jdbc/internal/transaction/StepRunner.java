@@ -111,7 +111,9 @@ final class StepRunner {
         isDone = (step.getAccess() == Step.Access.DECLARATION && !isReplayPending) || attemptStep();
       } catch (SQLException failure) {
         if (!prepareRetry(failure)) {
-          throw failure;
+          throw failure instanceof ConcurrentInsertException attempt
+              ? attempt.getFinalFailure()
+              : failure;
         }
         rollBackForReplay(failure);
       }

@@ -205,6 +205,15 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean sendsInsertBatchInBulk(Connection connection) throws SQLException {
+    // This driver's URL lists every option that does not have its default value.
+    String url = connection.getMetaData().getURL();
+    return settings.isMariadb()
+        && settings.usesMariadbDriver()
+        && (!url.contains("useBulkStmtsForInserts=false") || url.contains("useBulkStmts=true"));
+  }
+
+  @Override
   public boolean canProcedureCommitCaller() {
     return true;
   }

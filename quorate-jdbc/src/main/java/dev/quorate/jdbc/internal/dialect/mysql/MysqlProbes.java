@@ -5,6 +5,7 @@ import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -92,6 +93,7 @@ final class MysqlProbes implements DefinitionProbes {
   @Override
   public void prepareProbe(Connection connection, int probeNumber, TableName table)
       throws SQLException {
+    checkNotTemporary(connection, table);
     // A probe that precedes a write takes its metadata lock; an upgrade would deadlock with DDL.
     String probe =
         "DO '' COLLATE `binary`, (SELECT 1 FROM %s WHERE FALSE FOR UPDATE)"
@@ -204,5 +206,20 @@ final class MysqlProbes implements DefinitionProbes {
       sql.append("EXECUTE ").append(NAME_PREFIX).append(number).append("; ");
     }
     return sql;
+  }
+
+  /**
+   * The catalog omits a temporary table that hides {@code table} from this session. Creating one
+   * invalidates the table's probe.
+   */
+  private static void checkNotTemporary(Connection connection, TableName table)
+      throws SQLException {
+    String sql = "SHOW CREATE TABLE " + MysqlDialect.quoteTableName(table);
+    if (Queries.queryRows(connection, sql, row -> row.getString(2))
+        .get(0)
+        .startsWith("CREATE TEMPORARY")) {
+      throw SqlErrors.createRefusal(
+          "a write to a temporary table that has the name of the table " + table);
+    }
   }
 }

@@ -23,7 +23,7 @@ record TimestampCodec(boolean isKeyColumn) implements ValueCodec {
       new DecimalCodec(
           new SqlTemplate("CAST(UNIX_TIMESTAMP({}) AS DECIMAL(17, 6))"),
           "REPLACE(FROM_UNIXTIME(CAST(? AS DECIMAL(17, 6))),"
-              + " '1970-01-01 00:00:00.000000', '0000-00-00 00:00:00')",
+              + " FROM_UNIXTIME(0.000000), '0000-00-00 00:00:00')",
           null);
 
   static final SqlTemplate IS_AMBIGUOUS =

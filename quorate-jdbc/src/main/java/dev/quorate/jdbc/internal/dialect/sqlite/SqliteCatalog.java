@@ -3,7 +3,6 @@ package dev.quorate.jdbc.internal.dialect.sqlite;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
-import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
@@ -195,7 +194,8 @@ final class SqliteCatalog {
     return CatalogRows.createColumn(
         row.name,
         codec,
-        SqlTemplate.IDENTITY,
+        codec.createConversion(
+            indexParts.stream().anyMatch(part -> part.isPartial || part.columnName == null)),
         Map.of(
             Trait.NOT_NULL,
             row.isNotNull || isRowId,

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.dialect.sqlite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -29,6 +30,26 @@ record SqliteCodec(Affinity affinity, boolean isCaseFolded, boolean isRightTrimm
     REAL,
     TEXT,
     BLOB
+  }
+
+  /**
+   * Returns the conversion of a proposed value for a lookup in the column's unique indexes.
+   *
+   * @param needsAffinity whether an indexed expression may be evaluated on the value
+   */
+  SqlTemplate createConversion(boolean needsAffinity) {
+    String value = "{}";
+    if (needsAffinity && affinity != Affinity.BLOB) {
+      value =
+          "(SELECT CASE WHEN %s THEN CAST(value AS %s) ELSE value END FROM (SELECT {} AS value))"
+              .formatted(
+                  affinity == Affinity.TEXT
+                      ? "typeof(value) <> 'blob'"
+                      : "CAST(value AS NUMERIC) = value",
+                  affinity);
+    }
+    return new SqlTemplate(
+        value + (isCaseFolded ? " COLLATE NOCASE" : isRightTrimmed ? " COLLATE RTRIM" : ""));
   }
 
   /** A foreign key compares with the affinity and the collation of its parent column. */

@@ -23,10 +23,13 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** SQLite has one writer at a time, so a write transaction needs no row locks. */
 final class SqliteDialect implements Dialect {
+  private static final Pattern LOCKING_CLAUSE = Pattern.compile("(?i)\\bFOR\\s+(UPDATE|SHARE)\\b");
+
   static final String MAIN_SCHEMA = "main";
   static final SqlSyntax SYNTAX =
       SqlSyntax.of(
@@ -179,6 +182,9 @@ final class SqliteDialect implements Dialect {
 
   @Override
   public @Nullable SQLException findParseError(Connection connection, String sql) {
+    if (LOCKING_CLAUSE.matcher(sql).find()) {
+      return null; // SQLite rejects the clause, which the wrapper removes.
+    }
     try {
       connection.prepareStatement("EXPLAIN " + sql).close();
       return null;
