@@ -66,5 +66,9 @@ public final class LongQueue {
     int emptyChunkCount = (int) ((startPosition - firstChunkPosition) / CHUNK_LENGTH);
     chunks.subList(0, emptyChunkCount).clear();
     firstChunkPosition += (long) emptyChunkCount * CHUNK_LENGTH;
+    if (startPosition == endPosition) {
+      chunks.clear();
+      firstChunkPosition = startPosition;
+    }
   }
 }

@@ -58,6 +58,15 @@ public final class InMemoryBranchStore<R> implements BranchStore<R> {
     records.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(record);
   }
 
+  /** Reverts the latest {@link #addRecord} of a transaction, and returns its record. */
+  public R removeLastRecord(long transactionId) {
+    R record = getRecords(transactionId).removeLast();
+    if (getRecords(transactionId).isEmpty()) {
+      records.remove(transactionId);
+    }
+    return record;
+  }
+
   @Override
   public long beginTransaction(long batchTerm, boolean isLastAttempt) {
     term = Math.max(term, batchTerm);

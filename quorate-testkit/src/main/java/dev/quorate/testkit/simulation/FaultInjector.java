@@ -49,7 +49,7 @@ final class FaultInjector {
     this.network = network;
     this.cluster = cluster;
     this.services = services;
-    operator = new Operator(scheduler, cluster);
+    operator = new Operator(scheduler, cluster, history);
     operator.startResolvingConflicts();
   }
 
@@ -132,6 +132,7 @@ final class FaultInjector {
           case MOVE_REPLICA -> moveReplica(groupId);
           case PAUSE_INSTANCE -> pauseProcess(instance.getProcess());
           case CRASH_INSTANCE -> crashInstance(instance);
+          case LOST_DATABASE_SUFFIX -> loseCommits(scheduler.drawElement(services.listDatabases()));
           case DATABASE_OUTAGE -> stopDatabase(scheduler.drawElement(services.listDatabases()));
         };
     scheduleRepair(
@@ -270,6 +271,11 @@ final class FaultInjector {
       process.losePower();
     }
     return instance::restart;
+  }
+
+  private Runnable loseCommits(ModelDatabase database) {
+    database.loseLatestCommits(scheduler.getRandom().nextInt(1, 10));
+    return stopDatabase(database);
   }
 
   private static Runnable stopDatabase(ModelDatabase database) {

@@ -2,6 +2,7 @@ package dev.quorate.testkit.simulation;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.MembershipChangeResult;
@@ -9,6 +10,7 @@ import dev.quorate.raft.Replica;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
 import dev.quorate.testkit.simulation.cluster.SimulatedNode;
+import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import dev.quorate.testkit.simulation.service.ModelDatabase;
@@ -22,14 +24,16 @@ final class Operator {
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
+  private final History history;
   private int startedCount;
   private int completedCount;
 
   private record Move(int number, int groupId, int addedNodeId, int removedNodeId) {}
 
-  Operator(Scheduler scheduler, SimulatedCluster cluster) {
+  Operator(Scheduler scheduler, SimulatedCluster cluster, History history) {
     this.scheduler = scheduler;
     this.cluster = cluster;
+    this.history = history;
   }
 
   /** Looks for conflicts from time to time, until the run ends. */
@@ -48,13 +52,18 @@ final class Operator {
     GroupInspector inspector = group.getCoordinator().getInspector();
     for (GroupInspector.ParticipationView conflict :
         inspector.listConflicts(0, MAX_CONFLICT_COUNT)) {
-      if (!ModelDatabase.INJECTED_FAILURE.equals(conflict.conflict())) {
+      String description = String.valueOf(conflict.conflict());
+      if (!description.equals(ModelDatabase.INJECTED_FAILURE)
+          && !history.hasLostCommit(
+              conflict.transactionId(), new ResourceName(conflict.resourceName()))) {
         throw new InvariantViolation("OnlyInjectedConflictsPark", conflict.toString());
       }
       inspector.resolveConflict(
           conflict.resourceName(),
           conflict.transactionId(),
-          scheduler.drawElement(List.of(UndoOrder.Mode.VERIFY, UndoOrder.Mode.RESTORE)),
+          description.endsWith(ModelDatabase.INJECTED_FAILURE)
+              ? scheduler.drawElement(List.of(UndoOrder.Mode.VERIFY, UndoOrder.Mode.RESTORE))
+              : UndoOrder.Mode.KEEP,
           "simulated operator",
           wasParked -> {});
     }

@@ -36,7 +36,8 @@ public final class ReplicaAudit {
       for (HostedGroup group : node.listGroups()) {
         if (group.getCoordinator().getStatistics().counters().get(Counter.MISSING_UNDO_RECORDS)
                 instanceof Long alertCount
-            && alertCount > 0) {
+            && alertCount > 0
+            && !cluster.getHistory().hasAnyLostCommit()) {
           throw new InvariantViolation("NoFalseMissingRecordAlert", describeReplica(node, group));
         }
         checkOutcomes(node, group);

@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation.invariant;
 
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,9 +11,11 @@ public final class History {
   private final Scheduler scheduler;
   private final @Nullable Consumer<String> trace;
   private final OutcomesAgree outcomes = new OutcomesAgree();
+  private final LostCommitsAreReported losses = new LostCommitsAreReported(outcomes);
   private final List<Invariant> invariants =
       List.of(
           outcomes,
+          losses,
           new CommitIsComplete(),
           new CommitPrecedesDeadline(),
           new LocksExclude(this),
@@ -45,6 +48,14 @@ public final class History {
   /** Returns the ids of all transactions whose begin was answered. */
   public List<Long> listTransactionIds() {
     return outcomes.listTransactionIds();
+  }
+
+  public boolean hasAnyLostCommit() {
+    return losses.hasAnyLoss();
+  }
+
+  public boolean hasLostCommit(long transactionId, ResourceName database) {
+    return losses.hasLoss(transactionId, database);
   }
 
   public int countCommits() {

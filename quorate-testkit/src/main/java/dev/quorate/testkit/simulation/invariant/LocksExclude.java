@@ -24,6 +24,8 @@ final class LocksExclude implements Invariant {
     switch (observation) {
       case Observation.LocallyCommitted commit ->
           commit.changes().forEach(change -> addHolder(commit.transactionId(), change, nowNanos));
+      case Observation.LocalCommitLost loss ->
+          loss.commit().changes().forEach(change -> getHolders(change.row()).removeLast());
       case Observation.FoundUnlocked(Row row, long requestNanos) -> {
         for (Holder holder : getHolders(row)) {
           if (holder.timeNanos() < requestNanos) {

@@ -29,6 +29,12 @@ public sealed interface Observation {
 
   record LocallyCommitted(long transactionId, List<Change> changes) implements Observation {}
 
+  /** The database has failed over to a standby that lacks {@code commit}. */
+  record LocalCommitLost(ResourceName database, LocallyCommitted commit) implements Observation {}
+
+  /** A report says that the database lacks a record of the transaction. */
+  record LossReported(long transactionId, ResourceName database) implements Observation {}
+
   /** Phase two has removed the transaction's undo records from the database. */
   record Settled(long transactionId, ResourceName database) implements Observation {}
 

@@ -16,6 +16,8 @@ final class RowsMatchReplay implements Invariant {
   public void checkObservation(Observation observation, long nowNanos) {
     if (observation instanceof Observation.LocallyCommitted commit) {
       localCommits.add(commit);
+    } else if (observation instanceof Observation.LocalCommitLost loss) {
+      localCommits.remove(localCommits.lastIndexOf(loss.commit()));
     } else if (observation instanceof Observation.FinalValue(Row row, long value)) {
       long expectedValue = replayRow(row);
       if (value != expectedValue) {

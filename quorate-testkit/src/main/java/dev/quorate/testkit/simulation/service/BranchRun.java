@@ -63,6 +63,19 @@ final class BranchRun {
     }
   }
 
+  /** Starts a branch whose statements are so slow that it outlasts its transaction's undo. */
+  void startWithLateStatements() {
+    acquire(changes, this::scheduleLateStatement);
+  }
+
+  private void scheduleLateStatement() {
+    session
+        .process()
+        .schedule(
+            scheduler.drawDelayNanos(30, 500),
+            scheduler.drawChance(0.5) ? this::startWithLateStatements : this::runLocalTransaction);
+  }
+
   /** Starts a branch that validates a read and declares its marks. */
   void startWithRead() {
     new ReadingAcquire(

@@ -47,6 +47,9 @@ public final class ModelDatabase {
   /** Draws the failure, if any, of each order of the current batch. */
   private Supplier<BranchStoreException.@Nullable Kind> orderFaults = () -> null;
 
+  /** The local commits that a failover can lose. A standby that lacks a batch is refused. */
+  private final List<Observation.LocallyCommitted> commitsSinceBatch = new ArrayList<>();
+
   private int outageCount;
 
   public ModelDatabase(ResourceName name, int rowCount, History history) {
@@ -74,6 +77,17 @@ public final class ModelDatabase {
 
   public void startOutage() {
     outageCount++;
+  }
+
+  /** Fails over to an asynchronous standby that lacks up to {@code maxCount} local commits. */
+  public void loseLatestCommits(int maxCount) {
+    for (int count = 0; count < maxCount && !commitsSinceBatch.isEmpty(); count++) {
+      Observation.LocallyCommitted commit = commitsSinceBatch.removeLast();
+      for (UndoEntry entry : store.removeLastRecord(commit.transactionId()).entries()) {
+        values[entry.change().row().index()] = entry.before();
+      }
+      history.recordObservation(new Observation.LocalCommitLost(name, commit));
+    }
   }
 
   public void endOutage() {
@@ -118,13 +132,17 @@ public final class ModelDatabase {
     }
     List<UndoRecord> records = store.getRecords(transactionId);
     List<UndoEntry> entries = new ArrayList<>();
+    boolean hasChangedEarlierRecord = false;
     for (Change change : changes) {
       Row row = change.row();
       long before = getValue(row);
       if (change.isExclusive()) {
         // The write lock applies the transaction's own credits first, and this overwrites them.
         for (UndoRecord earlier : records) {
-          earlier.entries().removeIf(entry -> entry.isCredit() && entry.change().row().equals(row));
+          hasChangedEarlierRecord |=
+              earlier
+                  .entries()
+                  .removeIf(entry -> entry.isCredit() && entry.change().row().equals(row));
         }
         history.recordObservation(new Observation.CreditsApplied(transactionId, row));
       }
@@ -134,7 +152,11 @@ public final class ModelDatabase {
       entries.add(new UndoEntry(change, before, getValue(row)));
     }
     store.addRecord(transactionId, new UndoRecord(branchId, entries));
-    history.recordObservation(new Observation.LocallyCommitted(transactionId, changes));
+    commitsSinceBatch.add(new Observation.LocallyCommitted(transactionId, changes));
+    history.recordObservation(commitsSinceBatch.getLast());
+    if (hasChangedEarlierRecord) {
+      commitsSinceBatch.clear(); // The model cannot revert that.
+    }
     return true;
   }
 
@@ -144,6 +166,7 @@ public final class ModelDatabase {
     if (outageCount > 0) {
       return new PhaseTwoReport.Failed("The database is unreachable");
     }
+    commitsSinceBatch.clear();
     orderFaults = faults;
     PhaseTwoReport report = BatchExecution.applyBatch(store, batch, () -> 0);
     if (report instanceof PhaseTwoReport.Applied applied) {
@@ -153,6 +176,9 @@ public final class ModelDatabase {
   }
 
   private void recordResults(PhaseTwoBatch batch, PhaseTwoReport.Applied report) {
+    report
+        .missingRecordTransactionIds()
+        .forEach(id -> history.recordObservation(new Observation.LossReported(id, name)));
     Set<Long> unappliedIds = new HashSet<>(report.blockedTransactionIds());
     report.conflicts().forEach(conflict -> unappliedIds.add(conflict.transactionId()));
     List<Long> committedIds = new ArrayList<>(batch.cleanupTransactionIds());

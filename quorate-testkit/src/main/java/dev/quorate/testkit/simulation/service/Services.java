@@ -20,6 +20,7 @@ public final class Services {
   private static final int MAX_CHANGE_COUNT = 3;
   private static final int MAX_DELTA = 30;
   private static final int BURST_SIZE = 15;
+  private static final int LATE_BRANCH_COUNT = 3;
 
   private final Scheduler scheduler;
   private final History history;
@@ -99,6 +100,26 @@ public final class Services {
             scheduler.drawDelayNanos(0.05, 2),
             scheduler.drawChance(readerShare) ? branch::startWithRead : branch::start);
     return branch;
+  }
+
+  /**
+   * Starts branches in one database that acquire again, or commit, long after their first grant.
+   */
+  void startLateBranches(long transactionId) {
+    if (scheduler.drawElement(instances).findSession() instanceof ServiceInstance.Session callee) {
+      for (int count = 0; count < LATE_BRANCH_COUNT; count++) {
+        BranchRun branch =
+            new BranchRun(
+                callee,
+                scheduler,
+                history,
+                transactionId,
+                drawChanges(callee.database()),
+                /* isRequired= */ false,
+                response -> {});
+        callee.process().execute(branch::startWithLateStatements);
+      }
+    }
   }
 
   /** Records the answer and passes it to {@code callback}, with null if the query failed. */

@@ -87,6 +87,11 @@ final class TransactionRun {
   }
 
   private void decide() {
+    if (scheduler.drawChance(0.03)) {
+      services.startLateBranches(transaction.getId());
+      session.process().schedule(scheduler.drawDelayNanos(5, 50), this::rollBack);
+      return;
+    }
     if (scheduler.drawChance(0.08)) {
       services.callBranch(transaction.getId(), /* isRequired= */ false, response -> {});
     }
