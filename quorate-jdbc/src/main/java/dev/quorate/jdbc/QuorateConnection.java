@@ -10,10 +10,10 @@ import java.util.Collection;
  */
 public interface QuorateConnection extends Connection {
   /**
-   * Takes the global write locks of {@code rows} in one request. Call it first in a local
-   * transaction of several statements, so that none of them asks the coordinator while it holds
-   * database locks. A single statement or batch needs no declaration. Outside a global transaction
-   * this method does nothing.
+   * Takes the global write locks of {@code rows} in one request, and waits for their local writers.
+   * Call it first in a local transaction of several statements, so that none of them asks the
+   * coordinator while it holds database locks. A single statement or batch needs no declaration.
+   * Outside a global transaction this method does nothing.
    */
   void lockRows(Collection<RowKey> rows) throws SQLException;
 }

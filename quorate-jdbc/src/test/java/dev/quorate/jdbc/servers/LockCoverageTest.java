@@ -6,10 +6,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateConnection;
+import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -147,6 +150,55 @@ final class LockCoverageTest extends UndecidedWriteTest {
         "sale",
         "DELETE FROM sale WHERE EXISTS (SELECT 1 FROM stock WHERE stock.id = sale.id FOR UPDATE)",
         "enclosing query");
+  }
+
+  @Test
+  void declaredLockWaitsForLocalWriter() throws Exception {
+    createStock();
+    WrappedDatabase.ConnectionAction declaration =
+        connection ->
+            connection.unwrap(QuorateConnection.class).lockRows(List.of(RowKey.of("stock", 1)));
+    startReader(Scope.GLOBAL, declaration).join(); // Loads the definition.
+    CompletableFuture<Void> declared = new CompletableFuture<>();
+    CompletableFuture<Void> branch;
+    try (Connection local = wrapped.getInstance().getDataSource().getConnection()) {
+      local.setAutoCommit(false);
+      executeUpdate(local, "UPDATE stock SET quantity = 100 WHERE id = 1");
+      branch =
+          startReader(
+              Scope.GLOBAL,
+              inTransaction(
+                  connection -> {
+                    declaration.runAction(connection);
+                    declared.complete(null);
+                    assertThat(
+                            Queries.queryString(
+                                connection, "SELECT quantity FROM stock WHERE id = 1"))
+                        .isEqualTo("100");
+                  }));
+      assertThat(declared).failsWithin(Duration.ofMillis(300));
+      local.commit();
+    }
+    branch.join();
+  }
+
+  @Test
+  void childWithOtherCollationLocksAndFollowsItsParent() throws SQLException {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has nondeterministic collations");
+    database.execute(
+        "CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false)",
+        "CREATE TABLE coupon (code TEXT COLLATE folded PRIMARY KEY)",
+        "INSERT INTO coupon VALUES ('Old')");
+    // PostgreSQL 18 requires the parent's collation.
+    boolean needsSameCollation =
+        database.getConnection().getMetaData().getDatabaseMajorVersion() >= 18;
+    database.execute(
+        "CREATE TABLE redemption (id INT PRIMARY KEY, code TEXT %s REFERENCES coupon ON DELETE CASCADE)"
+            .formatted(needsSameCollation ? "COLLATE folded" : ""),
+        "INSERT INTO redemption VALUES (1, 'OLD')");
+    wrapped.assertUndone("redemption", "DELETE FROM coupon");
+    wrapped.assertWaits(
+        "INSERT INTO coupon VALUES ('New')", "INSERT INTO redemption VALUES (2, 'NEW')");
   }
 
   @Test

@@ -11,7 +11,7 @@ public interface Step {
   /** What a step needs from its transaction. */
   enum Access {
     READ,
-    /** Takes global locks and needs no database transaction. */
+    /** Takes global locks, and leaves no database transaction of its own open. */
     DECLARATION,
     /** Takes row locks and changes nothing. */
     LOCK,

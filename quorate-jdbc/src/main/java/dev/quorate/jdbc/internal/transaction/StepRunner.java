@@ -108,7 +108,14 @@ final class StepRunner {
         if (branch != null && !isReplayPending) {
           acquirePredictedLocks(branch);
         }
-        isDone = (step.getAccess() == Step.Access.DECLARATION && !isReplayPending) || attemptStep();
+        boolean isFirstDeclaration =
+            step.getAccess() == Step.Access.DECLARATION
+                && log.getSteps().isEmpty()
+                && !holder.isInTransaction();
+        isDone = attemptStep();
+        if (isDone && isFirstDeclaration) {
+          holder.rollBackForRetry(); // Later reads must see the writers that it has waited for.
+        }
       } catch (SQLException failure) {
         if (!prepareRetry(failure)) {
           throw failure instanceof ConcurrentInsertException attempt

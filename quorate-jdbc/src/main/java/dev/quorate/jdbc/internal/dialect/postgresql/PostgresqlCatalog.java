@@ -80,7 +80,8 @@ final class PostgresqlCatalog {
           AS is_auto_increment,
         t.typname, format('%I.%I', n.nspname, t.typname) AS type_sql, t.typtype, r.modifier,
         format_type(t.oid, r.modifier) AS modified_type_sql,
-        element.typname AS element_name, l.collisdeterministic IS NOT FALSE AS is_deterministic
+        element.typname AS element_name, CASE WHEN NOT l.collisdeterministic THEN CAST(l.collnamespace AS regnamespace) || '.'
+          || quote_ident(l.collname) END AS nondeterministic_collation
       FROM resolved r
       JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
       JOIN pg_namespace n ON n.oid = t.typnamespace
@@ -347,7 +348,7 @@ final class PostgresqlCatalog {
             row.getString("typtype").charAt(0),
             row.getInt("modifier"),
             row.getString("element_name"),
-            row.getBoolean("is_deterministic"));
+            row.getString("nondeterministic_collation"));
     ValueCodec codec = codecs.createCodec(type);
     String castType = row.getString(row.getInt("modifier") < 0 ? "type_sql" : "modified_type_sql");
     SqlTemplate conversion = new SqlTemplate("CAST({} AS " + castType + ")");

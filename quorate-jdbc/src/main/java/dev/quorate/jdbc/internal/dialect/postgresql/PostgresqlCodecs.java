@@ -108,7 +108,16 @@ final class PostgresqlCodecs {
         STABLE_TEXT_TYPES.contains(type.name()) ? CAST_TO_TEXT : formatValue,
         formatPlaceholder(type),
         ParameterConverter.NONE,
-        needsHash ? HASH_CODEC : null);
+        needsHash ? createHashCodec(type.nondeterministicCollation()) : null,
+        type.nondeterministicCollation());
+  }
+
+  /** A child's value is hashed under the collation of its parent, by which it is matched. */
+  private static ValueCodec createHashCodec(@Nullable String collation) {
+    return collation == null
+        ? HASH_CODEC
+        : IntegerCodec.createSigned(
+            new SqlTemplate(HASH_CODEC.formatSelection("({}) COLLATE " + collation)), Long.SIZE);
   }
 
   private static ValueCodec createTextCodec(

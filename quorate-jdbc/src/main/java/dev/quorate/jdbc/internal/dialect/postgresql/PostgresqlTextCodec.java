@@ -16,13 +16,28 @@ import org.jspecify.annotations.Nullable;
  * A column whose image value is the text that its type's input function accepts.
  *
  * @param lockCodec non-null if equal values can differ in their text
+ * @param collation null unless the column's collation is nondeterministic
  */
 record PostgresqlTextCodec(
     SqlTemplate selection,
     String placeholder,
     ParameterConverter converter,
-    @Nullable ValueCodec lockCodec)
+    @Nullable ValueCodec lockCodec,
+    @Nullable String collation)
     implements ValueCodec {
+  PostgresqlTextCodec(
+      SqlTemplate selection,
+      String placeholder,
+      ParameterConverter converter,
+      @Nullable ValueCodec lockCodec) {
+    this(selection, placeholder, converter, lockCodec, null);
+  }
+
+  /** A foreign key compares with the collation of its parent column. */
+  @Override
+  public String formatReference(String childSql, ValueCodec childCodec) {
+    return collation == null || equals(childCodec) ? childSql : childSql + " COLLATE " + collation;
+  }
 
   @Override
   public String formatSelection(String columnSql) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param kind {@code pg_type.typtype}
  * @param modifier {@code atttypmod}; negative if the type has no length or precision
  * @param elementName the name of an array's element type
+ * @param nondeterministicCollation the quoted and qualified name of such a collation
  */
 record PostgresqlType(
     String name,
@@ -18,9 +19,13 @@ record PostgresqlType(
     char kind,
     int modifier,
     @Nullable String elementName,
-    boolean hasDeterministicCollation) {
+    @Nullable String nondeterministicCollation) {
   /** A modifier is offset by the header size of a variable-length value. */
   private static final int MODIFIER_OFFSET = 4;
+
+  boolean hasDeterministicCollation() {
+    return nondeterministicCollation == null;
+  }
 
   boolean isEnum() {
     return kind == 'e';
