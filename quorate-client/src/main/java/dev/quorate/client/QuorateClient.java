@@ -28,7 +28,8 @@ public interface QuorateClient extends AutoCloseable {
 
   /**
    * Begins a transaction that rolls back unless it commits within {@code timeout}, and binds its
-   * {@link TransactionContext} to the calling thread until it is committed, rolled back or closed.
+   * {@link TransactionContext} to the calling thread until that thread commits, rolls back or
+   * closes it. After a rollback by another thread, the binding remains and refuses writes.
    *
    * @throws QuorateException if no group accepts it; the call is safe to repeat
    */

@@ -1,5 +1,6 @@
 package dev.quorate.client;
 
+import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
@@ -22,15 +23,18 @@ import org.jspecify.annotations.Nullable;
  * flag. Asynchronous code passes it explicitly; blocking code binds it to a thread for a {@link
  * Scope}.
  *
- * <p>A caller sends {@link #getHeaderValue} as {@link #TRANSACTION_ID_HEADER}. The callee runs
- * inside {@link #join}, and responds with {@link #ROLLBACK_ONLY_HEADER} if its context is
- * rollback-only by then; the caller passes that on with {@link #markRollbackOnly}.
+ * <p>A caller sends the header of a {@link #beginCall} as {@link #TRANSACTION_ID_HEADER}. The
+ * callee runs inside {@link #join}, and responds with {@link Scope#createReceipt} as {@link
+ * #RECEIPT_HEADER}.
  */
 public final class TransactionContext {
   public static final String TRANSACTION_ID_HEADER = "Quorate-Transaction-Id";
 
   /** A response header whose presence, with the value {@code true}, reports a failed branch. */
   public static final String ROLLBACK_ONLY_HEADER = "Quorate-Rollback-Only";
+
+  /** A response header with which a participant accounts for the branches of a call. */
+  public static final String RECEIPT_HEADER = "Quorate-Receipt";
 
   private static final int MAX_ROLLBACK_REASON_LENGTH = 128;
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
@@ -63,8 +67,11 @@ public final class TransactionContext {
 
   /** Like {@link #fromHeader(String)}. */
   public static TransactionContext fromHeader(TransactionHeader header) {
-    return new TransactionContext(
-        header.transactionId(), OptionalLong.of(header.signature()), header.remainingTime());
+    TransactionContext context =
+        new TransactionContext(
+            header.transactionId(), OptionalLong.of(header.signature()), header.remainingTime());
+    CallReceipts.attachToContext(context, header);
+    return context;
   }
 
   /**
@@ -125,11 +132,20 @@ public final class TransactionContext {
     }
   }
 
+  /** For framework integrations: the result repeats the calling thread's binding on any thread. */
+  public static Supplier<Scope> captureBinding() {
+    Scope scope = findOpenScope();
+    TransactionContext context = scope == null ? null : scope.context;
+    return scope != null && scope.isAmbiguous()
+        ? () -> new Scope(context, Scope.AMBIGUOUS_STAGE_DEPTH)
+        : () -> new Scope(context);
+  }
+
   /** Returns a task that runs {@code task} in the context that is current now, or in none. */
   public static Runnable wrap(Runnable task) {
-    TransactionContext context = getCurrent();
+    Supplier<Scope> binding = captureBinding();
     return () -> {
-      try (Scope ignored = new Scope(context)) {
+      try (Scope ignored = binding.get()) {
         task.run();
       }
     };
@@ -137,9 +153,9 @@ public final class TransactionContext {
 
   /** Like {@link #wrap(Runnable)}. */
   public static <T extends @Nullable Object> Callable<T> wrapCallable(Callable<T> task) {
-    TransactionContext context = getCurrent();
+    Supplier<Scope> binding = captureBinding();
     return () -> {
-      try (Scope ignored = new Scope(context)) {
+      try (Scope ignored = binding.get()) {
         return task.call();
       }
     };
@@ -148,6 +164,49 @@ public final class TransactionContext {
   /** Returns an executor that runs each task in the context of the thread that submits it. */
   public static Executor wrapExecutor(Executor executor) {
     return task -> executor.execute(wrap(task));
+  }
+
+  /**
+   * Returns an executor that runs each task in this context. A dependent stage of a {@code
+   * CompletableFuture} needs it to write or call a participant.
+   */
+  public Executor bindExecutor(Executor executor) {
+    return task -> {
+      try (Scope ignored = bind()) {
+        executor.execute(wrap(task));
+      }
+    };
+  }
+
+  /**
+   * For participants: precedes a write or a call in this context.
+   *
+   * @throws QuorateException with {@link ErrorCode#INVALID_REQUEST} if the caller is a dependent
+   *     stage that got this context from the thread that completed its future, and so may belong to
+   *     another transaction; this context is then rollback-only
+   */
+  public void verifyBinding() {
+    Scope scope = findOpenScope();
+    if (scope != null && equals(scope.context) && scope.isAmbiguous()) {
+      markRollbackOnly("a write or call in a dependent stage of a CompletableFuture");
+      throw new QuorateException(
+          ErrorCode.INVALID_REQUEST,
+          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor)"
+              .formatted(this));
+    }
+  }
+
+  /** Begins a call to a participant. The caller must close it. */
+  public OutgoingCall beginCall() {
+    verifyBinding();
+    return new OutgoingCall(this);
+  }
+
+  /** Returns the value of {@link #RECEIPT_HEADER}, once all work of the request has ended. */
+  public String createReceipt() {
+    // Read in this order: a failed call sets the flag before it ends.
+    String receipt = CallReceipts.forContext(this).formatReceipt();
+    return isRollbackOnly ? CallReceipts.FAILURE_RECEIPT : receipt;
   }
 
   /** Binds this context to the calling thread until the scope is closed. */
@@ -169,10 +228,16 @@ public final class TransactionContext {
 
   /**
    * Returns a credential that lets its holder join or roll back the transaction. It includes the
-   * remaining time, so get it anew for each call. Log {@link #toString} instead.
+   * remaining time, so get it anew for each call. Log {@link #toString} instead. Unlike with {@link
+   * #beginCall}, the commit does not verify that the recipient ran exactly once.
    */
   public String getHeaderValue() {
-    return new TransactionHeader(transactionId, signature.orElse(0), getRemainingTime())
+    return formatHeader(/* callId= */ 0, /* isReceipted= */ false);
+  }
+
+  String formatHeader(long callId, boolean isReceipted) {
+    return new TransactionHeader(
+            transactionId, signature.orElse(0), getRemainingTime(), callId, isReceipted)
         .formatValue();
   }
 
@@ -285,7 +350,11 @@ public final class TransactionContext {
   }
 
   private static @Nullable Scope findOpenScope() {
-    Scope scope = INNERMOST_SCOPE.get();
+    return skipClosedScopes(INNERMOST_SCOPE.get());
+  }
+
+  private static @Nullable Scope skipClosedScopes(@Nullable Scope innermost) {
+    Scope scope = innermost;
     while (scope != null && scope.isClosed) {
       scope = scope.outerScope;
     }
@@ -294,14 +363,45 @@ public final class TransactionContext {
 
   /** A binding to one thread. Any thread may close it, and closing it again has no effect. */
   public static final class Scope implements AutoCloseable {
+    /** The depth of a binding that was captured in a dependent stage. Every depth exceeds it. */
+    private static final int AMBIGUOUS_STAGE_DEPTH = -1;
+
     private final Thread owner = Thread.currentThread();
-    private final @Nullable Scope outerScope = findOpenScope();
     private final @Nullable TransactionContext context;
+    private final int stageDepth;
+
+    /** Only {@link #owner} uses it. */
+    private @Nullable Scope outerScope = findOpenScope();
+
     private volatile boolean isClosed;
 
     private Scope(@Nullable TransactionContext context) {
+      this(context, context == null ? 0 : FutureStages.countEnclosingStages());
+    }
+
+    private Scope(@Nullable TransactionContext context, int stageDepth) {
       this.context = context;
+      this.stageDepth = stageDepth;
       INNERMOST_SCOPE.set(this);
+    }
+
+    /**
+     * Like {@link TransactionContext#createReceipt}. Without a transaction it reports a failure.
+     */
+    public String createReceipt() {
+      return context == null ? CallReceipts.FAILURE_RECEIPT : context.createReceipt();
+    }
+
+    public boolean isBoundToCallingThread() {
+      return Thread.currentThread().equals(owner);
+    }
+
+    /** Ends this binding, and no inner one. */
+    public void removeBinding() {
+      isClosed = true;
+      if (isBoundToCallingThread()) {
+        unlinkClosedScopes();
+      }
     }
 
     /** Returns whether this scope has a transaction and it is rollback-only. */
@@ -312,19 +412,30 @@ public final class TransactionContext {
     /** Ends this binding. On the bound thread it also ends inner bindings that were left open. */
     @Override
     public void close() {
-      if (!isClosed && Thread.currentThread().equals(owner)) {
+      if (!isClosed && isBoundToCallingThread()) {
         for (Scope inner = INNERMOST_SCOPE.get();
             inner != null && !inner.equals(this);
             inner = inner.outerScope) {
           inner.isClosed = true;
         }
-        if (outerScope == null) {
-          INNERMOST_SCOPE.remove();
-        } else {
-          INNERMOST_SCOPE.set(outerScope);
-        }
       }
-      isClosed = true;
+      removeBinding();
+    }
+
+    private boolean isAmbiguous() {
+      return context != null && FutureStages.countEnclosingStages() > stageDepth;
+    }
+
+    private static void unlinkClosedScopes() {
+      Scope innermost = findOpenScope();
+      for (Scope scope = innermost; scope != null; scope = scope.outerScope) {
+        scope.outerScope = skipClosedScopes(scope.outerScope);
+      }
+      if (innermost == null) {
+        INNERMOST_SCOPE.remove();
+      } else {
+        INNERMOST_SCOPE.set(innermost);
+      }
     }
   }
 }

@@ -17,7 +17,9 @@ public final class TransactionRolledBackException extends QuorateException {
     TIMED_OUT,
     BRANCH_FAILED,
     VOTE_MISSING,
-    OPERATOR
+    OPERATOR,
+    /** A call wrote more than its receipt reported, as when a client or a proxy has repeated it. */
+    RECEIPT_MISMATCH
   }
 
   private final long transactionId;

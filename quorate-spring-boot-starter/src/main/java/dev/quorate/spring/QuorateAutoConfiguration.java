@@ -80,7 +80,8 @@ public final class QuorateAutoConfiguration {
       OutcomeCallbacks callbacks,
       Observations observations,
       QuorateProperties properties) {
-    return new Initiator(client, callbacks, observations, properties.timeout());
+    return new Initiator(
+        client, callbacks, observations, properties.createListedHosts(), properties.timeout());
   }
 
   @Bean
@@ -123,7 +124,10 @@ public final class QuorateAutoConfiguration {
     return properties.createParticipantHosts();
   }
 
-  /** The executor that an {@link AsyncConfigurer} returns is seldom a bean. */
+  /**
+   * In AspectJ mode, {@code @Async} has no interceptor, and an {@link AsyncConfigurer}'s executor
+   * is seldom a bean.
+   */
   @Bean
   @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
   static Advisor quorateAsyncExecutorAdvisor() {

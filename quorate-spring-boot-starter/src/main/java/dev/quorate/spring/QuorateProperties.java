@@ -111,6 +111,11 @@ public record QuorateProperties(
       throw new IllegalArgumentException(
           "This service has an HTTP or gRPC client. Set quorate.participant-hosts to the hosts that join its transactions, such as *.shop.internal, and quorate.external-hosts to any others that they call. See the upgrade steps in CHANGELOG.md");
     }
+    return createListedHosts();
+  }
+
+  /** Returns the host lists, which may be empty. */
+  public ParticipantHosts createListedHosts() {
     return new ParticipantHosts(
         participantHosts == null ? List.of() : participantHosts, externalHosts);
   }

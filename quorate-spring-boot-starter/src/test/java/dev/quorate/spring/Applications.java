@@ -101,6 +101,20 @@ final class Applications {
     return new JdbcTemplate(source).queryForList("SELECT name FROM entry", String.class);
   }
 
+  /** Waits for an undo, but not for the cleanup of commits. */
+  static void waitForEntryCount(DataSource source, String namePattern, int expectedCount) {
+    JdbcTemplate jdbc = new JdbcTemplate(source);
+    await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(10))
+        .untilAsserted(
+            () ->
+                assertThat(
+                        jdbc.queryForList("SELECT name FROM entry WHERE name LIKE ?", namePattern))
+                    .hasSize(expectedCount));
+  }
+
   static void waitForPhaseTwo(DataSource source) {
     JdbcTemplate jdbc = new JdbcTemplate(source);
     waitUntilAsserted(() -> assertThat(jdbc.queryForList("SELECT * FROM quorate_undo")).isEmpty());

@@ -118,6 +118,14 @@ class HttpPropagationTest {
   }
 
   static Stream<Named<Sender>> listSenders() throws ReflectiveOperationException {
+    return createSenders(caller, baseUrl);
+  }
+
+  /**
+   * {@code caller} is a {@link Caller}, and {@code baseUrl} that of a {@link ParticipantService}.
+   */
+  static Stream<Named<Sender>> createSenders(ConfigurableApplicationContext caller, String baseUrl)
+      throws ReflectiveOperationException {
     // The package of RestTemplateBuilder differs between Spring Boot 3 and 4.
     Object templateBuilder = caller.getBean("restTemplateBuilder");
     RestTemplate builtTemplate =

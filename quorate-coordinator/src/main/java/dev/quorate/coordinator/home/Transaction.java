@@ -2,6 +2,7 @@ package dev.quorate.coordinator.home;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Vote;
 import java.util.Arrays;
@@ -16,6 +17,9 @@ import java.util.stream.IntStream;
  * would cost a cache miss each.
  */
 public final class Transaction {
+  /** The receipted branch count of a transaction whose initiator has reported none. */
+  public static final int NO_RECEIPTS = -1;
+
   private static final int BRANCH_ID = 0;
   private static final int RESOURCE_ID = 1;
   private static final int GROUP_ID_AND_VOTE = 2;
@@ -33,6 +37,7 @@ public final class Transaction {
   private int memberCount;
   private int voteCount;
   private boolean hasAllMembers;
+  private int receiptedBranchCount = NO_RECEIPTS;
 
   /** The number of snapshots that the table had captured when it stored this object. */
   int snapshotCount;
@@ -70,10 +75,12 @@ public final class Transaction {
       Phase phase,
       RollbackCause rollbackCause,
       List<Member> members,
-      boolean hasAllMembers) {
+      boolean hasAllMembers,
+      int receiptedBranchCount) {
     this(id, initiatorToken, beginMs, deadlineMs, phase, rollbackCause);
     members.forEach(this::addMember);
     this.hasAllMembers = hasAllMembers;
+    this.receiptedBranchCount = receiptedBranchCount;
   }
 
   public long getId() {
@@ -108,6 +115,11 @@ public final class Transaction {
   /** Returns false while a leader may have accepted members that the log lacks (M1). */
   public boolean hasAllMembers() {
     return hasAllMembers;
+  }
+
+  /** Returns the count in the commit request, or {@link #NO_RECEIPTS}. */
+  public int getReceiptedBranchCount() {
+    return receiptedBranchCount;
   }
 
   public int getMemberCount() {
@@ -154,7 +166,23 @@ public final class Transaction {
     copy.memberCount = memberCount;
     copy.voteCount = voteCount;
     copy.hasAllMembers = hasAllMembers;
+    copy.receiptedBranchCount = receiptedBranchCount;
     return copy;
+  }
+
+  void setReceiptedBranchCount(int receiptedBranchCount) {
+    this.receiptedBranchCount = receiptedBranchCount;
+  }
+
+  /** Every branch in a receipt is a member, so equal counts mean equal sets (R13). */
+  boolean matchesReceipts() {
+    return receiptedBranchCount == NO_RECEIPTS
+        || receiptedBranchCount
+            == listMembers().stream()
+                .filter(
+                    member ->
+                        BranchIds.isReceipted(member.branchId()) && member.vote() != Vote.READ_ONLY)
+                .count();
   }
 
   void markMembersComplete() {

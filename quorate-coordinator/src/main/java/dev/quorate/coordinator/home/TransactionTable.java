@@ -178,6 +178,14 @@ public final class TransactionTable {
     return false;
   }
 
+  /** Precedes the {@link #decide} of a commit request that has a {@code receiptedBranchCount}. */
+  public void recordReceipts(long transactionId, int receiptedBranchCount) {
+    Transaction transaction = findForUpdate(transactionId);
+    if (transaction != null && transaction.getPhase() == Phase.OPEN) {
+      transaction.setReceiptedBranchCount(receiptedBranchCount);
+    }
+  }
+
   /**
    * Applies a request to roll back for {@code rollbackCause}, or to commit if that is null, and
    * returns the outcome. That is UNDECIDED while a commit awaits votes.
@@ -316,6 +324,10 @@ public final class TransactionTable {
   }
 
   private void commit(Transaction transaction) {
+    if (!transaction.matchesReceipts()) {
+      rollBack(transaction, RollbackCause.RECEIPT_MISMATCH);
+      return;
+    }
     transaction.markCommitted();
     undecidedCount--;
     observer.onDecision(transaction);

@@ -247,6 +247,9 @@ public final class GroupState {
     }
     for (int index = 0; index < commands.getDecidesCount(); index++) {
       Decide decide = commands.getDecides(index);
+      if (decide.hasReceiptedBranchCount()) {
+        transactions.recordReceipts(decide.getTransactionId(), decide.getReceiptedBranchCount());
+      }
       Status outcome =
           transactions.decide(
               decide.getTransactionId(),

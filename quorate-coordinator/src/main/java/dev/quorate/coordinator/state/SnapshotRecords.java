@@ -56,6 +56,9 @@ final class SnapshotRecords {
             .setDeadlineMs(transaction.getDeadlineMs())
             .setPhase(StoredTransaction.Phase.valueOf(transaction.getPhase().name()))
             .setRollbackCause(transaction.getRollbackCause().getNumber());
+    if (transaction.getReceiptedBranchCount() != Transaction.NO_RECEIPTS) {
+      stored.setReceiptedBranchCount(transaction.getReceiptedBranchCount());
+    }
     for (Member member : transaction.listMembers()) {
       stored.addMembers(
           StoredMember.newBuilder()
@@ -127,7 +130,10 @@ final class SnapshotRecords {
         Transaction.Phase.valueOf(stored.getPhase().name()),
         requireNonNull(RollbackCause.forNumber(stored.getRollbackCause())),
         stored.getMembersList().stream().map(SnapshotRecords::decode).toList(),
-        !stored.getAllowsUnloggedMembers());
+        !stored.getAllowsUnloggedMembers(),
+        stored.hasReceiptedBranchCount()
+            ? stored.getReceiptedBranchCount()
+            : Transaction.NO_RECEIPTS);
   }
 
   static Participation decode(StoredParticipation stored, long snapshotTimeMs) {

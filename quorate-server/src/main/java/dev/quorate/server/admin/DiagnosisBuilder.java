@@ -70,6 +70,11 @@ final class DiagnosisBuilder {
                   : "No vote came from " + describeBranch(unvotedId),
               unvotedId,
               null);
+      case RECEIPT_MISMATCH ->
+          new Reason(
+              "A call ran more than once, or wrote after its response: a branch is in no receipt",
+              0,
+              null);
       default -> explainFailure();
     };
   }

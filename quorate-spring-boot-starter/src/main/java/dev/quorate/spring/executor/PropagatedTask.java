@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A task that belongs to the global transaction of the thread that creates it, or to none. */
@@ -11,6 +12,7 @@ final class PropagatedTask implements Runnable {
   private final @Nullable TransactionContext context = TransactionContext.getCurrent();
   private final @Nullable PendingWork work =
       context == null ? null : PendingWork.beginWork(context);
+  private final Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
   private final Runnable delegate;
 
   PropagatedTask(Runnable delegate) {
@@ -33,13 +35,21 @@ final class PropagatedTask implements Runnable {
     }
   }
 
+  /** Rolls the transaction back, because nothing tells its code that this task never runs. */
+  void recordDiscard() {
+    if (context != null) {
+      context.markRollbackOnly("an executor discarded a task");
+    }
+    recordRejection();
+  }
+
   @Override
   public void run() {
-    try (TransactionScope ignored = TransactionScope.bindContext(context)) {
-      if (work == null) {
-        delegate.run();
-      } else {
-        work.runTask(delegate);
+    try (TransactionScope ignored = TransactionScope.restoreBinding(binding)) {
+      delegate.run();
+    } finally {
+      if (work != null) {
+        work.endWork();
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.QuorateClient;
+import dev.quorate.spring.QuorateProperties;
 import dev.quorate.spring.internal.remote.ClientPostProcessor;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import io.grpc.Channel;
@@ -77,8 +78,9 @@ public final class GrpcAutoConfiguration {
     @GlobalServerInterceptor
     @Order(Ordered.LOWEST_PRECEDENCE)
     @ConditionalOnBooleanProperty(name = "quorate.join-incoming-requests", matchIfMissing = true)
-    TransactionServerInterceptor quorateServerInterceptor(QuorateClient client) {
-      return new TransactionServerInterceptor(client);
+    TransactionServerInterceptor quorateServerInterceptor(
+        QuorateClient client, QuorateProperties properties) {
+      return new TransactionServerInterceptor(client, properties.createListedHosts());
     }
   }
 }

@@ -13,6 +13,9 @@ final class GrpcProtocol {
   static final Metadata.Key<String> ROLLBACK_ONLY_KEY =
       Metadata.Key.of(TransactionContext.ROLLBACK_ONLY_HEADER, Metadata.ASCII_STRING_MARSHALLER);
 
+  static final Metadata.Key<String> RECEIPT_KEY =
+      Metadata.Key.of(TransactionContext.RECEIPT_HEADER, Metadata.ASCII_STRING_MARSHALLER);
+
   private GrpcProtocol() {}
 
   /** Returns the rollback reason for {@code status}, or nothing if it permits the commit. */

@@ -66,6 +66,10 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
         convertHandlerStatus(status, GrpcProtocol.convertToHttpStatus(status)))) {
       trailers.put(GrpcProtocol.ROLLBACK_ONLY_KEY, "true");
     }
+    String receipt = incoming.createReceipt();
+    if (receipt != null) {
+      trailers.put(GrpcProtocol.RECEIPT_KEY, receipt);
+    }
   }
 
   /** A handler may authenticate its caller by itself. */

@@ -25,9 +25,9 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
 
   private final ParticipantHosts hosts;
 
-  /** Creates an interceptor that sends the transaction to every host. */
+  /** Creates an interceptor that sends the transaction to {@code quorate.participant-hosts}. */
   public TransactionClientInterceptor() {
-    this(ParticipantHosts.ALL);
+    this(ParticipantHosts.OF_CONTEXT);
   }
 
   TransactionClientInterceptor(ParticipantHosts hosts) {
@@ -97,7 +97,8 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
       PendingWork callbacks = PendingWork.beginWork(context);
       call.recordResponse(
           GrpcProtocol.convertToHttpStatus(status),
-          trailers.containsKey(GrpcProtocol.ROLLBACK_ONLY_KEY));
+          trailers.containsKey(GrpcProtocol.ROLLBACK_ONLY_KEY),
+          trailers.get(GrpcProtocol.RECEIPT_KEY));
       try (TransactionScope ignored = TransactionScope.bindContext(context)) {
         super.onClose(deliverMessages(status), trailers);
       } catch (RuntimeException | Error failure) {

@@ -3,6 +3,7 @@ package dev.quorate.spring.grpc;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.spring.internal.remote.IncomingCall;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -15,9 +16,15 @@ import io.grpc.Status;
  */
 public final class TransactionServerInterceptor implements ServerInterceptor {
   private final QuorateClient client;
+  private final ParticipantHosts hosts;
 
   public TransactionServerInterceptor(QuorateClient client) {
+    this(client, ParticipantHosts.OF_CONTEXT);
+  }
+
+  TransactionServerInterceptor(QuorateClient client, ParticipantHosts hosts) {
     this.client = client;
+    this.hosts = hosts;
   }
 
   @Override
@@ -39,6 +46,7 @@ public final class TransactionServerInterceptor implements ServerInterceptor {
           new Metadata());
       return new ServerCall.Listener<>() {};
     }
+    hosts.attachToContext(incoming.getContext());
     return startCall(new ParticipantCall<>(call, incoming), headers, next);
   }
 

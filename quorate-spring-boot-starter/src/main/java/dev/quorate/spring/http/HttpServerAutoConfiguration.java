@@ -6,8 +6,10 @@ import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.annotation.Value;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -18,6 +20,7 @@ import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 import org.springframework.web.servlet.ModelAndView;
+import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 
 /** Joins incoming requests to their callers' transactions. */
 @AutoConfiguration
@@ -35,7 +38,9 @@ public final class HttpServerAutoConfiguration {
     FilterRegistrationBean<Filter> quorateTransactionFilter(
         QuorateClient client, QuorateProperties properties) {
       return registerFilter(
-          new TransactionFilter(client, properties.joinIncomingRequests()), FILTER_ORDER);
+          new TransactionFilter(
+              client, properties.createListedHosts(), properties.joinIncomingRequests()),
+          FILTER_ORDER);
     }
 
     @Bean
@@ -57,7 +62,18 @@ public final class HttpServerAutoConfiguration {
   @Configuration(value = "quorateExceptionObserver", proxyBeanMethods = false)
   @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
   @ConditionalOnClass(HandlerExceptionResolver.class)
-  static class ExceptionObserver implements HandlerExceptionResolver, Ordered {
+  static class ExceptionObserver implements HandlerExceptionResolver, Ordered, WebMvcConfigurer {
+    @Bean
+    static BeanPostProcessor quorateRouteExceptionObserver() {
+      return new RouteExceptionObserver();
+    }
+
+    /** A filter can pass its exception to the {@code handlerExceptionResolver} bean. */
+    @Override
+    public void extendHandlerExceptionResolvers(List<HandlerExceptionResolver> resolvers) {
+      resolvers.add(0, this);
+    }
+
     @Override
     public int getOrder() {
       return HIGHEST_PRECEDENCE;

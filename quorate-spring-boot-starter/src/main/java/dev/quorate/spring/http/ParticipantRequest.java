@@ -1,6 +1,6 @@
 package dev.quorate.spring.http;
 
-import dev.quorate.spring.internal.context.InterfaceProxies;
+import dev.quorate.spring.executor.ExecutorPostProcessor;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -10,8 +10,11 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.util.ReflectionUtils;
 
 /** Sends the response of an asynchronous request that ends without another dispatch. */
 final class ParticipantRequest extends HttpServletRequestWrapper implements AsyncListener {
@@ -64,17 +67,24 @@ final class ParticipantRequest extends HttpServletRequestWrapper implements Asyn
     response.failResponse(HttpServletResponse.SC_INTERNAL_SERVER_ERROR, reason);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private AsyncContext wrapContext(AsyncContext context) {
-    return InterfaceProxies.createProxy(
-        AsyncContext.class,
-        context,
-        (method, target) -> {
-          if (hasFailed || !method.getName().equals("complete")) {
-            return target.proceed();
-          }
-          response.getCall().runAfterPendingWork(() -> completeRequest(context));
-          return null;
-        });
+    return (AsyncContext)
+        Proxy.newProxyInstance(
+            AsyncContext.class.getClassLoader(),
+            new Class<?>[] {AsyncContext.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("start")) {
+                ExecutorPostProcessor.wrapExecutor(context::start).execute((Runnable) arguments[0]);
+              } else if (method.getName().equals("complete") && !hasFailed) {
+                response.getCall().runAfterPendingWork(() -> completeRequest(context));
+              } else if (ReflectionUtils.isEqualsMethod(method)) {
+                return proxy == arguments[0];
+              } else {
+                return AopUtils.invokeJoinpointUsingReflection(context, method, arguments);
+              }
+              return null;
+            });
   }
 
   private void completeRequest(AsyncContext context) {

@@ -27,6 +27,7 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
           "org.apache.catalina.Context", ParticipantResponse.class.getClassLoader());
 
   private final IncomingCall call;
+  private final CallRedirects redirects;
   private final DeferredBody body = new DeferredBody();
   private final BodyStream stream = new BodyStream();
   private @Nullable PrintWriter writer;
@@ -35,9 +36,10 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
   private boolean isAsynchronous;
   private volatile boolean isDeferring = true;
 
-  ParticipantResponse(HttpServletResponse response, IncomingCall call) {
+  ParticipantResponse(HttpServletResponse response, IncomingCall call, CallRedirects redirects) {
     super(hideFromTomcat(response));
     this.call = call;
+    this.redirects = redirects;
   }
 
   IncomingCall getCall() {
@@ -163,8 +165,19 @@ final class ParticipantResponse extends HttpServletResponseWrapper {
 
   private void prepareHeaders(int status) {
     call.waitForPendingWork();
-    if (call.prepareResponse(status)) {
+    boolean isFailed = call.prepareResponse(status);
+    if (redirects.refuseUnsafeRedirect(this)) {
+      redirectLocation = null;
+      isFailed = call.prepareResponse(getStatus());
+    }
+    if (isFailed) {
       setHeader(TransactionContext.ROLLBACK_ONLY_HEADER, "true");
+    }
+    String receipt = call.createReceipt();
+    if (receipt != null) {
+      setHeader(TransactionContext.RECEIPT_HEADER, receipt);
+      redirects.forwardReceipt(this, receipt);
+      redirectLocation = redirectLocation == null ? null : getHeader("Location");
     }
     isDeferring = false;
   }

@@ -30,11 +30,13 @@ import org.springframework.util.ReflectionUtils;
  */
 @Order(Ordered.HIGHEST_PRECEDENCE)
 public final class TransactionCapability implements Capability {
+  private static final ThreadLocal<BoundHandler> RUNNING_HANDLER = new ThreadLocal<>();
+
   private final Supplier<ParticipantHosts> hosts;
 
-  /** Creates a capability that sends the transaction to every host. */
+  /** Creates a capability that sends the transaction to {@code quorate.participant-hosts}. */
   public TransactionCapability() {
-    this(() -> ParticipantHosts.ALL);
+    this(() -> ParticipantHosts.OF_CONTEXT);
   }
 
   TransactionCapability(Supplier<ParticipantHosts> hosts) {
@@ -50,7 +52,7 @@ public final class TransactionCapability implements Capability {
           return client.execute(request, options);
         }
         Response response = client.execute(addHeader(request, call), options);
-        recordResponse(call, response);
+        recordResponse(call, request, response);
         return response;
       }
     };
@@ -65,7 +67,7 @@ public final class TransactionCapability implements Capability {
           ? client.execute(request, options, requestContext)
           : call.sendAsync(
               () -> client.execute(addHeader(request, call), options, requestContext),
-              TransactionCapability::recordResponse);
+              response -> recordResponse(call, request, response));
     };
   }
 
@@ -85,14 +87,15 @@ public final class TransactionCapability implements Capability {
               ? isSameObject(proxy, arguments[0])
               : plainHandler.invoke(proxy, method, arguments);
         }
-        BoundHandler boundHandler = new BoundHandler(context, methodHandler);
+        BoundHandler boundHandler = new BoundHandler(methodHandler, method.isDefault());
         Map<Method, MethodHandler> boundHandlers = Map.of(method, boundHandler);
         try {
           return factory.create(target, boundHandlers).invoke(proxy, method, arguments);
         } finally {
           if (!boundHandler.isFinished
-              && hosts.get().isParticipant(context, getAuthority(target.url()))) {
-            context.markRollbackOnly("a circuit breaker rejected or abandoned a call");
+              && hosts.get().isParticipant(context, findAuthority(target.url(), arguments))) {
+            context.markRollbackOnly(
+                "a circuit breaker or an interceptor rejected or abandoned a call");
           }
         }
       };
@@ -106,8 +109,22 @@ public final class TransactionCapability implements Capability {
   }
 
   private static @Nullable RemoteCall beginCall(ParticipantHosts participants, Request request) {
+    BoundHandler handler = RUNNING_HANDLER.get();
+    if (handler != null) {
+      handler.hasReachedClient = true;
+    }
     TransactionContext context = TransactionContext.getCurrent();
     return context == null ? null : participants.beginCall(context, getAuthority(request.url()));
+  }
+
+  /** An absolute {@code URI} among the {@code arguments} replaces {@code targetUrl}. */
+  private static @Nullable String findAuthority(String targetUrl, Object @Nullable [] arguments) {
+    for (Object argument : arguments == null ? new Object[0] : arguments) {
+      if (argument instanceof URI uri && uri.isAbsolute()) {
+        return uri.getRawAuthority();
+      }
+    }
+    return getAuthority(targetUrl);
   }
 
   private static @Nullable String getAuthority(String url) {
@@ -126,28 +143,43 @@ public final class TransactionCapability implements Capability {
         request.requestTemplate());
   }
 
-  private static void recordResponse(RemoteCall call, Response response) {
-    call.recordResponse(
-        response.status(), response.headers().containsKey(TransactionContext.ROLLBACK_ONLY_HEADER));
+  private static void recordResponse(RemoteCall call, Request request, Response response) {
+    call.recordHttpResponse(
+        request.httpMethod().name(),
+        response.status(),
+        name -> response.headers().getOrDefault(name, List.of()).stream().findFirst().orElse(null));
   }
 
   /** Runs one method call in its caller's transaction, on any thread. */
   private static final class BoundHandler implements MethodHandler {
-    private final TransactionContext context;
+
+    private final Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
     private final MethodHandler delegate;
+    private final boolean isDefaultMethod;
+    private boolean hasReachedClient;
+
+    /** Whether the method has returned, or a {@link RemoteCall} has judged its failure. */
     private volatile boolean isFinished;
 
-    BoundHandler(TransactionContext context, MethodHandler delegate) {
-      this.context = context;
+    BoundHandler(MethodHandler delegate, boolean isDefaultMethod) {
+
       this.delegate = delegate;
+      this.isDefaultMethod = isDefaultMethod;
     }
 
     @Override
     public Object invoke(Object[] arguments) throws Throwable {
-      try (TransactionScope ignored = TransactionScope.bindContext(context)) {
-        return delegate.invoke(arguments);
-      } finally {
+      BoundHandler outerHandler = RUNNING_HANDLER.get();
+      RUNNING_HANDLER.set(this);
+      try (TransactionScope ignored = TransactionScope.restoreBinding(binding)) {
+        Object result = delegate.invoke(arguments);
         isFinished = true;
+        return result;
+      } catch (Throwable failure) {
+        isFinished = hasReachedClient || isDefaultMethod;
+        throw failure;
+      } finally {
+        RUNNING_HANDLER.set(outerHandler);
       }
     }
   }

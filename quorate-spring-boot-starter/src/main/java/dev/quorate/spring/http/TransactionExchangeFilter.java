@@ -3,6 +3,8 @@ package dev.quorate.spring.http;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.reactivestreams.Publisher;
 import org.springframework.web.reactive.function.client.ClientRequest;
 import org.springframework.web.reactive.function.client.ClientResponse;
@@ -28,27 +30,24 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
 
   private final ParticipantHosts hosts;
 
-  /** Creates a filter that sends the transaction to every host. */
+  private record SubscriberBinding(Supplier<TransactionContext.Scope> binding) {}
+
+  /** Creates a filter that sends the transaction to {@code quorate.participant-hosts}. */
   public TransactionExchangeFilter() {
-    this(ParticipantHosts.ALL);
+    this(ParticipantHosts.OF_CONTEXT);
   }
 
   TransactionExchangeFilter(ParticipantHosts hosts) {
     this.hosts = hosts;
   }
 
-  /** Adds a filter for every host to {@code builder}, unless it has one. */
+  /** Adds a filter to {@code builder}, unless it has one. */
   public static WebClient.Builder addTo(WebClient.Builder builder) {
     return new TransactionExchangeFilter().enlistBuilder(builder);
   }
 
   WebClient.Builder enlistBuilder(WebClient.Builder builder) {
-    return builder.filters(
-        filters -> {
-          if (filters.stream().noneMatch(TransactionExchangeFilter.class::isInstance)) {
-            filters.add(this);
-          }
-        });
+    return builder.filters(filters -> ClientFilters.insertFirst(filters, this));
   }
 
   @Override
@@ -56,11 +55,17 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
     return Mono.deferContextual(
         view -> {
           RemoteCall call =
-              hosts.beginCall(
-                  view.<TransactionContext>getOrEmpty(TransactionContext.class).orElse(null),
-                  request.url().getRawAuthority());
+              view.<SubscriberBinding>getOrEmpty(SubscriberBinding.class)
+                  .map(subscriber -> beginCall(subscriber, request))
+                  .orElse(null);
           return call == null ? next.exchange(request) : exchangeInTransaction(request, next, call);
         });
+  }
+
+  private @Nullable RemoteCall beginCall(SubscriberBinding subscriber, ClientRequest request) {
+    try (TransactionContext.Scope ignored = subscriber.binding().get()) {
+      return hosts.beginCall(TransactionContext.getCurrent(), request.url().getRawAuthority());
+    }
   }
 
   private static Mono<ClientResponse> exchangeInTransaction(
@@ -74,28 +79,32 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
     return Mono.defer(() -> next.exchange(requestWithHeader))
         .doOnNext(
             response ->
-                call.recordResponse(
+                call.recordHttpResponse(
+                    request.method().name(),
                     response.statusCode().value(),
-                    !response.headers().header(TransactionContext.ROLLBACK_ONLY_HEADER).isEmpty()))
+                    response.headers().asHttpHeaders()::getFirst))
         .doOnTerminate(call::close)
         .doOnCancel(call::close);
   }
 
   /** An inner subscription keeps its chain's transaction, whichever thread makes it. */
   private static Publisher<Object> captureTransaction(Publisher<Object> publisher) {
-    TransactionContext current = TransactionContext.getCurrent();
-    if (current != null && publisher instanceof Mono<Object> mono) {
-      return mono.contextWrite(context -> putIfAbsent(context, current));
+    if (TransactionContext.getCurrent() == null) {
+      return publisher;
     }
-    if (current != null && publisher instanceof Flux<Object> flux) {
-      return flux.contextWrite(context -> putIfAbsent(context, current));
+    SubscriberBinding subscriber = new SubscriberBinding(TransactionContext.captureBinding());
+    if (publisher instanceof Mono<Object> mono) {
+      return mono.contextWrite(context -> putIfAbsent(context, subscriber));
+    }
+    if (publisher instanceof Flux<Object> flux) {
+      return flux.contextWrite(context -> putIfAbsent(context, subscriber));
     }
     return publisher;
   }
 
-  private static Context putIfAbsent(Context context, TransactionContext transaction) {
-    return context.hasKey(TransactionContext.class)
+  private static Context putIfAbsent(Context context, SubscriberBinding subscriber) {
+    return context.hasKey(SubscriberBinding.class)
         ? context
-        : context.put(TransactionContext.class, transaction);
+        : context.put(SubscriberBinding.class, subscriber);
   }
 }

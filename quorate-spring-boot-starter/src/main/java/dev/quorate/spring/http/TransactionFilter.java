@@ -5,6 +5,7 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.remote.IncomingCall;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -24,15 +25,17 @@ final class TransactionFilter extends HttpFilter {
   private static final String RESPONSE_ATTRIBUTE = ParticipantResponse.class.getName();
 
   private final transient QuorateClient client;
+  private final transient ParticipantHosts hosts;
   private final boolean joinsRequests;
 
-  TransactionFilter(QuorateClient client, boolean joinsRequests) {
+  TransactionFilter(QuorateClient client, ParticipantHosts hosts, boolean joinsRequests) {
     this.client = client;
+    this.hosts = hosts;
     this.joinsRequests = joinsRequests;
   }
 
   /** Marks the transaction of {@code request}, if it has one, before the response is written. */
-  static void recordException(ServletRequest request, Exception exception) {
+  static void recordException(ServletRequest request, Throwable exception) {
     if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
       deferred.getCall().recordException(exception);
     }
@@ -58,9 +61,12 @@ final class TransactionFilter extends HttpFilter {
     String header = request.getHeader(TransactionContext.TRANSACTION_ID_HEADER);
     if (joinsRequests && header != null && request.getDispatcherType() == DispatcherType.REQUEST) {
       try {
+        IncomingCall call = new IncomingCall(client, header);
+        hosts.attachToContext(call.getContext());
         request.setAttribute(
             RESPONSE_ATTRIBUTE,
-            new ParticipantResponse(response, new IncomingCall(client, header)));
+            new ParticipantResponse(response, call, new CallRedirects(request, call, hosts)));
+        CallablePropagation.registerInterceptor(request);
       } catch (IllegalArgumentException malformedHeader) {
         refuseHeader(response, HttpServletResponse.SC_BAD_REQUEST, malformedHeader);
         return;

@@ -6,6 +6,7 @@ import dev.quorate.spring.internal.remote.RemoteCall;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.springframework.core.Ordered;
 import org.springframework.http.HttpRequest;
 import org.springframework.http.client.ClientHttpRequestExecution;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
@@ -14,35 +15,35 @@ import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 
 /** Propagates the calling thread's global transaction through a RestClient or a RestTemplate. */
-public final class TransactionRequestInterceptor implements ClientHttpRequestInterceptor {
+public final class TransactionRequestInterceptor implements ClientHttpRequestInterceptor, Ordered {
   private final ParticipantHosts hosts;
 
-  /** Creates an interceptor that sends the transaction to every host. */
+  /** Creates an interceptor that sends the transaction to {@code quorate.participant-hosts}. */
   public TransactionRequestInterceptor() {
-    this(ParticipantHosts.ALL);
+    this(ParticipantHosts.OF_CONTEXT);
   }
 
   TransactionRequestInterceptor(ParticipantHosts hosts) {
     this.hosts = hosts;
   }
 
-  /** Adds an interceptor for every host to {@code builder}, unless it has one. */
+  /** Adds an interceptor to {@code builder}, unless it has one. */
   public static RestClient.Builder addTo(RestClient.Builder builder) {
     return new TransactionRequestInterceptor().enlistBuilder(builder);
   }
 
-  /** Adds an interceptor for every host to {@code template}, unless it has one. */
+  /** Adds an interceptor to {@code template}, unless it has one. */
   public static void addTo(RestTemplate template) {
     new TransactionRequestInterceptor().enlistTemplate(template);
   }
 
   RestClient.Builder enlistBuilder(RestClient.Builder builder) {
-    return builder.requestInterceptors(this::addIfAbsent);
+    return builder.requestInterceptors(this::insertFirst);
   }
 
   void enlistTemplate(RestTemplate template) {
     List<ClientHttpRequestInterceptor> interceptors = new ArrayList<>(template.getInterceptors());
-    addIfAbsent(interceptors);
+    insertFirst(interceptors);
     template.setInterceptors(interceptors);
   }
 
@@ -56,16 +57,21 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
       }
       request.getHeaders().set(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue());
       ClientHttpResponse response = execution.execute(request, body);
-      call.recordResponse(
+      call.recordHttpResponse(
+          request.getMethod().name(),
           response.getStatusCode().value(),
-          response.getHeaders().getFirst(TransactionContext.ROLLBACK_ONLY_HEADER) != null);
+          response.getHeaders()::getFirst);
       return response;
     }
   }
 
-  private void addIfAbsent(List<ClientHttpRequestInterceptor> interceptors) {
-    if (interceptors.stream().noneMatch(TransactionRequestInterceptor.class::isInstance)) {
-      interceptors.add(this);
-    }
+  /** A RestTemplate sorts its interceptors. */
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+
+  private void insertFirst(List<ClientHttpRequestInterceptor> interceptors) {
+    ClientFilters.insertFirst(interceptors, this);
   }
 }

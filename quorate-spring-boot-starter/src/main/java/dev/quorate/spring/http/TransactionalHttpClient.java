@@ -36,9 +36,12 @@ public final class TransactionalHttpClient extends HttpClient {
     this.hosts = hosts;
   }
 
-  /** Returns a client that sends the transaction to every host. Beans are wrapped automatically. */
+  /**
+   * Returns a client that sends the transaction to {@code quorate.participant-hosts}. Beans are
+   * wrapped automatically.
+   */
   public static HttpClient wrap(HttpClient client) {
-    return wrap(client, ParticipantHosts.ALL);
+    return wrap(client, ParticipantHosts.OF_CONTEXT);
   }
 
   static HttpClient wrap(HttpClient client, ParticipantHosts hosts) {
@@ -55,7 +58,7 @@ public final class TransactionalHttpClient extends HttpClient {
         return delegate.send(request, handler);
       }
       HttpResponse<T> response = delegate.send(addHeader(request, call), handler);
-      recordResponse(call, response);
+      recordResponse(call, request, response);
       return response;
     }
   }
@@ -74,7 +77,7 @@ public final class TransactionalHttpClient extends HttpClient {
         ? delegate.sendAsync(request, handler, pushHandler)
         : call.sendAsync(
             () -> delegate.sendAsync(addHeader(request, call), handler, pushHandler),
-            TransactionalHttpClient::recordResponse);
+            response -> recordResponse(call, request, response));
   }
 
   @Override
@@ -158,9 +161,11 @@ public final class TransactionalHttpClient extends HttpClient {
         .build();
   }
 
-  private static void recordResponse(RemoteCall call, HttpResponse<?> response) {
-    call.recordResponse(
+  private static void recordResponse(
+      RemoteCall call, HttpRequest request, HttpResponse<?> response) {
+    call.recordHttpResponse(
+        request.method(),
         response.statusCode(),
-        response.headers().firstValue(TransactionContext.ROLLBACK_ONLY_HEADER).isPresent());
+        name -> response.headers().firstValue(name).orElse(null));
   }
 }

@@ -21,6 +21,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
   private final int timeoutMs;
   private int currentGroupId = ANY_GROUP;
   private boolean isSent;
+  private int sentTimeoutMs;
 
   BeginCall(Dispatcher dispatcher, int timeoutMs) {
     super(
@@ -74,12 +75,13 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
           TimeUnit.NANOSECONDS.toMillis(nowNanos - getStartNanos()), nowNanos);
     }
     isSent = true;
+    sentTimeoutMs = computeRemainingMs(nowNanos);
     frame.addRequest(
         RequestBatch.BEGINS_FIELD_NUMBER,
         BeginRequest.newBuilder()
             .setRequestId(requestId)
             .setInitiatorToken(dispatcher.getInitiatorToken())
-            .setTimeoutMs(computeRemainingMs(nowNanos))
+            .setTimeoutMs(sentTimeoutMs)
             .setBacklogCount(throttle.getBacklogCount())
             .build());
   }
@@ -93,11 +95,14 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     long nowNanos = dispatcher.getEnvironment().getTimeNanos();
     dispatcher.getBeginThrottle().recordSuccess(nowNanos);
     long id = reply.getTransactionId();
-    int remainingMs = computeRemainingMs(nowNanos);
+    // The leader started sentTimeoutMs at some time before its reply, so that is an upper bound.
     return new TransactionHandle(
         dispatcher,
         new TransactionHeader(
-            id, dispatcher.getHeaderSigner().computeSignature(id), Duration.ofMillis(remainingMs)));
+            id,
+            dispatcher.getHeaderSigner().computeSignature(id),
+            Duration.ofMillis(sentTimeoutMs)),
+        nowNanos + TimeUnit.MILLISECONDS.toNanos(computeRemainingMs(nowNanos)));
   }
 
   private int computeRemainingMs(long nowNanos) {

@@ -13,6 +13,8 @@ import dev.quorate.client.LockRequest;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.CallReceipts;
+import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
@@ -35,6 +37,7 @@ final class BranchHandle implements Branch {
   private final Dispatcher dispatcher;
   private final ResourceHandle resource;
   private final TransactionContext context;
+  private final CallReceipts receipts;
   private final long branchId;
 
   private volatile boolean isAcquireOutstanding;
@@ -42,6 +45,7 @@ final class BranchHandle implements Branch {
   private volatile boolean isMember;
   private volatile boolean isRollbackRequested;
   private volatile boolean isEnded;
+  private volatile CompletableFuture<?> rollbackResult = CompletableFuture.completedFuture(true);
 
   /** Includes repetitions. Only the event loop uses it. */
   private int acquireSendCount;
@@ -53,7 +57,9 @@ final class BranchHandle implements Branch {
     this.dispatcher = dispatcher;
     this.resource = resource;
     this.context = context;
-    branchId = dispatcher.getEnvironment().nextRandomLong();
+    receipts = CallReceipts.forContext(context);
+    branchId =
+        BranchIds.createId(dispatcher.getEnvironment().nextRandomLong(), receipts.isReceipted());
   }
 
   ResourceRoute getResource() {
@@ -142,10 +148,15 @@ final class BranchHandle implements Branch {
       if (!isMember) {
         requestRollbackOnce();
       }
+    } else if (vote != BranchVote.READ_ONLY) {
+      receipts.recordPreparedBranch();
     }
     // Read in this order: an acquire is sent before it stops being outstanding.
     if (isAcquireOutstanding || isAcquireSent) {
       dispatcher.submit(new VoteCall(dispatcher, this, WireConversions.convertVote(vote)));
+    }
+    if (vote == BranchVote.FAILED && !isMember) {
+      waitForRollback();
     }
   }
 
@@ -287,6 +298,19 @@ final class BranchHandle implements Branch {
     isEnded = true;
   }
 
+  /**
+   * A commit does not wait for a branch that is no member. Unless a receipt reports the failure, it
+   * must therefore be logged before the service can respond (R2).
+   */
+  private void waitForRollback() {
+    if (!receipts.reachesInitiator() && !dispatcher.getEnvironment().isEventLoopThread()) {
+      rollbackResult
+          .handle((ignored, failure) -> true)
+          .completeOnTimeout(false, dispatcher.getRequestTimeoutNanos(), TimeUnit.NANOSECONDS)
+          .join();
+    }
+  }
+
   private void requestRollbackOnce() {
     if (!isRollbackRequested) {
       var unused = requestRollback();
@@ -296,12 +320,15 @@ final class BranchHandle implements Branch {
   private CompletableFuture<Void> requestRollback() {
     isRollbackRequested = true;
     context.markRollbackOnly();
-    return DecideCall.createBackgroundRollback(
-            dispatcher,
-            getTransactionId(),
-            RollbackCause.BRANCH_FAILED,
-            context.getRemainingTime().toMillis())
-        .setFailure(getResource().id(), context.getRollbackReason())
-        .submitTo(dispatcher);
+    CompletableFuture<Void> result =
+        DecideCall.createBackgroundRollback(
+                dispatcher,
+                getTransactionId(),
+                RollbackCause.BRANCH_FAILED,
+                context.getRemainingTime().toMillis())
+            .setFailure(getResource().id(), context.getRollbackReason())
+            .submitTo(dispatcher);
+    rollbackResult = result;
+    return result;
   }
 }

@@ -54,6 +54,11 @@ abstract class Call implements Task {
     return false;
   }
 
+  /** Returns whether the call is exempt from the limit on pending requests. */
+  boolean isAlwaysAdmitted() {
+    return timeoutNanos == NO_TIMEOUT;
+  }
+
   /** Returns whether a closing client waits for the reply. */
   boolean isAwaitedOnClose() {
     return false;

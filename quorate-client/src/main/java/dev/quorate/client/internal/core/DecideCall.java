@@ -12,6 +12,7 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -30,6 +31,9 @@ final class DecideCall extends FutureCall<Void> {
   private boolean isLate;
   private long failedResourceId;
   private String rollbackReason = "";
+  private OptionalInt receiptedBranchCount = OptionalInt.empty();
+  private boolean isAlwaysAdmitted;
+  private Runnable commitListener = () -> {};
 
   /** A null {@code rollbackCause} asks for commit. */
   DecideCall(
@@ -56,13 +60,32 @@ final class DecideCall extends FutureCall<Void> {
         transactionId,
         cause,
         Status.ROLLED_BACK,
-        TimeUnit.MILLISECONDS.toNanos(
-            Math.min(remainingMs + Timeouts.SILENCE_MS, Timeouts.IDLE_MS)));
+        TimeUnit.MILLISECONDS.toNanos(remainingMs + Timeouts.SILENCE_MS));
   }
 
   /** Tells the home group that the transaction expired before its initiator had finished. */
   void markLate() {
     isLate = true;
+  }
+
+  /** Makes the commit conditional on the sum of the calls' receipts (R13). */
+  void setReceiptedBranchCount(OptionalInt receiptedBranchCount) {
+    this.receiptedBranchCount = receiptedBranchCount;
+  }
+
+  /** Runs {@code commitListener} before the result completes, if the outcome is a commit. */
+  void setCommitListener(Runnable commitListener) {
+    this.commitListener = commitListener;
+  }
+
+  /** For a call that is made at most once per begin, which the session has admitted. */
+  void markAlwaysAdmitted() {
+    isAlwaysAdmitted = true;
+  }
+
+  @Override
+  boolean isAlwaysAdmitted() {
+    return isAlwaysAdmitted;
   }
 
   /** Explains a rollback to operators. {@code resourceId} is 0 unless a branch failed. */
@@ -113,6 +136,7 @@ final class DecideCall extends FutureCall<Void> {
           .setRollbackReason(rollbackReason);
     } else {
       request.setInitiatorToken(initiatorToken);
+      receiptedBranchCount.ifPresent(request::setReceiptedBranchCount);
     }
     frame.addRequest(RequestBatch.DECIDES_FIELD_NUMBER, request.build());
   }
@@ -125,6 +149,9 @@ final class DecideCall extends FutureCall<Void> {
   @Override
   @SuppressWarnings("NullAway") // Null is the only value of Void.
   Void convertReply(Reply reply) {
+    if (reply.getStatus() == Status.COMMITTED) {
+      commitListener.run();
+    }
     if (reply.getStatus() == expectedOutcome) {
       return null;
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class Dispatcher {
   private final Runnable turnTask = this::runTurn;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
+  private final AtomicInteger delayedCommitCount = new AtomicInteger();
   private volatile boolean isClosed;
 
   private long closeDeadlineNanos = Call.NO_TIMEOUT;
@@ -145,6 +147,13 @@ final class Dispatcher {
       }
       throw new IllegalStateException("The client failed unexpectedly", e);
     }
+  }
+
+  /** Makes a closing client wait for a commit whose request is not submitted yet. Thread-safe. */
+  CompletableFuture<Void> trackDelayedCommit(CompletableFuture<Void> commit) {
+    delayedCommitCount.incrementAndGet();
+    var unused = commit.whenComplete((ignored, failure) -> delayedCommitCount.decrementAndGet());
+    return commit;
   }
 
   /** Terminates once votes and decisions are delivered, or after a timeout. Thread-safe. */
@@ -243,6 +252,7 @@ final class Dispatcher {
   private void terminateIfDrained(long nowNanos) {
     boolean isDrained =
         !hasQueuedTask()
+            && delayedCommitCount.get() == 0
             && sessions.stream().noneMatch(session -> session.hasCall(Call::isAwaitedOnClose));
     if (isDrained || nowNanos >= closeDeadlineNanos) {
       finishClosing();

@@ -134,7 +134,7 @@ final class GroupSession implements LeaderTracker.Listener {
    */
   void submit(Call call, long nowNanos) {
     long deadlineNanos = call.getDeadlineNanos();
-    if (deadlineNanos != Call.NO_TIMEOUT && getPendingCount() >= maxPendingCount) {
+    if (!call.isAlwaysAdmitted() && getPendingCount() >= maxPendingCount) {
       call.handleFailure(
           new QuorateException(
               ErrorCode.OVERLOADED,

@@ -3,14 +3,17 @@ package dev.quorate.client.internal.core;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.PendingAcquires;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link GlobalTransaction}. */
@@ -18,16 +21,25 @@ final class TransactionHandle implements GlobalTransaction {
   private final Dispatcher dispatcher;
   private final TransactionContext context;
   private final PendingAcquires pendingAcquires;
+  private final CallReceipts receipts;
+  private final AtomicBoolean hasBackgroundRollback = new AtomicBoolean();
+
+  /**
+   * The end of the timeout, counted from the caller's begin. The leader's deadline is no earlier.
+   */
   private final long deadlineNanos;
+
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
 
-  TransactionHandle(Dispatcher dispatcher, TransactionHeader header) {
+  TransactionHandle(Dispatcher dispatcher, TransactionHeader header, long deadlineNanos) {
     this.dispatcher = dispatcher;
     context = TransactionContext.fromHeader(header);
     context.setReadValidationDeferred(true);
     pendingAcquires = PendingAcquires.attachToInitiator(context);
-    deadlineNanos = dispatcher.getEnvironment().getTimeNanos() + header.remainingTime().toNanos();
+    receipts = CallReceipts.forContext(context);
+    receipts.markInitiator();
+    this.deadlineNanos = deadlineNanos;
   }
 
   void bindToThread() {
@@ -69,8 +81,9 @@ final class TransactionHandle implements GlobalTransaction {
       return requestCommit();
     }
     endPhaseOne();
-    return CompletableFuture.runAsync(
-        this::commit, task -> new Thread(task, "quorate-read-validation").start());
+    return dispatcher.trackDelayedCommit(
+        CompletableFuture.runAsync(
+            this::commit, task -> new Thread(task, "quorate-read-validation").start()));
   }
 
   @Override
@@ -86,19 +99,11 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public void close() {
-    if (!isDecisionRequested) {
+    boolean isUndecided = !isDecisionRequested;
+    endPhaseOne();
+    if (isUndecided) {
       context.markRolledBack();
-      endPhaseOne();
-      var unused =
-          submitCall(
-              DecideCall.createBackgroundRollback(
-                  dispatcher,
-                  getId(),
-                  RollbackCause.REQUESTED,
-                  Math.max(
-                      0,
-                      NANOSECONDS.toMillis(
-                          deadlineNanos - dispatcher.getEnvironment().getTimeNanos()))));
+      startBackgroundRollback(RollbackCause.REQUESTED);
     }
   }
 
@@ -111,30 +116,72 @@ final class TransactionHandle implements GlobalTransaction {
     CompletableFuture<?> acquires = pendingAcquires.closeForCommit();
     if (!acquires.isDone()) {
       endPhaseOne();
-      return acquires.thenCompose(ignored -> requestCommit());
+      return dispatcher.trackDelayedCommit(acquires.thenCompose(ignored -> requestCommit()));
     }
-    return decide(context.isRollbackOnly() ? RollbackCause.BRANCH_FAILED : null, Status.COMMITTED);
+    if (receipts.hasOpenCalls()) {
+      context.markRollbackOnly("a call to a participant was unfinished at the commit");
+    }
+    if (context.isRollbackOnly()) {
+      return decide(RollbackCause.BRANCH_FAILED, Status.COMMITTED);
+    }
+    return decide(isExpired() ? RollbackCause.TIMED_OUT : null, Status.COMMITTED);
   }
 
   private CompletableFuture<Void> decide(@Nullable RollbackCause cause, Status expectedOutcome) {
     endPhaseOne();
-    return submitCall(
+    DecideCall call =
         new DecideCall(
-            dispatcher, getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos()));
+            dispatcher, getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos());
+    call.setReceiptedBranchCount(receipts.getCalleeBranchCount());
+    if (cause != null) {
+      var unused =
+          call.getResult()
+              .whenComplete(
+                  (ignored, failure) -> {
+                    if (failure instanceof OutcomeUnknownException) {
+                      startBackgroundRollback(cause);
+                    }
+                  });
+    }
+    TransactionContext.Scope boundScope = scope;
+    if (boundScope != null) {
+      call.setCommitListener(boundScope::removeBinding);
+    }
+    return submitCall(call);
+  }
+
+  private void startBackgroundRollback(RollbackCause cause) {
+    if (hasBackgroundRollback.compareAndSet(false, true)) {
+      long remainingNanos = Math.max(0, deadlineNanos - dispatcher.getEnvironment().getTimeNanos());
+      DecideCall call =
+          DecideCall.createBackgroundRollback(
+              dispatcher, getId(), cause, NANOSECONDS.toMillis(remainingNanos));
+      call.markAlwaysAdmitted();
+      var unused = submitCall(call);
+    }
+  }
+
+  private boolean isExpired() {
+    return dispatcher.getEnvironment().getTimeNanos() >= deadlineNanos;
   }
 
   private CompletableFuture<Void> submitCall(DecideCall call) {
-    if (dispatcher.getEnvironment().getTimeNanos() >= deadlineNanos) {
+    if (isExpired()) {
       call.markLate();
     }
     return call.setFailure(/* resourceId= */ 0, context.getRollbackReason()).submitTo(dispatcher);
   }
 
+  /**
+   * Another thread ends the binding only with a logged commit. Otherwise the bound thread may be
+   * between two writes, and the second one must fail instead of committing locally.
+   */
   private void endPhaseOne() {
     isDecisionRequested = true;
     TransactionContext.Scope boundScope = scope;
-    if (boundScope != null) {
-      boundScope.close();
+    if (boundScope != null && boundScope.isBoundToCallingThread()) {
+      scope = null;
+      boundScope.removeBinding();
     }
   }
 }

@@ -53,6 +53,7 @@ final class WireConversions {
       case BRANCH_FAILED -> Reason.BRANCH_FAILED;
       case VOTE_MISSING -> Reason.VOTE_MISSING;
       case OPERATOR -> Reason.OPERATOR;
+      case RECEIPT_MISMATCH -> Reason.RECEIPT_MISMATCH;
       default -> Reason.UNKNOWN;
     };
   }

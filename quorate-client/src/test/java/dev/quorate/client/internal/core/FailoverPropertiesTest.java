@@ -101,7 +101,8 @@ class FailoverPropertiesTest {
   void failoverOfABusyClientNeedsNoHandshake(@ForAll long seed, @ForAll boolean isCrash) {
     cluster = new MockCluster(seed);
     client = cluster.connectClient(MockCluster.createConfig(), 0);
-    GlobalTransaction transaction = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join();
+    GlobalTransaction transaction =
+        cluster.runUntilDone(client.beginAsync(TIMEOUT.plusSeconds(20))).join();
     cluster.runFor(20_000);
     int connectionCount = cluster.connections.size();
 

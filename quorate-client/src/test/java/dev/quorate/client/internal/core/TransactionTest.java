@@ -11,15 +11,18 @@ import dev.quorate.client.Outcome;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.client.internal.participant.PendingAcquires;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.DecideRequest;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends ClientFixture {
   @Test
@@ -102,5 +105,68 @@ class TransactionTest extends ClientFixture {
   @Test
   void blockingCallOnEventLoopIsRefused() {
     assertThatIllegalStateException().isThrownBy(() -> client.begin(TIMEOUT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackOutlastsLongOutage(boolean isExplicit) {
+    GlobalTransaction transaction = getResult(client.beginAsync(Duration.ofMinutes(30)));
+    cluster.scripts[0].rollbackStatus = null;
+    if (isExplicit) {
+      assertThat(getFailure(transaction.rollbackAsync()))
+          .isInstanceOf(OutcomeUnknownException.class);
+    }
+    transaction.close();
+    cluster.runFor(60_000);
+
+    cluster.leaderFrames.clear();
+    cluster.listOpenConnections().forEach(cluster::reset);
+    cluster.runFor(1_000);
+
+    assertThat(cluster.listRequests(RequestBatch::getDecidesList))
+        .extracting(DecideRequest::getRollbackCause)
+        .containsExactly(RollbackCause.REQUESTED);
+  }
+
+  @Test
+  void closeRollsBackDespiteTheLimitOnPendingRequests() {
+    client = cluster.connectClient(MockCluster.createConfig().setMaxPendingRequests(1), 0);
+    GlobalTransaction transaction = beginTransaction();
+    cluster.scripts[0].outcomeStatus = null;
+    var unused = client.queryOutcomeAsync(transaction.getId());
+
+    transaction.close();
+    cluster.runFor(100);
+
+    assertThat(cluster.listRequests(RequestBatch::getDecidesList)).hasSize(1);
+  }
+
+  @Test
+  void closingClientWaitsForCommitThatFollowsAnAcquire() {
+    GlobalTransaction transaction = beginTransaction();
+    CompletableFuture<Boolean> acquire = new CompletableFuture<>();
+    assertThat(PendingAcquires.tryAddAcquire(transaction.getContext(), acquire)).isTrue();
+    CompletableFuture<Void> commit = transaction.commitAsync();
+
+    client.startClose();
+    cluster.runFor(100);
+    acquire.complete(true);
+
+    assertThat(cluster.runUntilDone(commit)).isCompleted();
+  }
+
+  @Test
+  void delayedBeginNeitherExtendsTheTimeoutNorUnderstatesTheRemainingTime() {
+    beginTransaction();
+    cluster.oneWayDelayNanos = Duration.ofMillis(40).toNanos();
+    long startNanos = System.nanoTime();
+    GlobalTransaction transaction = beginTransaction();
+
+    assertThat(
+            transaction.getContext().getRemainingTime().plusNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(TIMEOUT);
+    cluster.runFor(TIMEOUT.toMillis() - 70);
+    assertThat(getFailure(transaction.commitAsync()))
+        .isInstanceOf(TransactionRolledBackException.class);
   }
 }

@@ -122,6 +122,8 @@ public final class HomeLeader implements HomeObserver {
           cause,
           decide.getFailedResourceId(),
           decide.getRollbackReason());
+    } else if (decide.hasReceiptedBranchCount()) {
+      command.setReceiptedBranchCount(decide.getReceiptedBranchCount());
     }
     proposeDecide(request, command.build());
   }

@@ -6,7 +6,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
@@ -20,7 +19,6 @@ public final class PendingWork {
   private static final Executor WAIT_EXECUTOR = createWaitExecutor();
 
   private final CountDownLatch completion = new CountDownLatch(1);
-  private volatile @Nullable Thread taskThread;
 
   /** The work of one context that nobody has waited for yet. */
   private record Registry(Queue<PendingWork> queue) {}
@@ -68,32 +66,9 @@ public final class PendingWork {
         });
   }
 
-  /** Stops {@code context} from waiting for the calling thread's task, if it is running one. */
-  public static void endCallingTask(TransactionContext context) {
-    for (PendingWork work : getQueue(context)) {
-      if (Thread.currentThread().equals(work.taskThread)) {
-        work.endWork();
-      }
-    }
-  }
-
-  /** Runs {@code task} as this work, and ends it. */
-  public void runTask(Runnable task) {
-    taskThread = Thread.currentThread();
-    try {
-      task.run();
-    } finally {
-      endWork();
-    }
-  }
-
   /** It is idempotent. */
   public void endWork() {
     completion.countDown();
-  }
-
-  public boolean isEnded() {
-    return completion.getCount() == 0;
   }
 
   private static Executor createWaitExecutor() {

@@ -1,6 +1,7 @@
 package dev.quorate.spring.internal.context;
 
 import dev.quorate.client.TransactionContext;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
 
@@ -11,17 +12,23 @@ public final class TransactionScope implements AutoCloseable {
   private final @Nullable String outerId = MDC.get(LOGGING_KEY);
   private final TransactionContext.Scope binding;
 
-  private TransactionScope(@Nullable TransactionContext context) {
-    binding = context == null ? TransactionContext.join(null) : context.bind();
+  private TransactionScope(TransactionContext.Scope binding) {
+    this.binding = binding;
+    TransactionContext context = TransactionContext.getCurrent();
     setLoggedId(context == null ? null : context.toString());
   }
 
-  public static TransactionScope bindContext(@Nullable TransactionContext context) {
-    return new TransactionScope(context);
+  public static TransactionScope bindContext(TransactionContext context) {
+    return new TransactionScope(context.bind());
+  }
+
+  /** {@code binding} is from {@link TransactionContext#captureBinding}. */
+  public static TransactionScope restoreBinding(Supplier<TransactionContext.Scope> binding) {
+    return new TransactionScope(binding.get());
   }
 
   public static TransactionScope suspendContext() {
-    return new TransactionScope(null);
+    return new TransactionScope(TransactionContext.join(null));
   }
 
   @Override

@@ -3,11 +3,13 @@ package dev.quorate.spring.internal.remote;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.spring.internal.context.ParticipantFailures;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.net.HttpURLConnection;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.transaction.IllegalTransactionStateException;
@@ -18,6 +20,7 @@ public final class IncomingCall {
 
   private final QuorateClient client;
   private final TransactionContext context;
+  private final CallReceipts receipts;
   private volatile boolean isJoined;
   private volatile boolean hasPrincipal;
   private volatile boolean isAbortRequested;
@@ -34,6 +37,20 @@ public final class IncomingCall {
     context = TransactionContext.fromHeader(headerValue);
     client.verifyContext(context);
     context.setReadValidationDeferred(true);
+    receipts = CallReceipts.forContext(context);
+  }
+
+  public TransactionContext getContext() {
+    return context;
+  }
+
+  public boolean isJoined() {
+    return isJoined;
+  }
+
+  /** Follows {@link #prepareResponse}. Returns null if the caller expects no receipt. */
+  public @Nullable String createReceipt() {
+    return receipts.isReceiptExpected() ? context.createReceipt() : null;
   }
 
   /** Binds the transaction, once the server's authentication has admitted the request. */
@@ -83,10 +100,13 @@ public final class IncomingCall {
     if (RemoteCall.isServerError(httpStatus)) {
       context.markRollbackOnly("HTTP status " + httpStatus);
     }
+    if (!isJoined) {
+      context.markRollbackOnly("a request that did not join, with HTTP status " + httpStatus);
+    }
     validateReads();
     if (context.isRollbackOnly()
         && isJoined
-        && !isAuthenticationFailure(httpStatus)
+        && (!isAuthenticationFailure(httpStatus) || receipts.hasPreparedBranches())
         && !isAbortRequested) {
       isAbortRequested = true;
       hasAbortFailed = !ParticipantFailures.abortTransaction(client, context);
@@ -108,11 +128,10 @@ public final class IncomingCall {
     }
   }
 
-  /** A login form answers an anonymous request with a redirect. */
   private boolean isAuthenticationFailure(int httpStatus) {
     return switch (httpStatus) {
       case HttpURLConnection.HTTP_UNAUTHORIZED -> true;
-      case HttpURLConnection.HTTP_FORBIDDEN, HttpURLConnection.HTTP_MOVED_TEMP -> !hasPrincipal;
+      case HttpURLConnection.HTTP_FORBIDDEN -> !hasPrincipal;
       default -> false;
     };
   }

@@ -12,8 +12,23 @@ import org.springframework.util.PatternMatchUtils;
  * {@code host:port}, in which {@code *} matches any text. The longest matching pattern applies.
  */
 public record ParticipantHosts(List<String> participantPatterns, List<String> externalPatterns) {
-  /** For a client that the application has enlisted by itself. */
-  public static final ParticipantHosts ALL = new ParticipantHosts(List.of("*"), List.of());
+  /**
+   * For a client that the application has enlisted by itself. It stands for the lists that are
+   * attached to each context.
+   */
+  public static final ParticipantHosts OF_CONTEXT = new ParticipantHosts(List.of("*"), List.of());
+
+  /** Makes these the lists of the clients that use {@link #OF_CONTEXT}. */
+  public void attachToContext(TransactionContext context) {
+    context.getAttachment(ParticipantHosts.class, () -> this);
+  }
+
+  /** Like {@link #isParticipant}, but false for a host that no pattern matches. */
+  public boolean isListedParticipant(String authority) {
+    String address = authority.toLowerCase(Locale.ROOT);
+    return findLongestMatch(participantPatterns, address)
+        > findLongestMatch(externalPatterns, address);
+  }
 
   /** Returns null if {@code context} is null or {@code authority} is not that of a participant. */
   public @Nullable RemoteCall beginCall(
@@ -27,13 +42,16 @@ public record ParticipantHosts(List<String> participantPatterns, List<String> ex
    * @throws IllegalTransactionStateException if no pattern matches, because a participant without
    *     the header would commit by itself; {@code context} is then rollback-only
    */
+  @SuppressWarnings("ReferenceEquality")
   public boolean isParticipant(TransactionContext context, @Nullable String authority) {
+    ParticipantHosts hosts =
+        this == OF_CONTEXT ? context.getAttachment(ParticipantHosts.class, () -> this) : this;
     String address =
         authority == null
             ? ""
             : authority.substring(authority.lastIndexOf('@') + 1).toLowerCase(Locale.ROOT);
-    int participantLength = findLongestMatch(participantPatterns, address);
-    int externalLength = findLongestMatch(externalPatterns, address);
+    int participantLength = findLongestMatch(hosts.participantPatterns, address);
+    int externalLength = findLongestMatch(hosts.externalPatterns, address);
     if (participantLength == 0 && externalLength == 0) {
       context.markRollbackOnly("a call to the unlisted host " + address);
       throw new IllegalTransactionStateException(

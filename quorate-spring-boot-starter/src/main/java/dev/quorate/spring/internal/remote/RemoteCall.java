@@ -1,20 +1,29 @@
 package dev.quorate.spring.internal.remote;
 
+import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.PendingWork;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One call to a participant. It decides which results prevent the commit. */
 public final class RemoteCall implements AutoCloseable {
+  /** A response header with the method of a request that no participant has redirected. */
+  public static final String REQUEST_METHOD_HEADER = "Quorate-Request-Method";
+
   private static final int MIN_SERVER_ERROR_STATUS = 500;
 
   private final TransactionContext context;
+  private final OutgoingCall call;
   private final PendingWork work;
 
   public RemoteCall(TransactionContext context) {
     this.context = context;
+    call = context.beginCall();
     work = PendingWork.beginWork(context);
   }
 
@@ -23,22 +32,39 @@ public final class RemoteCall implements AutoCloseable {
   }
 
   public String getHeaderValue() {
-    return context.getHeaderValue();
+    return call.getHeaderValue();
   }
 
-  public void recordResponse(int httpStatus, boolean hasRollbackOnlyHeader) {
+  /** {@code headers} returns the first value of a response header, or null. */
+  public void recordHttpResponse(
+      String requestMethod, int httpStatus, Function<String, @Nullable String> headers) {
+    if (!requestMethod.equals("GET")
+        && !requestMethod.equals("HEAD")
+        && Objects.equals(headers.apply(REQUEST_METHOD_HEADER), "GET")) {
+      context.markRollbackOnly(
+          "a redirect replaced a " + requestMethod + " request with a GET request");
+    }
+    recordResponse(
+        httpStatus,
+        headers.apply(TransactionContext.ROLLBACK_ONLY_HEADER) != null,
+        headers.apply(TransactionContext.RECEIPT_HEADER));
+  }
+
+  public void recordResponse(
+      int httpStatus, boolean hasRollbackOnlyHeader, @Nullable String receipt) {
     if (hasRollbackOnlyHeader || isServerError(httpStatus)) {
       context.markRollbackOnly(
           isServerError(httpStatus)
               ? "a call to a participant failed with HTTP status " + httpStatus
               : "a participant reported a failure");
     }
+    call.recordReceipt(receipt);
     work.endWork();
   }
 
   /** Returns the future of {@code sender}, but completed after {@code recorder} has run. */
   public <T> CompletableFuture<T> sendAsync(
-      Supplier<CompletableFuture<T>> sender, BiConsumer<RemoteCall, T> recorder) {
+      Supplier<CompletableFuture<T>> sender, Consumer<T> recorder) {
     CompletableFuture<T> response;
     try {
       response = sender.get();
@@ -50,7 +76,7 @@ public final class RemoteCall implements AutoCloseable {
         response.whenComplete(
             (value, failure) -> {
               if (value != null) {
-                recorder.accept(this, value);
+                recorder.accept(value);
               }
               close();
             });
@@ -59,15 +85,10 @@ public final class RemoteCall implements AutoCloseable {
     return result;
   }
 
-  /**
-   * Ends the call. Without a response it is a failure: the callee may never have run, and then
-   * nobody else would prevent the commit.
-   */
+  /** Ends the call. Without a response it is a failure. */
   @Override
   public void close() {
-    if (!work.isEnded()) {
-      context.markRollbackOnly("a call to a participant got no response");
-      work.endWork();
-    }
+    call.close();
+    work.endWork();
   }
 }

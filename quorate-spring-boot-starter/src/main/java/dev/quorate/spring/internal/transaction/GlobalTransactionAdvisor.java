@@ -38,6 +38,16 @@ public final class GlobalTransactionAdvisor extends StaticMethodMatcherPointcutA
     return findAnnotation(method, targetClass) != null;
   }
 
+  /** Returns whether {@code method} runs outside the global transaction of its caller. */
+  public static boolean leavesCallerTransaction(Method method) {
+    GlobalTransactional annotation = findAnnotation(method, method.getDeclaringClass());
+    return annotation != null
+        && switch (annotation.propagation()) {
+          case REQUIRED, MANDATORY -> false;
+          case REQUIRES_NEW, NOT_SUPPORTED -> true;
+        };
+  }
+
   static @Nullable GlobalTransactional findAnnotation(Method method, Class<?> targetClass) {
     return ReflectionUtils.isObjectMethod(method)
         ? null

@@ -6,7 +6,6 @@ import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.GlobalTransactional;
 import dev.quorate.spring.internal.context.ParticipantFailures;
-import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.local.LocalSuspension;
 import java.util.Map;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.core.MethodClassKey;
-import org.springframework.scheduling.annotation.Async;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Begins, joins or hides a global transaction around a method call. */
@@ -36,9 +34,7 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     GlobalTransactional annotation = getAnnotation(call);
     TransactionContext current = TransactionContext.getCurrent();
-    if (current != null && isIndependentTask(call, annotation)) {
-      PendingWork.endCallingTask(current);
-    }
+
     return switch (annotation.propagation()) {
       case REQUIRED -> current == null ? runInNew(call, annotation) : runInCurrent(call, current);
       case REQUIRES_NEW -> runInNew(call, annotation);
@@ -50,17 +46,6 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
         }
         yield runInCurrent(call, current);
       }
-    };
-  }
-
-  /** Returns whether the call is a whole task, and runs outside its caller's transaction. */
-  private static boolean isIndependentTask(MethodInvocation call, GlobalTransactional annotation) {
-    return switch (annotation.propagation()) {
-      case REQUIRED, MANDATORY -> false;
-      case REQUIRES_NEW, NOT_SUPPORTED ->
-          GlobalTransactionAdvisor.findAnnotation(
-                  call.getMethod(), getTargetClass(call), Async.class)
-              != null;
     };
   }
 

@@ -14,6 +14,7 @@ import dev.quorate.spring.internal.context.UnmanagedEntities;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
 import dev.quorate.spring.internal.local.PersistenceContexts;
 import dev.quorate.spring.internal.observation.Observations;
+import dev.quorate.spring.internal.remote.ParticipantHosts;
 import io.micrometer.common.KeyValue;
 import io.micrometer.observation.Observation;
 import java.time.Duration;
@@ -32,16 +33,19 @@ public final class Initiator {
   private final QuorateClient client;
   private final OutcomeCallbacks callbacks;
   private final Observations observations;
+  private final ParticipantHosts hosts;
   private final Duration defaultTimeout;
 
   public Initiator(
       QuorateClient client,
       OutcomeCallbacks callbacks,
       Observations observations,
+      ParticipantHosts hosts,
       Duration defaultTimeout) {
     this.client = client;
     this.callbacks = callbacks;
     this.observations = observations;
+    this.hosts = hosts;
     this.defaultTimeout = defaultTimeout;
   }
 
@@ -75,6 +79,7 @@ public final class Initiator {
                     .observe(() -> client.begin(timeout))));
     observation.highCardinalityKeyValue(
         Observations.TRANSACTION_ID_KEY, attempt.transaction.getContext().toString());
+    hosts.attachToContext(attempt.transaction.getContext());
     call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
     callbacks.registerInitiator(attempt.transaction.getId());
     try {

@@ -1,0 +1,63 @@
+package dev.quorate.spring.executor;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.TransactionScope;
+import dev.quorate.spring.internal.transaction.GlobalTransactionAdvisor;
+import java.lang.reflect.Method;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.support.DefaultPointcutAdvisor;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.core.task.AsyncTaskExecutor;
+import org.springframework.scheduling.annotation.AnnotationAsyncExecutionInterceptor;
+import org.springframework.scheduling.annotation.AsyncAnnotationAdvisor;
+import org.springframework.scheduling.annotation.AsyncAnnotationBeanPostProcessor;
+import org.springframework.util.ReflectionUtils;
+
+/**
+ * Runs each {@code @Async} method in its caller's transaction, whichever executor Spring selects.
+ */
+final class PropagatingAsyncInterceptor extends AnnotationAsyncExecutionInterceptor {
+  private PropagatingAsyncInterceptor() {
+    super(null);
+  }
+
+  /** Replaces the interceptor that {@code postProcessor} adds to beans with a propagating copy. */
+  static void replaceInterceptor(AsyncAnnotationBeanPostProcessor postProcessor) {
+    DirectFieldAccessor fields = new DirectFieldAccessor(postProcessor);
+    if (!(fields.getPropertyValue("advisor") instanceof AsyncAnnotationAdvisor advisor)
+        || advisor.getAdvice().getClass() != AnnotationAsyncExecutionInterceptor.class) {
+      throw new IllegalStateException(
+          "@Async methods would lose their global transaction, because %s has a custom advisor"
+              .formatted(postProcessor.getClass().getName()));
+    }
+    PropagatingAsyncInterceptor copy = new PropagatingAsyncInterceptor();
+    ReflectionUtils.shallowCopyFieldState(advisor.getAdvice(), copy);
+    fields.setPropertyValue("advisor", new DefaultPointcutAdvisor(advisor.getPointcut(), copy));
+  }
+
+  @Override
+  protected @Nullable AsyncTaskExecutor determineAsyncExecutor(Method method) {
+    AsyncTaskExecutor executor = super.determineAsyncExecutor(method);
+    return executor == null
+        ? null
+        : new PropagatingTaskExecutor(
+            executor,
+            GlobalTransactionAdvisor.leavesCallerTransaction(method)
+                ? PropagatingAsyncInterceptor::wrapWithoutWaiting
+                : ExecutorPostProcessor::wrapExecutor);
+  }
+
+  /**
+   * The caller's transaction does not wait for these tasks. They still start in its context, so
+   * that one that runs on the caller's thread suspends the caller's local transaction.
+   */
+  private static Executor wrapWithoutWaiting(Executor executor) {
+    return task -> {
+      Runnable boundTask = TransactionContext.wrap(task);
+      try (TransactionScope ignored = TransactionScope.suspendContext()) {
+        executor.execute(boundTask);
+      }
+    };
+  }
+}

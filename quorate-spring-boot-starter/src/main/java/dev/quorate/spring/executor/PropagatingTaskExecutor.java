@@ -1,0 +1,34 @@
+package dev.quorate.spring.executor;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
+import org.springframework.core.task.AsyncTaskExecutor;
+
+/**
+ * Passes each task through {@code propagation} to the same method of {@code delegate}, which an
+ * application may have overridden.
+ */
+record PropagatingTaskExecutor(AsyncTaskExecutor delegate, UnaryOperator<Executor> propagation)
+    implements AsyncTaskExecutor {
+  @Override
+  public void execute(Runnable task) {
+    propagation.apply(delegate).execute(task);
+  }
+
+  /** The future is inside the propagated task, which therefore also ends after a cancellation. */
+  @Override
+  public <T> Future<T> submit(Callable<T> task) {
+    FutureTask<T> future = new FutureTask<>(task);
+    propagation
+        .apply(
+            propagated -> {
+              var unused = delegate.submit(Executors.callable(propagated));
+            })
+        .execute(future);
+    return future;
+  }
+}

@@ -1,0 +1,460 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.insertEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.FaultProxy.Fault;
+import dev.quorate.spring.HttpPropagationTest.Sender;
+import dev.quorate.spring.http.TransactionCapability;
+import dev.quorate.spring.http.TransactionExchangeFilter;
+import dev.quorate.spring.http.TransactionRequestInterceptor;
+import dev.quorate.spring.http.TransactionalHttpClient;
+import feign.Feign;
+import feign.RequestLine;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.http.HttpStatus;
+import org.springframework.http.ResponseEntity;
+import org.springframework.security.config.annotation.web.builders.HttpSecurity;
+import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.security.web.authentication.HttpStatusEntryPoint;
+import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RequestMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.client.RestClient;
+import org.springframework.web.context.request.async.WebAsyncTask;
+import org.springframework.web.reactive.function.client.WebClient;
+import org.springframework.web.servlet.ModelAndView;
+import org.springframework.web.servlet.function.RouterFunction;
+import org.springframework.web.servlet.function.RouterFunctions;
+import org.springframework.web.servlet.function.ServerResponse;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
+import reactor.core.publisher.Mono;
+
+/** A transaction commits only if each of its calls took effect exactly once. */
+class CallFaultTest {
+  private static final HttpClient FOLLOWING_CLIENT =
+      TransactionalHttpClient.wrap(
+          HttpClient.newBuilder().followRedirects(HttpClient.Redirect.ALWAYS).build());
+
+  private static ConfigurableApplicationContext participant;
+  private static ConfigurableApplicationContext caller;
+  private static Transactions transactions;
+  private static DataSource database;
+  private static String baseUrl;
+  private static FaultProxy proxy;
+
+  private final String orderId = UUID.randomUUID().toString();
+
+  interface DebitClient {
+    @RequestLine("GET /debit/feign")
+    String sendDebit();
+  }
+
+  @Import(ParticipantService.class)
+  @RestController
+  static class Wallet {
+    @Autowired private RestClient.Builder clientBuilder;
+
+    /** With this bean, Spring MVC runs a Callable on an executor that is no bean. */
+    @Bean
+    static ExecutorService applicationTaskExecutor() {
+      return Executors.newCachedThreadPool();
+    }
+
+    @Bean
+    static SecurityFilterChain formLoginChain(HttpSecurity http) throws Exception {
+      return http.securityMatcher("/form-login/**")
+          .authorizeHttpRequests(requests -> requests.anyRequest().authenticated())
+          .formLogin(login -> login.loginPage("/context"))
+          .build();
+    }
+
+    @Bean
+    static SecurityFilterChain statusEntryPointChain(HttpSecurity http) throws Exception {
+      return http.securityMatcher("/status-entry-point/**")
+          .authorizeHttpRequests(requests -> requests.anyRequest().authenticated())
+          .exceptionHandling(
+              handling ->
+                  handling.authenticationEntryPoint(
+                      new HttpStatusEntryPoint(HttpStatus.UNAUTHORIZED)))
+          .build();
+    }
+
+    @Bean
+    static RouterFunction<ServerResponse> failingRoute() {
+      return RouterFunctions.route()
+          .path(
+              "/route",
+              routes ->
+                  routes.GET(
+                      "/{orderId}",
+                      request -> {
+                        insertDebit(request.pathVariable("orderId"));
+                        throw new IllegalArgumentException("Intended failure");
+                      }))
+          .GET("/other-route", request -> ServerResponse.ok().build())
+          .onError(
+              IllegalArgumentException.class, (failure, request) -> ServerResponse.ok().build())
+          .build();
+    }
+
+    @RequestMapping("/debit/{orderId}")
+    String debitWallet(@PathVariable String orderId) {
+      return insertDebit(orderId);
+    }
+
+    @RequestMapping("/relay/{orderId}")
+    String relayDebit(@PathVariable String orderId) {
+      return clientBuilder
+          .build()
+          .get()
+          .uri(baseUrl + "/debit/" + orderId)
+          .retrieve()
+          .body(String.class);
+    }
+
+    @RequestMapping("/callable/{orderId}")
+    Callable<String> debitInCallable(@PathVariable String orderId) {
+      return () -> insertDebit(orderId);
+    }
+
+    @RequestMapping("/web-async-task/{orderId}")
+    WebAsyncTask<String> debitInWebAsyncTask(@PathVariable String orderId) {
+      return new WebAsyncTask<>(() -> insertDebit(orderId));
+    }
+
+    @RequestMapping("/streaming-body/{orderId}")
+    StreamingResponseBody debitInStreamingBody(@PathVariable String orderId) {
+      return stream -> insertDebit(orderId);
+    }
+
+    @RequestMapping("/async-context/{orderId}")
+    void debitInAsyncContext(@PathVariable String orderId, HttpServletRequest request) {
+      AsyncContext context = request.startAsync();
+      context.start(
+          () -> {
+            insertDebit(orderId);
+            context.complete();
+          });
+    }
+
+    @RequestMapping("/send-redirect/{orderId}")
+    void debitAndSendRedirect(@PathVariable String orderId, HttpServletResponse response)
+        throws IOException {
+      response.sendRedirect("/context?order=" + insertDebit(orderId));
+    }
+
+    @RequestMapping("/see-other/{orderId}")
+    ResponseEntity<Void> debitAndReturnRedirect(@PathVariable String orderId) {
+      insertDebit(orderId);
+      return ResponseEntity.status(303).location(URI.create(baseUrl + "/context")).build();
+    }
+
+    @RequestMapping("/external-redirect")
+    ResponseEntity<Void> redirectToExternalHost() {
+      return ResponseEntity.status(302).location(URI.create(formatExternalUrl())).build();
+    }
+
+    @RequestMapping("/redirected-exception/{orderId}")
+    void debitAndThrow(@PathVariable String orderId) {
+      insertDebit(orderId);
+      throw new ArithmeticException("Intended failure");
+    }
+
+    @ExceptionHandler(ArithmeticException.class)
+    ModelAndView redirectToErrorPage() {
+      return new ModelAndView("redirect:/context");
+    }
+
+    private static String insertDebit(String orderId) {
+      insertEntry(database, orderId + UUID.randomUUID());
+      return orderId;
+    }
+  }
+
+  @BeforeAll
+  static void startServices(@TempDir Path directory) throws IOException {
+    participant =
+        Applications.startWithEntryTable(
+            Wallet.class,
+            directory,
+            "fault-participant",
+            "spring.main.web-application-type=servlet",
+            "quorate.participant-hosts=127.0.0.1");
+    caller =
+        Applications.startWithEntryTable(
+            HttpPropagationTest.Caller.class,
+            directory,
+            "fault-caller",
+            "quorate.participant-hosts=127.0.0.1",
+            "quorate.external-hosts=localhost");
+    baseUrl = Applications.getBaseUrl(participant);
+    transactions = caller.getBean(Transactions.class);
+    database = participant.getBean(DataSource.class);
+    proxy = new FaultProxy(baseUrl);
+  }
+
+  @AfterAll
+  static void stopServices() {
+    proxy.close();
+    caller.close();
+    participant.close();
+  }
+
+  static Stream<Named<Sender>> listSenders() throws ReflectiveOperationException {
+    return Stream.concat(
+        HttpPropagationTest.createSenders(caller, baseUrl),
+        Stream.of(
+            Named.<Sender>of("HttpClient that follows redirects", url -> sendRequest("GET", url))));
+  }
+
+  /**
+   * A GET request that is redirected to a page is indistinguishable from one for a moved resource.
+   */
+  static Stream<Arguments> listSendersAndFaults() throws ReflectiveOperationException {
+    return listSenders()
+        .flatMap(
+            sender ->
+                Stream.of(Fault.values())
+                    .filter(fault -> fault != Fault.REDIRECT_TO_PAGE)
+                    .map(fault -> Arguments.of(sender, fault)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSendersAndFaults")
+  void commitHasExactlyOneDebit(Sender sender, Fault fault) throws Exception {
+    if (fault == Fault.REPLAY_RESPONSE) {
+      transactions.runGlobal(() -> sender.sendRequest(proxy.formatUrl(Fault.NONE, "/context")));
+    }
+
+    Throwable rollback =
+        catchThrowable(
+            () ->
+                transactions.runGlobal(
+                    () -> {
+                      var unused =
+                          catchThrowable(
+                              () ->
+                                  sender.sendRequest(proxy.formatUrl(fault, "/debit/" + orderId)));
+                    }));
+    if (fault == Fault.REPEAT_AFTER_DELAY) {
+      proxy.sendDelayedRequest();
+    }
+
+    if (fault == Fault.NONE || fault == Fault.REPEAT_AFTER_DELAY) {
+      assertThat(rollback).isNull();
+    }
+    assertDebitCount(rollback == null ? 1 : 0);
+  }
+
+  @Test
+  void receiptIncludesTheCalleesOfParticipant() throws Exception {
+    transactions.runGlobal(() -> sendRequest("GET", baseUrl + "/relay/" + orderId));
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobal(
+                    () -> sendRequest("GET", proxy.formatUrl(Fault.REPEAT, "/relay/" + orderId))))
+        .hasMessageContaining("RECEIPT_MISMATCH");
+
+    assertDebitCount(1);
+  }
+
+  @Test
+  void repeatedCallWithoutWriteCommits() throws Exception {
+    transactions.runGlobal(
+        () -> {
+          sendRequest("GET", proxy.formatUrl(Fault.REPEAT, "/context"));
+          sendRequest("GET", baseUrl + "/debit/" + orderId);
+        });
+
+    assertDebitCount(1);
+  }
+
+  @Test
+  void headerWithoutCallLeavesOtherCallsVerified() throws Exception {
+    Transactions.Work plainCall =
+        () ->
+            RestClient.create()
+                .get()
+                .uri(baseUrl + "/debit/" + orderId)
+                .header(
+                    TransactionContext.TRANSACTION_ID_HEADER,
+                    TransactionContext.getCurrent().getHeaderValue())
+                .retrieve()
+                .toBodilessEntity();
+
+    transactions.runGlobal(
+        () -> {
+          plainCall.run();
+          sendRequest("GET", baseUrl + "/debit/" + orderId);
+        });
+    transactions.assertRollback(
+        () -> {
+          plainCall.run();
+          sendRequest("GET", proxy.formatUrl(Fault.REPEAT, "/debit/" + orderId));
+        });
+
+    assertDebitCount(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"/form-login/", "/status-entry-point/", "/route/", "/redirected-exception/"})
+  void hiddenFailureRollsBack(String path) {
+    transactions.assertRollback(() -> sendRequest("GET", baseUrl + path + orderId));
+
+    assertDebitCount(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/send-redirect/",
+        "/see-other/",
+        "/callable/",
+        "/web-async-task/",
+        "/streaming-body/",
+        "/async-context/"
+      })
+  void debitFollowsTheOutcome(String path) throws Exception {
+    transactions.runGlobal(() -> sendRequest("POST", baseUrl + path + orderId));
+    transactions.runAndRollBack(() -> sendRequest("POST", baseUrl + path + orderId));
+
+    assertDebitCount(1);
+  }
+
+  @Test
+  void postThatProxyRedirectsToPageRollsBack() {
+    transactions.assertRollback(
+        () -> sendRequest("POST", proxy.formatUrl(Fault.REDIRECT_TO_PAGE, "/debit/" + orderId)));
+  }
+
+  @Test
+  void redirectDoesNotSendTheHeaderToExternalHost() {
+    transactions.assertRollback(
+        () -> assertThat(sendRequest("GET", baseUrl + "/external-redirect")).isEmpty());
+  }
+
+  @Test
+  void manuallyWrappedClientSendsNoHeaderToExternalHost() throws Exception {
+    assertThat(transactions.callGlobal(() -> sendRequest("GET", formatExternalUrl())))
+        .isEqualTo("null");
+  }
+
+  @Test
+  void commitWaitsForCallThatFilterDelays() throws Exception {
+    WebClient client =
+        TransactionExchangeFilter.addTo(
+                WebClient.builder()
+                    .filter(
+                        (request, next) ->
+                            Mono.delay(Duration.ofMillis(300))
+                                .flatMap(token -> next.exchange(request))))
+            .build();
+
+    transactions.runGlobal(
+        () ->
+            client
+                .get()
+                .uri(baseUrl + "/debit/" + orderId)
+                .retrieve()
+                .toBodilessEntity()
+                .subscribe());
+
+    assertDebitCount(1);
+  }
+
+  @Test
+  void caughtFailureOfRestClientInterceptorRollsBack() {
+    RestClient client =
+        TransactionRequestInterceptor.addTo(
+                RestClient.builder()
+                    .requestInterceptor(
+                        (request, body, execution) -> {
+                          throw new IOException("Intended failure");
+                        }))
+            .build();
+
+    transactions.assertRollback(
+        () ->
+            assertThatThrownBy(() -> client.get().uri(baseUrl).retrieve().toBodilessEntity())
+                .hasMessageContaining("Intended failure"));
+  }
+
+  @Test
+  void caughtFailureOfFeignInterceptorRollsBack() {
+    DebitClient client =
+        Feign.builder()
+            .addCapability(new TransactionCapability())
+            .requestInterceptor(
+                template -> {
+                  throw new IllegalStateException("Intended failure");
+                })
+            .target(DebitClient.class, baseUrl);
+
+    transactions.assertRollback(
+        () -> assertThatThrownBy(client::sendDebit).hasMessage("Intended failure"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSenders")
+  void caughtClientErrorCommits(Sender sender) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          var unused = catchThrowable(() -> sender.sendRequest(baseUrl + "/not-found"));
+          sender.sendRequest(baseUrl + "/debit/" + orderId);
+        });
+
+    assertDebitCount(1);
+  }
+
+  private void assertDebitCount(int expectedCount) {
+    Applications.waitForEntryCount(database, orderId + "%", expectedCount);
+  }
+
+  private static String formatExternalUrl() {
+    return baseUrl.replace("127.0.0.1", "localhost") + "/context";
+  }
+
+  private static String sendRequest(String method, String url) throws Exception {
+    return FOLLOWING_CLIENT
+        .send(
+            HttpRequest.newBuilder(URI.create(url))
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .build(),
+            HttpResponse.BodyHandlers.ofString())
+        .body();
+  }
+}

@@ -1,0 +1,118 @@
+package dev.quorate.spring;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.quorate.client.TransactionContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Forwards {@code /FAULT/PATH} to {@code /PATH} of one service, with that fault. */
+final class FaultProxy implements AutoCloseable {
+  enum Fault {
+    NONE,
+    /** Forwards the request twice, and returns the second response. */
+    REPEAT,
+    /** Forwards the request, and again in {@link #sendDelayedRequest}. */
+    REPEAT_AFTER_DELAY,
+    /** Returns the status 200 without forwarding. */
+    DROP_REQUEST,
+    /** Forwards the request, and closes the connection the first time that it sees the path. */
+    DROP_FIRST_RESPONSE,
+    /** Returns the response to the previous request. */
+    REPLAY_RESPONSE,
+    /** Redirects to the same path of the service, with the same method. */
+    REDIRECT,
+    /** Redirects to a page of the service. */
+    REDIRECT_TO_PAGE
+  }
+
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final Set<String> seenPaths = ConcurrentHashMap.newKeySet();
+  private final String serviceUrl;
+  private final HttpServer server;
+  private volatile HttpRequest lastRequest;
+  private volatile HttpResponse<Void> lastResponse;
+
+  FaultProxy(String serviceUrl) throws IOException {
+    this.serviceUrl = serviceUrl;
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::handleExchange);
+    server.start();
+  }
+
+  String formatUrl(Fault fault, String path) {
+    return "http://127.0.0.1:" + server.getAddress().getPort() + "/" + fault + path;
+  }
+
+  void sendDelayedRequest() {
+    forwardRequest(lastRequest);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    String[] parts = exchange.getRequestURI().getPath().split("/", 3);
+    Fault fault = Fault.valueOf(parts[1]);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(serviceUrl + "/" + parts[2]))
+            .header(
+                TransactionContext.TRANSACTION_ID_HEADER,
+                exchange.getRequestHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER))
+            .build();
+    try (exchange) {
+      switch (fault) {
+        case NONE, REPEAT_AFTER_DELAY -> sendResponse(exchange, forwardRequest(request));
+        case REPEAT -> {
+          forwardRequest(request);
+          sendResponse(exchange, forwardRequest(request));
+        }
+        case DROP_REQUEST -> exchange.sendResponseHeaders(200, -1);
+        case DROP_FIRST_RESPONSE -> {
+          forwardRequest(request);
+          if (!seenPaths.add(parts[2])) {
+            sendResponse(exchange, lastResponse);
+          }
+        }
+        case REPLAY_RESPONSE -> sendResponse(exchange, lastResponse);
+        case REDIRECT -> sendRedirect(exchange, 307, request.uri().toString());
+        case REDIRECT_TO_PAGE -> sendRedirect(exchange, 302, serviceUrl + "/context");
+      }
+    }
+  }
+
+  private HttpResponse<Void> forwardRequest(HttpRequest request) {
+    lastRequest = request;
+    lastResponse = client.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join();
+    return lastResponse;
+  }
+
+  private static void sendResponse(HttpExchange exchange, HttpResponse<Void> response)
+      throws IOException {
+    response
+        .headers()
+        .map()
+        .forEach(
+            (name, values) -> {
+              if (name.regionMatches(true, 0, "quorate", 0, 7)) {
+                exchange.getResponseHeaders().put(name, values);
+              }
+            });
+    exchange.sendResponseHeaders(response.statusCode(), -1);
+  }
+
+  private static void sendRedirect(HttpExchange exchange, int status, String location)
+      throws IOException {
+    exchange.getResponseHeaders().set("Location", location);
+    exchange.sendResponseHeaders(status, -1);
+  }
+}
