@@ -16,9 +16,28 @@ final class DatabaseAccount {
 
   /** MySQL's own driver is not distributed, and MariaDB's speaks its protocol. */
   Connection openConnection(String jdbcUrl) throws SQLException {
-    return DriverManager.getConnection(
-        jdbcUrl.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:"),
-        user,
-        System.getenv("QUORATE_DATABASE_PASSWORD"));
+    String url = jdbcUrl.replaceFirst("^jdbc:mysql:", "jdbc:mariadb:");
+    if (url.equals(jdbcUrl)) {
+      return connectTo(url);
+    }
+    url = url.replaceFirst("(?i)(?<=[?&])sslMode=PREFERRED&?", "");
+    if (url.matches("(?is).*[?&](sslMode|useSSL)=.*")) {
+      return connectTo(url);
+    }
+    // Connector/J's default mode, PREFERRED, which this driver lacks: TLS unless the server has
+    // none.
+    try {
+      return connectTo(url + (url.contains("?") ? "&" : "?") + "sslMode=trust");
+    } catch (SQLException failure) {
+      if (String.valueOf(failure.getMessage()).contains("ssl not enabled in the server")
+          && !url.matches("(?is).*[?&]requireSSL=true.*")) {
+        return connectTo(url);
+      }
+      throw failure;
+    }
+  }
+
+  private Connection connectTo(String url) throws SQLException {
+    return DriverManager.getConnection(url, user, System.getenv("QUORATE_DATABASE_PASSWORD"));
   }
 }

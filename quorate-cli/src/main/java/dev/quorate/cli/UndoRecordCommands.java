@@ -3,10 +3,10 @@ package dev.quorate.cli;
 import static java.util.function.Function.identity;
 import static java.util.stream.Collectors.toMap;
 
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.coordinator.GroupInspector.Outcome;
-import dev.quorate.jdbc.QuorateSchema;
-import dev.quorate.jdbc.QuorateSchema.UndoEntry;
-import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.phasetwo.ActionRepair;
+import dev.quorate.jdbc.internal.phasetwo.BranchRepair;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
@@ -16,7 +16,6 @@ import dev.quorate.server.admin.TransactionAdmin;
 import dev.quorate.server.admin.TransactionReport;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ import picocli.CommandLine.Parameters;
 final class UndoRecordCommands {
   private UndoRecordCommands() {}
 
-  /** {@code outcome} is what the home group knows; EXPIRED if it knows nothing. */
+  /** {@code outcome} is what any group knows; EXPIRED if none does. */
   record OrphanedRecord(long transactionId, long branchId, Outcome outcome) {}
 
   abstract static class DatabaseSubcommand extends ReportingSubcommand {
@@ -48,16 +47,19 @@ final class UndoRecordCommands {
 
     @Mixin private final DatabaseAccount account = new DatabaseAccount();
 
-    final List<OrphanedRecord> listOrphans() throws IOException, SQLException {
-      try (Connection database = account.openConnection(jdbcUrl)) {
-        return findOrphans(
-            database,
-            new ResourceName(resourceName),
-            new TransactionAdmin(cluster.createAdminClient(), LEADER_TIMEOUT));
-      }
+    final List<OrphanedRecord> listOrphans(BranchRepair repair) throws IOException, SQLException {
+      repair.checkCluster(cluster.createAdminClient().getClusterStatus().clusterId());
+      return findOrphans(
+          repair,
+          new ResourceName(resourceName),
+          new TransactionAdmin(cluster.createAdminClient(), LEADER_TIMEOUT));
     }
 
-    final RecordRepair openRepair() throws SQLException {
+    final BranchRepair openRepair() throws SQLException {
+      return BranchRepair.openResource(createDataSource(), resourceName);
+    }
+
+    final DataSource createDataSource() {
       Object database =
           Proxy.newProxyInstance(
               getClass().getClassLoader(),
@@ -68,14 +70,14 @@ final class UndoRecordCommands {
                 }
                 return account.openConnection(jdbcUrl);
               });
-      return new RecordRepair((DataSource) database, resourceName);
+      return (DataSource) database;
     }
 
     private static List<OrphanedRecord> findOrphans(
-        Connection database, ResourceName resource, TransactionAdmin admin)
+        BranchRepair repair, ResourceName resource, TransactionAdmin admin)
         throws IOException, SQLException {
       List<Long> transactionIds =
-          QuorateSchema.listUndoRecords(database).stream().map(UndoEntry::transactionId).toList();
+          repair.listBranches().stream().map(EndedBranch::transactionId).toList();
       Map<Long, TransactionReport> unknownReports =
           admin.inspectTransactions(transactionIds).stream()
               .filter(
@@ -85,34 +87,65 @@ final class UndoRecordCommands {
               .collect(toMap(TransactionReport::transactionId, identity()));
       // Reading again leaves out the transactions that settled while the groups were asked.
       List<OrphanedRecord> orphans = new ArrayList<>();
-      for (UndoEntry entry : QuorateSchema.listUndoRecords(database)) {
+      for (EndedBranch entry : repair.listBranches()) {
         TransactionReport report = unknownReports.get(entry.transactionId());
-        if (report != null && !entry.isBarrier()) {
-          // The record proves that the id was issued, even if a forced recovery has lost its begin.
-          Outcome outcome =
-              report.outcome() instanceof Outcome known && known != Outcome.NOT_ISSUED
-                  ? known
-                  : Outcome.EXPIRED;
-          orphans.add(new OrphanedRecord(entry.transactionId(), entry.branchId(), outcome));
+        if (report != null) {
+          orphans.add(
+              new OrphanedRecord(entry.transactionId(), entry.branchId(), findOutcome(report)));
         }
       }
       return orphans;
+    }
+
+    private static Outcome findOutcome(TransactionReport report) {
+      // The record proves that the id was issued, even if a forced recovery has lost its begin.
+      if (report.outcome() instanceof Outcome known
+          && known != Outcome.NOT_ISSUED
+          && known != Outcome.EXPIRED) {
+        return known;
+      }
+      for (var participation : report.participations()) {
+        if (participation.outcome() instanceof Outcome ordered) {
+          return ordered;
+        }
+      }
+      return Outcome.EXPIRED;
     }
   }
 
   @Command(
       name = "undo-records",
-      description = "List the undo records in a database for which no order will come.")
+      description = "List a resource's undo records or actions for which no order will come.")
   static final class ListOrphans extends DatabaseSubcommand {
     @Override
     public Integer call() throws IOException, SQLException {
-      List<OrphanedRecord> orphans = listOrphans();
+      List<OrphanedRecord> orphans;
+      try (BranchRepair repair = openRepair()) {
+        orphans = listOrphans(repair);
+      }
+      List<String> otherNames =
+          ActionRepair.listStoreNames(createDataSource()).stream()
+              .filter(name -> !name.equals(resourceName))
+              .toList();
       long backlogCount =
           sumBacklog(
               cluster.createAdminClient().getClusterStatus(), new ResourceName(resourceName));
       printResult(
-          Map.of("records", orphans, "backlog_count", backlogCount),
-          () -> printOrphans(orphans, backlogCount));
+          Map.of(
+              "records",
+              orphans,
+              "backlog_count",
+              backlogCount,
+              "other_resource_names",
+              otherNames),
+          () -> {
+            printOrphans(orphans);
+            otherNames.forEach(
+                name ->
+                    getOutput()
+                        .println(
+                            "The database also has the actions of " + name + "; list them too."));
+          });
       return ExitCode.OK;
     }
 
@@ -124,7 +157,7 @@ final class UndoRecordCommands {
           .sum();
     }
 
-    private void printOrphans(List<OrphanedRecord> orphans, long backlogCount) {
+    private void printOrphans(List<OrphanedRecord> orphans) {
       printTable(
           orphans,
           each ->
@@ -135,12 +168,6 @@ final class UndoRecordCommands {
           "TRANSACTION",
           "BRANCH",
           "OUTCOME");
-      if (backlogCount > 0 && !orphans.isEmpty()) {
-        getOutput()
-            .printf(
-                "%d orders are still pending, and may delete records of committed transactions.%n",
-                backlogCount);
-      }
     }
   }
 
@@ -155,7 +182,7 @@ final class UndoRecordCommands {
     @Override
     public Integer call() throws IOException, SQLException {
       long id = TransactionIds.parse(transactionId);
-      try (RecordRepair repair = openRepair()) {
+      try (BranchRepair repair = openRepair()) {
         List<String> changes = repair.describeChanges(id);
         if (changes.isEmpty()) {
           throw new IOException(
@@ -186,8 +213,8 @@ final class UndoRecordCommands {
         index = "3",
         paramLabel = "CHOICE",
         description = {
-          "commit: keep the rows and apply the deferred credits.",
-          "rollback: undo the changes, unless a row has changed since.",
+          "commit: keep the rows and apply the deferred credits, or confirm the actions.",
+          "rollback: undo the changes, unless a row has changed since, or cancel the actions.",
           "restore: also overwrite the rows that rollback has reported.",
           "discard: only delete the records."
         })
@@ -196,10 +223,9 @@ final class UndoRecordCommands {
     @Override
     public Integer call() throws IOException, SQLException {
       long id = TransactionIds.parse(transactionId);
-      try (RecordRepair repair = openRepair()) {
-        repair.checkCluster(cluster.createAdminClient().getClusterStatus().clusterId());
+      try (BranchRepair repair = openRepair()) {
         Outcome outcome =
-            listOrphans().stream()
+            listOrphans(repair).stream()
                 .filter(orphan -> orphan.transactionId() == id)
                 .findFirst()
                 .orElseThrow(
@@ -223,7 +249,10 @@ final class UndoRecordCommands {
       }
       printResult(
           Map.of("transaction_id", id, "resource_name", resourceName, "choice", choice),
-          () -> getOutput().println("The choice is applied, and the records are deleted."));
+          () ->
+              getOutput()
+                  .println(
+                      "The choice is applied. An instance of the service runs the callbacks of actions."));
       return ExitCode.OK;
     }
   }

@@ -1,5 +1,7 @@
 package dev.quorate.coordinator;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -7,6 +9,7 @@ import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +26,27 @@ public interface GroupInspector {
   /** Returns the outcome of a transaction of this home group, as far as the log is applied. */
   Outcome getOutcome(long transactionId);
 
-  /** Returns where any group's transaction holds or awaits locks in this group's resources. */
-  List<ParticipationView> findParticipations(long transactionId);
+  /**
+   * Returns where any group's transactions have locks, waits or orders in this group's resources.
+   */
+  List<ParticipationView> findParticipations(List<Long> transactionIds);
+
+  /**
+   * Returns the {@code maxCount} lowest of {@code conflicts} by id, and all others of the last
+   * transaction, since the next page starts after its id.
+   */
+  static List<ParticipationView> selectConflictPage(
+      Stream<ParticipationView> conflicts, int maxCount) {
+    List<ParticipationView> sorted =
+        conflicts.sorted(comparingLong(ParticipationView::transactionId)).toList();
+    long lastId =
+        sorted.stream()
+            .limit(maxCount)
+            .mapToLong(ParticipationView::transactionId)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return sorted.stream().takeWhile(each -> each.transactionId() <= lastId).toList();
+  }
 
   /** Returns up to {@code maxCount} parked conflicts above a transaction id, by that id. */
   List<ParticipationView> listConflicts(long afterTransactionId, int maxCount);
@@ -85,15 +107,19 @@ public interface GroupInspector {
     WAITING,
     UNDOING,
     CONFIRMING,
+    /** Committed, without locks. Its undo records are still to be deleted. */
+    CLEANING_UP,
     PARKED
   }
 
+  /** {@code outcome} is that of the resource's pending order, or null without one. */
   record ParticipationView(
       String resourceName,
       long transactionId,
       ParticipationState state,
       int lockedKeyCount,
-      @Nullable String conflict) {}
+      @Nullable String conflict,
+      @Nullable Outcome outcome) {}
 
   record LockWaitView(
       String resourceName,

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -270,7 +271,12 @@ class PhaseTwoTest {
     assertThat(inspector.listConflicts(0, 10))
         .containsExactly(
             new GroupInspector.ParticipationView(
-                stock.resource.value(), transactionId, ParticipationState.PARKED, 1, "qty 50"));
+                stock.resource.value(),
+                transactionId,
+                ParticipationState.PARKED,
+                1,
+                "qty 50",
+                GroupInspector.Outcome.ROLLED_BACK));
 
     List<Boolean> results = new ArrayList<>();
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -384,6 +390,35 @@ class PhaseTwoTest {
             SnapshotReader.read(1, new ByteArrayInputStream(snapshot.toByteArray()))
                 .estimateSizeBytes())
         .isLessThan(2 << 20);
+  }
+
+  @Test
+  void commitIsShownUntilItsRecordsAreDeleted() {
+    long transactionId = stock.prepare(1);
+    cluster.commit(transactionId);
+    GroupInspector inspector = stock.group.coordinator.getInspector();
+
+    for (int batchCount = 0; batchCount < 2; batchCount++) {
+      assertThat(inspector.findParticipations(List.of(transactionId)))
+          .extracting(GroupInspector.ParticipationView::outcome)
+          .containsExactly(GroupInspector.Outcome.COMMITTED);
+      stock.applyOrders();
+    }
+    assertThat(inspector.findParticipations(List.of(transactionId))).isEmpty();
+  }
+
+  @Test
+  void pageOfConflictsEndsBetweenTwoTransactions() {
+    var conflicts =
+        Stream.of(3L, 2L, 1L, 2L)
+            .map(
+                id ->
+                    new GroupInspector.ParticipationView(
+                        "stock", id, ParticipationState.PARKED, 1, "", null));
+
+    assertThat(GroupInspector.selectConflictPage(conflicts, 2))
+        .extracting(GroupInspector.ParticipationView::transactionId)
+        .containsExactly(1L, 2L, 2L);
   }
 
   @Test

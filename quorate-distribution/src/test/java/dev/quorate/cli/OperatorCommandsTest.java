@@ -298,11 +298,14 @@ class OperatorCommandsTest {
     return transaction;
   }
 
-  private static void insertUndoRecord(String url, long transactionId) throws SQLException {
+  private void insertUndoRecord(String url, long transactionId) throws IOException, SQLException {
     try (Connection database = DriverManager.getConnection(url);
         Statement schema = database.createStatement()) {
       schema.execute(
           "CREATE TABLE quorate_undo(transaction_id, branch_id, sequence_number, payload)");
+      schema.execute(
+          "CREATE TABLE quorate_resource AS SELECT 'stock-1' resource_name, '%s' cluster_id"
+              .formatted(NodeConfigFile.read(files.getNodeFile(1)).cluster().id()));
       try (PreparedStatement insert =
           database.prepareStatement("INSERT INTO quorate_undo VALUES (?, 1, 1, x'01')")) {
         insert.setLong(1, transactionId);

@@ -1,6 +1,9 @@
 package dev.quorate.client.tcc;
 
 import dev.quorate.client.tcc.BranchRecord.TryState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -32,14 +35,40 @@ final class BranchFinisher {
     leases = new LeaseTimer(options.callbackLease());
   }
 
-  /** Cancels a due record, unless only other instances have its action. */
-  void repeatCancel(BranchRecord record) {
+  /**
+   * Runs the callback of a due record. The first callbacks of one transaction keep their order, so
+   * this may run those of its other records first.
+   */
+  void finishDueRecord(BranchRecord due) {
+    List<BranchRecord> records = new ArrayList<>(List.of(due));
+    if (due.progress().cancelCount() == 0) {
+      records = new ArrayList<>(store.readRecords(due.transactionId()));
+      records.removeIf(
+          record ->
+              record.progress().repeatTimeMs() == BranchRecord.Progress.NEVER
+                  || record.progress().cancelCount() > 0);
+    }
+    if (due.tryState() != TryState.COMMITTED) {
+      Collections.reverse(records);
+    }
+    for (BranchRecord record : records) {
+      if (record.progress().repeatTimeMs() > store.readTimeMs() || !finishWithoutOrder(record)) {
+        return;
+      }
+    }
+  }
+
+  private boolean finishWithoutOrder(BranchRecord record) {
     if (actions.hasAction(record.actionName())) {
-      cancelBranch(record, TccStore.UNFENCED);
-    } else if (record.progress().leaseExpiryMs() == 0) {
-      // It stays due, behind the records that this instance can cancel.
+      return record.tryState() == TryState.COMMITTED
+          ? confirmBranch(record, TccStore.UNFENCED)
+          : cancelBranch(record, TccStore.UNFENCED);
+    }
+    if (record.progress().leaseExpiryMs() == 0) {
+      // It stays due for the instances that have its action, behind the other due records.
       store.replaceRecord(record.withRepeatTime(store.readTimeMs()), TccStore.UNFENCED);
     }
+    return false;
   }
 
   /** Logs at most one failure per second as a warning. */
@@ -54,9 +83,7 @@ final class BranchFinisher {
   boolean confirmBranch(BranchRecord record, long term) {
     Optional<BranchRecord> claim = runCallback(record, term, RegisteredAction::confirm);
     claim.ifPresent(
-        claimed ->
-            RecordUpdates.updateRecord(
-                store, claimed, current -> Optional.of(current.toBarrier())));
+        claimed -> RecordUpdates.updateRecord(store, claimed, current -> endRecord(current, term)));
     return claim.isPresent();
   }
 
@@ -81,13 +108,18 @@ final class BranchFinisher {
     }
     int cancelCount = current.progress().cancelCount();
     if (current.tryState() == TryState.SUCCEEDED
+        || current.tryState() == TryState.COMMITTED
         || (current.tryState() == TryState.FAILED && cancelCount + 1 >= FAILED_TRY_CANCEL_COUNT)) {
-      // Only an order has a report, after which the leader has the barrier deleted.
-      return term == TccStore.UNFENCED ? Optional.empty() : Optional.of(current.toBarrier());
+      return endRecord(current, term);
     }
     long delayMs =
         options.firstCancelRepeatDelay().toMillis() << Math.min(cancelCount, MAX_DELAY_EXPONENT);
     return Optional.of(current.withCompletedCancel(store.readTimeMs() + delayMs));
+  }
+
+  /** Only an order has a report, after which the leader has the barrier deleted. */
+  private static Optional<BranchRecord> endRecord(BranchRecord record, long term) {
+    return term == TccStore.UNFENCED ? Optional.empty() : Optional.of(record.toBarrier());
   }
 
   /** Returns the claimed version of {@code record} if the callback ran and returned normally. */

@@ -30,7 +30,9 @@ public record BranchRecord(
     /** It threw, so its request may have taken effect or may still be in transit. */
     FAILED,
     /** It returned, or the action has no try. */
-    SUCCEEDED
+    SUCCEEDED,
+    /** It succeeded, and an operator has committed it because no order will come. */
+    COMMITTED
   }
 
   /**
@@ -39,7 +41,7 @@ public record BranchRecord(
    * @param isClaimed true once a confirm or a cancel may have started
    * @param leaseExpiryMs 0 unless a callback may be running; until then the record is not due
    * @param cancelCount the cancels that have succeeded since the try state last changed
-   * @param repeatTimeMs when to cancel again without an order, or {@link #NEVER}
+   * @param repeatTimeMs when to run a callback without an order, or {@link #NEVER}
    */
   public record Progress(
       boolean isClaimed, long leaseExpiryMs, int cancelCount, long repeatTimeMs) {

@@ -7,6 +7,7 @@ import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.internal.participant.BatchExecution;
+import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.client.internal.participant.ReportBuilder;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
@@ -92,7 +93,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       return applyOrders(batch);
     } catch (TccStoreException failure) {
       finisher.logFailure("A phase-two batch", failure);
-      return new PhaseTwoReport.Failed(failure.toString());
+      return new PhaseTwoReport.Failed(FailureDescriptions.describeFailure(failure));
     }
   }
 
@@ -178,7 +179,7 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       for (BranchRecord record : store.readDueRecords(store.readTimeMs(), MAX_REPEAT_BATCH_SIZE)) {
         Supplier<PhaseTwoReport> repetition =
             () -> {
-              finisher.repeatCancel(record);
+              finisher.finishDueRecord(record);
               return PhaseTwoReport.ALL_APPLIED;
             };
         var unused = startTask(record.transactionId(), repetition);

@@ -21,6 +21,8 @@ import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.LongComparators;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -89,24 +91,40 @@ final class LeaderInspector implements GroupInspector {
   }
 
   @Override
-  public List<ParticipationView> findParticipations(long transactionId) {
-    return context.state.getResources().stream()
-        .filter(resource -> resource.find(transactionId) != null)
-        .map(resource -> describeParticipation(resource, transactionId))
-        .toList();
+  public List<ParticipationView> findParticipations(List<Long> transactionIds) {
+    LongSet ids = new LongLinkedOpenHashSet(transactionIds);
+    List<ParticipationView> views = new ArrayList<>();
+    for (Resource resource : context.state.getResources()) {
+      ids.longStream()
+          .filter(id -> resource.find(id) != null)
+          .forEach(id -> views.add(describeParticipation(resource, id)));
+      resource
+          .streamQueuedCommitIds()
+          .filter(ids::contains)
+          .forEach(
+              id ->
+                  views.add(
+                      new ParticipationView(
+                          resource.getName().value(),
+                          id,
+                          ParticipationState.CLEANING_UP,
+                          0,
+                          null,
+                          Outcome.COMMITTED)));
+    }
+    return views;
   }
 
   @Override
   public List<ParticipationView> listConflicts(long afterTransactionId, int maxCount) {
-    return context.state.getResources().stream()
-        .flatMap(
-            resource ->
-                resource.getParkedIds().tailSet(afterTransactionId + 1).stream()
-                    .limit(maxCount)
-                    .map(transactionId -> describeParticipation(resource, transactionId)))
-        .sorted(comparingLong(ParticipationView::transactionId))
-        .limit(maxCount)
-        .toList();
+    return GroupInspector.selectConflictPage(
+        context.state.getResources().stream()
+            .flatMap(
+                resource ->
+                    resource.getParkedIds().tailSet(afterTransactionId + 1).stream()
+                        .limit(maxCount)
+                        .map(transactionId -> describeParticipation(resource, transactionId))),
+        maxCount);
   }
 
   @Override
@@ -210,7 +228,10 @@ final class LeaderInspector implements GroupInspector {
         transactionId,
         state,
         participation.writeKeys().length + participation.reservationKeys().length,
-        participation instanceof Participation.Pending pending ? describeConflict(pending) : null);
+        participation instanceof Participation.Pending pending ? describeConflict(pending) : null,
+        participation instanceof Participation.Pending pending
+            ? (pending.isCommitted() ? Outcome.COMMITTED : Outcome.ROLLED_BACK)
+            : null);
   }
 
   private static @Nullable String describeConflict(Participation.Pending pending) {

@@ -3,6 +3,7 @@ package dev.quorate.coordinator.resource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * A queue of {@code long} values with absolute positions, at eight bytes per element. An element
@@ -38,6 +39,12 @@ public final class LongQueue {
     Objects.checkIndex(position - startPosition, getSize());
     long offset = position - firstChunkPosition;
     return chunks.get((int) (offset / CHUNK_LENGTH))[(int) (offset % CHUNK_LENGTH)];
+  }
+
+  /** Returns the first of every {@code stride} elements. */
+  LongStream streamElements(int stride) {
+    return LongStream.range(0, getSize() / stride)
+        .map(index -> get(startPosition + index * stride));
   }
 
   public void add(long element) {

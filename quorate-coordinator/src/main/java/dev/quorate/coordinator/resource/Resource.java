@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -303,6 +304,11 @@ public final class Resource {
   /** Returns the committed transactions whose undo records are still to be deleted. */
   public LongQueue getCleanupQueue() {
     return cleanupQueue;
+  }
+
+  /** Returns the transactions in the verification queue and the cleanup queue. */
+  public LongStream streamQueuedCommitIds() {
+    return LongStream.concat(verificationQueue.streamElements(2), cleanupQueue.streamElements(1));
   }
 
   /** Returns the barriers to delete, as pairs of a transaction id and a branch id. */

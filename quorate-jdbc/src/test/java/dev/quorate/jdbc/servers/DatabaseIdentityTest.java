@@ -206,6 +206,20 @@ final class DatabaseIdentityTest {
   }
 
   @Test
+  void failedBatchIsReportedWithoutTheErrorTextOfTheDatabase() throws Exception {
+    try (AccountService ignored = new AccountService(name, database.getUrl())) {
+      database.execute("DROP TABLE quorate_checkpoint");
+
+      createWait()
+          .untilAsserted(
+              () ->
+                  assertThat(TestCluster.readStatus(name).lastFailure())
+                      .contains("SQLSTATE")
+                      .doesNotContain("quorate_checkpoint"));
+    }
+  }
+
+  @Test
   void tccStoreSharesItsNameWithNoOtherStoreOrDataSource() throws Exception {
     try (QuorateClient client = TestCluster.connectClient();
         TccParticipant ignored = startParticipant(client, database)) {

@@ -11,6 +11,7 @@ import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -66,6 +67,30 @@ final class DatabaseMoveTest {
       wrapped.rollBack(transaction);
 
       assertThat(readBalance(wrapped.getDatabase().getUrl())).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void repairKnowsFromTheRecordsThatADebitSetsTheModificationTime() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.SQLITE);
+    database.execute(
+        "CREATE TABLE stock (id INTEGER PRIMARY KEY, quantity INT, note TEXT, updated_at TIMESTAMP)",
+        "INSERT INTO stock VALUES (1, 100, 'old', '2020-01-01')");
+    try (WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> {},
+                DataSourceOptions.builder().addReservableColumn("stock", "quantity", 0));
+        RecordRepair repair = new RecordRepair(database.createDataSource(""), database.getName())) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(
+          transaction,
+          "UPDATE stock SET note = 'new', updated_at = '2021-01-01' WHERE id = 1",
+          "UPDATE stock SET quantity = quantity - 1, updated_at = '2022-01-01' WHERE id = 1");
+
+      repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+
+      assertThat(database.queryRows("SELECT quantity, note FROM stock")).containsExactly("100,old");
     }
   }
 

@@ -23,6 +23,8 @@ import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.client.tcc.TryRejectedException;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.phasetwo.BranchRepair;
+import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
 import dev.quorate.jdbc.servers.Engine;
 import dev.quorate.jdbc.servers.ScratchDatabase;
 import dev.quorate.jdbc.tcc.ExternalSystem.Call;
@@ -46,6 +48,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 @ParameterizedClass
@@ -327,6 +331,32 @@ class TccParticipantTest {
 
     List<String> keys = getCalls().stream().map(Call::idempotencyKey).toList();
     assertThat(keys).containsExactly(keys.get(0), keys.get(1), keys.get(1), keys.get(0));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMIT", "ROLLBACK"})
+  void operatorEndsBranchesForWhichNoOrderWillCome(Resolution resolution) throws Exception {
+    instance.payAndShip(order);
+    instance.payAndShip(order);
+
+    try (BranchRepair repair =
+        BranchRepair.openResource(database.createDataSource(""), database.getName())) {
+      assertThatThrownBy(() -> repair.checkCluster("other")).hasMessageContaining("not to other");
+      assertThat(repair.listBranches()).hasSize(4);
+      assertThat(repair.describeChanges(transaction.getId()))
+          .hasSize(4)
+          .allMatch(text -> text.contains("SUCCEEDED"));
+      repair.resolveRecords(transaction.getId(), resolution);
+      assertThat(repair.listBranches()).isEmpty();
+    }
+
+    assertThat(readSettledOperations())
+        .isEqualTo(
+            resolution == Resolution.COMMIT
+                ? List.of(TRY, TRY, CONFIRM, SHIP, CONFIRM, SHIP)
+                : List.of(TRY, TRY, CANCEL, CANCEL));
+    assertThat(getCalls().get(2).idempotencyKey())
+        .isEqualTo(getCalls().get(resolution == Resolution.COMMIT ? 0 : 1).idempotencyKey());
   }
 
   @Test

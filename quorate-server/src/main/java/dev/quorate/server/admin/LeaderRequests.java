@@ -1,5 +1,7 @@
 package dev.quorate.server.admin;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.protocol.ResourceName;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -78,6 +81,9 @@ final class LeaderRequests {
 
   private static List<TransactionReport> reportTransactions(
       GroupInspector state, AdminRequest.InspectTransactions request) {
+    Map<Long, List<GroupInspector.ParticipationView>> participations =
+        state.findParticipations(request.transactionIds()).stream()
+            .collect(groupingBy(GroupInspector.ParticipationView::transactionId));
     return request.transactionIds().stream()
         .map(
             id -> {
@@ -86,7 +92,7 @@ final class LeaderRequests {
                   id,
                   isHome ? state.getOutcome(id) : null,
                   isHome ? state.findTransaction(id) : null,
-                  state.findParticipations(id),
+                  participations.getOrDefault(id, List.of()),
                   /* diagnosis= */ null);
             })
         .toList();

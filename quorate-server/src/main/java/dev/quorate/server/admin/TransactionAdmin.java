@@ -3,6 +3,7 @@ package dev.quorate.server.admin;
 import static dev.quorate.server.admin.AdminRequest.MAX_PAGE_SIZE;
 import static java.util.Comparator.comparingLong;
 
+import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupInspector.HotKeyView;
 import dev.quorate.coordinator.GroupInspector.LockWaitView;
 import dev.quorate.coordinator.GroupInspector.ParticipationView;
@@ -110,16 +111,18 @@ public final class TransactionAdmin {
         .toList();
   }
 
-  /** Returns up to {@code maxCount} parked conflicts above a transaction id, by that id. */
+  /**
+   * Returns a {@link GroupInspector#selectConflictPage page} of the conflicts above a transaction
+   * id.
+   */
   public List<ParticipationView> listConflicts(long afterTransactionId, int maxCount)
       throws IOException {
-    return callEveryLeader(
+    return GroupInspector.selectConflictPage(
+        callEveryLeader(
             groupId -> new AdminRequest.ListConflicts(groupId, afterTransactionId, maxCount),
             ParticipationView[].class)
-        .stream()
-        .sorted(comparingLong(ParticipationView::transactionId))
-        .limit(maxCount)
-        .toList();
+            .stream(),
+        maxCount);
   }
 
   /** Returns each group's most recent resolutions, with who chose them and when. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome null from any but the home group
  * @param transaction null once the home group keeps only the outcome
- * @param participations the resources in which it holds or awaits locks
+ * @param participations the resources in which it has locks, waits or a pending order
  * @param diagnosis null unless it rolled back or was slow, and the nodes still remember that
  */
 public record TransactionReport(

@@ -2,6 +2,7 @@ package dev.quorate.client.internal.core;
 
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
+import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
@@ -78,7 +79,9 @@ final class PhaseTwoPoller {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     LOGGER.warn("The phase-two handler of {} failed", resource.name(), cause);
     return new PhaseTwoReport.Failed(
-        cause == null ? "The handler returned a null report" : cause.toString());
+        cause == null
+            ? "The handler returned a null report"
+            : FailureDescriptions.describeFailure(cause));
   }
 
   /** A poll, with the report of the previous batch. */

@@ -115,8 +115,7 @@ public final class BatchExecution<R> {
       }
       applyOrders(listOrders());
     } catch (BranchStoreException failure) {
-      LOGGER.debug("A phase-two batch failed", failure);
-      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+      return FailureDescriptions.reportFailure(failure);
     }
     return storedTerm > batch.term() ? new PhaseTwoReport.Fenced(storedTerm) : report.buildReport();
   }

@@ -4,6 +4,7 @@ import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.internal.participant.BatchExecution;
+import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.Session;
@@ -83,7 +84,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     try {
       return owner.runAction(session -> applyInSession(owner, session, batch));
     } catch (SQLException failure) {
-      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+      return FailureDescriptions.reportFailure(failure);
     }
   }
 
@@ -134,7 +135,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
       applyBinding(session, batch.binding().createFinalBinding());
       return report;
     } catch (SQLException failure) {
-      return new PhaseTwoReport.Failed(String.valueOf(failure.getMessage()));
+      return FailureDescriptions.reportFailure(failure);
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
+import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.catalog.Schema;
@@ -27,7 +29,7 @@ import javax.sql.DataSource;
  * An operator's access to the undo records of one database, without a service or a coordinator. It
  * takes no global locks.
  */
-public final class RecordRepair implements AutoCloseable {
+public final class RecordRepair implements BranchRepair {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** How the records of a transaction end. Each choice deletes them. */
@@ -61,12 +63,22 @@ public final class RecordRepair implements AutoCloseable {
     sessions = new PhaseTwoSession(new SessionSource(database, dialect, TIMEOUT), true);
   }
 
-  /** Another cluster would take every record for an orphan. */
+  @Override
+  public List<EndedBranch> listBranches() throws SQLException {
+    return sessions
+        .runAction(session -> QuorateSchema.listUndoRecords(session.getConnection()))
+        .stream()
+        .filter(entry -> !entry.isBarrier())
+        .map(entry -> new EndedBranch(entry.transactionId(), entry.branchId()))
+        .toList();
+  }
+
+  @Override
   public void checkCluster(String expectedClusterId) throws SQLException {
     checkIdentity("cluster", clusterId, expectedClusterId);
   }
 
-  /** Describes each recorded change of a transaction, in the order of the writes. */
+  @Override
   public List<String> describeChanges(long transactionId) throws SQLException {
     List<UndoRecord> records = runTransaction(session -> claimRecords(session, transactionId));
     return UndoRecord.combineRecords(records).listChanges(Change.class).stream()
@@ -74,7 +86,7 @@ public final class RecordRepair implements AutoCloseable {
         .toList();
   }
 
-  /** Describes each row that would keep the transaction from being undone now, with its values. */
+  @Override
   public List<String> describeConflicts(long transactionId) throws SQLException {
     return runTransaction(
         session -> {
@@ -90,11 +102,7 @@ public final class RecordRepair implements AutoCloseable {
         });
   }
 
-  /**
-   * Ends the records of a transaction for which the coordinator will give no order.
-   *
-   * @throws SQLException on a conflict, which leaves the rows and the records
-   */
+  @Override
   public void resolveRecords(long transactionId, Resolution resolution) throws SQLException {
     runTransaction(
         session -> {
@@ -149,8 +157,7 @@ public final class RecordRepair implements AutoCloseable {
     return new Catalog(session.getDialect(), declarations).getVerifiedSchema(session);
   }
 
-  private static void checkIdentity(String kind, String stored, String expected)
-      throws SQLException {
+  static void checkIdentity(String kind, String stored, String expected) throws SQLException {
     if (!stored.equals(expected)) {
       throw new SQLNonTransientException(
           "The database belongs to " + kind + " " + stored + ", not to " + expected, "55000");
