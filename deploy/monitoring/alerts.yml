@@ -51,7 +51,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} keeps changing its leader"}
       - alert: QuorateRefusingWork
-        expr: sum(rate(quorate_overload_refusals_total[1m])) + sum(rate(quorate_backlog_refusals_total[1m])) > 0
+        expr: sum(rate(quorate_overload_refusals_total[3m])) + sum(rate(quorate_backlog_refusals_total[3m])) > 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The cluster refuses {{ $value | humanize }} requests per second"}

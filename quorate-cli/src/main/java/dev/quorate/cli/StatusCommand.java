@@ -92,7 +92,11 @@ final class StatusCommand extends Subcommand {
     List<ResourceStatus> resources =
         status.groups().stream()
             .flatMap(group -> group.resources().stream())
-            .filter(resource -> resource.backlogCount() > 0 || resource.conflictCount() > 0)
+            .filter(
+                resource ->
+                    resource.backlogCount() > 0
+                        || resource.lockCount() > 0
+                        || resource.conflictCount() > 0)
             .sorted(Comparator.comparingLong(ResourceStatus::backlogCount).reversed())
             .toList();
     if (!resources.isEmpty()) {

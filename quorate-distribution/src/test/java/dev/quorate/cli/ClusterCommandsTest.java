@@ -8,8 +8,10 @@ import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.server.config.Address;
 import dev.quorate.testkit.cluster.Ports;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +84,33 @@ class ClusterCommandsTest extends EndToEndFixture {
     startNodes(2, 3);
 
     awaitStatus("is healthy", Duration.ofSeconds(15));
+  }
+
+  @Test
+  void connectionsLeaveFileDescriptorsForStorage() throws IOException {
+    Address address = Ports.allocateAddress(Ports.LOOPBACK_HOST);
+    launcher.runCommand(
+        0, "init", "--nodes", address.toString(), "--no-tls", "--directory", "cluster");
+    launcher.runCommand(0, "init", "cluster/node-1.toml");
+    int maxFileCount = 1_024;
+    launcher.limitOpenFiles(maxFileCount);
+    RunningCommand server = startNodes(1).getFirst();
+    commitTransaction(directory.resolve("cluster/client.toml"));
+
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < maxFileCount) {
+        sockets.add(new Socket(address.host(), address.port()));
+      }
+      await().atMost(RunningCommand.TIMEOUT).until(() -> server.readErrors().contains("Too many"));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+
+    assertThat(server.readErrors()).contains("Too many connections").doesNotContain("open files");
+    awaitStatus("is healthy", RunningCommand.TIMEOUT);
   }
 
   @Test

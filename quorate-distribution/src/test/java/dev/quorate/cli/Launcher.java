@@ -27,6 +27,7 @@ final class Launcher implements AutoCloseable {
   private final Path link;
   private final List<RunningCommand> commands = new ArrayList<>();
   private final List<String> jvmOptions = new ArrayList<>();
+  private List<String> commandPrefix = List.of();
 
   Launcher(Path directory) throws IOException {
     this.directory = directory;
@@ -57,11 +58,19 @@ final class Launcher implements AutoCloseable {
     jvmOptions.add(option);
   }
 
+  /** Applies to the commands that start afterwards. */
+  void limitOpenFiles(int maxCount) {
+    commandPrefix = List.of("sh", "-c", "ulimit -n " + maxCount + " && exec \"$@\"", "sh");
+  }
+
   /** Starts a command in the test's directory. */
   RunningCommand startCommand(String... arguments) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
-                Stream.concat(Stream.of(link.toString()), Arrays.stream(arguments)).toList())
+                Stream.concat(
+                        Stream.concat(commandPrefix.stream(), Stream.of(link.toString())),
+                        Arrays.stream(arguments))
+                    .toList())
             .directory(directory.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("QUORATE_JAVA_OPTIONS", String.join(" ", jvmOptions));

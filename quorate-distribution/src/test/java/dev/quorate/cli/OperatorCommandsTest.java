@@ -29,6 +29,7 @@ import dev.quorate.server.config.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -79,11 +80,18 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void nodeFileIsPrivate() throws IOException {
+    assertThat(Files.getPosixFilePermissions(files.getNodeFile(1)))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
   void transactionIsListedShownAndItsConflictResolved() throws IOException {
     try (QuorateClient client = connectClient(ClientConfig.load(files.getClientFile()).tls())) {
       Resource stock = client.openResource(new ResourceName("stock-1"), this::reportConflicts);
       GlobalTransaction holder = prepareBranch(client, stock);
       String id = TransactionIds.format(holder.getId());
+      assertThat(runOnCluster(0, "status")).containsPattern("LOCKS.*\\Rstock-1 +0 +1 ");
       GlobalTransaction waiter = client.begin(TIMEOUT);
       var grant = stock.openBranch(waiter.getContext()).acquireAsync(KEYS, List.of());
 

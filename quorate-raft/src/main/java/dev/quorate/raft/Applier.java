@@ -16,6 +16,7 @@ final class Applier {
   private long appliedIndex;
   private long nextBatchMs = TimeoutClock.NEVER;
   private long bytesSinceSnapshot;
+  private long peakStateBytes;
   private int pendingLoadCount;
 
   Applier(ReplicaContext context, StateMachine stateMachine) {
@@ -80,12 +81,25 @@ final class Applier {
     log.releaseEntries(index);
   }
 
+  /**
+   * A restart passes through the largest state since the snapshot, in all groups at once. This
+   * keeps that near the current state, which is known to fit the heap.
+   */
+  void saveSnapshotIfStateShrank() {
+    long stateBytes = stateMachine.estimateSizeBytes();
+    peakStateBytes = Math.max(peakStateBytes, stateBytes);
+    if (peakStateBytes - stateBytes > stateBytes / 2 + settings.snapshotThresholdBytes() / 2) {
+      saveSnapshot();
+    }
+  }
+
   /** Starts to save the applied state, unless a snapshot is being saved or loaded. */
   void saveSnapshot() {
     if (storage.isSavingSnapshot() || isLoadingSnapshot()) {
       return;
     }
     bytesSinceSnapshot = 0;
+    peakStateBytes = stateMachine.estimateSizeBytes();
     SnapshotDescriptor snapshot =
         new SnapshotDescriptor(
             appliedIndex,
@@ -109,6 +123,7 @@ final class Applier {
             installer.run();
             appliedIndex = snapshot.index();
             bytesSinceSnapshot = 0;
+            peakStateBytes = stateMachine.estimateSizeBytes();
           }
         });
   }

@@ -190,7 +190,8 @@ final class Election {
 
   private void startPreVote() {
     preVoterIds.clear();
-    if (context.isVoter()) {
+    // With a stalled disk it could collect the votes, but never store its own.
+    if (context.isVoter() && !context.isDiskStalled()) {
       preVoterIds.add(context.getNodeId());
       requestVotes(VoteKind.PRE_VOTE);
     } else {

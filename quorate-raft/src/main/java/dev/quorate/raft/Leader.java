@@ -18,6 +18,7 @@ final class Leader {
   private final TimeoutClock clock;
   private final Applier applier;
   private final StateMachine stateMachine;
+  private final CommitStallDetector stallDetector;
   private final ReplicatorSet replicators;
   private final QuorumSelector quorumSelector;
   private final LeadershipTransfer transfer;
@@ -33,7 +34,12 @@ final class Leader {
   private long nextPublicationMs;
   private boolean isServing;
 
-  Leader(ReplicaContext context, Applier applier, StateMachine stateMachine) {
+  Leader(
+      ReplicaContext context,
+      Applier applier,
+      StateMachine stateMachine,
+      CommitStallDetector stallDetector) {
+    this.stallDetector = stallDetector;
     this.context = context;
     this.log = context.log();
     this.clock = context.clock();
@@ -204,7 +210,7 @@ final class Leader {
 
   private boolean isDiskStalled() {
     return log.getCommitIndex() > log.getDurableIndex()
-        && log.getWriteDelayMs(clock.getNowMs()) > context.getSettings().getProgressTimeoutMs();
+        && log.getWriteDelayMs(clock.getNowMs()) > stallDetector.getTimeoutMs();
   }
 
   /** Returns whether the node's log has been too full to accept entries for a progress timeout. */

@@ -56,10 +56,14 @@ final class RaftReplica implements Replica {
     if (hardState.isHalted()) {
       repeatHaltNotice();
     } else if (leader == null) {
+      roles.getStallDetector().recordWriteDelay();
       roles.getElection().checkTimeouts();
     } else if (!leader.checkQuorum()) {
       roles.leaveRole("no quorum responds");
+    } else if (!roles.getStallDetector().checkProgress()) {
+      roles.leaveRole("a stalled disk prevents commits");
     }
+    applier.saveSnapshotIfStateShrank();
   }
 
   @Override
@@ -224,6 +228,7 @@ final class RaftReplica implements Replica {
         log.getMembership(),
         log.getMembershipAt(log.getCommitIndex()),
         replicators.stream().map(RaftReplica::describeFollower).toList(),
+        context.isDiskStalled(),
         hardState.isHalted() ? Optional.of(hardState.getHaltReason()) : Optional.empty());
   }
 

@@ -72,6 +72,10 @@ record ReplicaContext(
     return log.getMembership().isVoter(getNodeId(), hardState.getIncarnation());
   }
 
+  boolean isDiskStalled() {
+    return log.getWriteDelayMs(clock.getNowMs()) > getSettings().getProgressTimeoutMs();
+  }
+
   /** Returns whether this replica has less state than a peer has seen from its node. */
   boolean isOutdated(Acknowledgement remembered) {
     if (remembered.incarnation() != hardState.getIncarnation()) {

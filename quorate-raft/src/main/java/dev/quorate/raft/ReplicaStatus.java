@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param logBytes the size of the entries in memory
  * @param membership the latest one in the log, which is the one in effect
  * @param followers empty unless this replica leads
+ * @param isDiskStalled whether a write has awaited its fsync for four election timeouts
  * @param haltReason present if the role is {@link Role#HALTED}
  */
 public record ReplicaStatus(
@@ -26,6 +27,7 @@ public record ReplicaStatus(
     Membership membership,
     Membership committedMembership,
     List<Follower> followers,
+    boolean isDiskStalled,
     Optional<String> haltReason) {
 
   /**

@@ -13,6 +13,7 @@ final class RoleController {
   private final Applier applier;
   private final StateMachine stateMachine;
   private final Election election;
+  private final CommitStallDetector stallDetector;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private boolean isObsolete;
@@ -23,6 +24,11 @@ final class RoleController {
     this.applier = applier;
     this.stateMachine = stateMachine;
     this.election = new Election(context, applier);
+    this.stallDetector = new CommitStallDetector(context);
+  }
+
+  CommitStallDetector getStallDetector() {
+    return stallDetector;
   }
 
   Election getElection() {
@@ -95,7 +101,7 @@ final class RoleController {
   void advanceCampaign() {
     if (election.hasWonElection()) {
       election.cancelCampaign();
-      leader = new Leader(context, applier, stateMachine);
+      leader = new Leader(context, applier, stateMachine, stallDetector);
       LOGGER.info(
           "Group {} is led by this node in term {}", context.getGroupId(), context.getTerm());
     } else if (election.hasWonPreVote()) {

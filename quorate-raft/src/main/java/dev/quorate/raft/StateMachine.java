@@ -14,6 +14,9 @@ public interface StateMachine {
    */
   void apply(long index, long term, long timeMs, byte[] payload);
 
+  /** Returns the approximate heap size of the state. It is called at every tick. */
+  long estimateSizeBytes();
+
   /** Returns a point-in-time view, which a background thread writes while entries are applied. */
   SnapshotContent captureSnapshot();
 

@@ -40,6 +40,14 @@ class MonitoringTest {
     cluster.close();
   }
 
+  /** A rate needs two samples, and Prometheus scrapes once a minute by default. */
+  @Test
+  void alertRangesSpanSeveralDefaultScrapeIntervals() throws IOException {
+    assertThat(Files.readString(MONITORING_FILES.resolve("alerts.yml")))
+        .contains("rate(")
+        .doesNotContainPattern("\\[(\\d+s|[12]m)]");
+  }
+
   @Test
   void nodeInAMinorityIsHealthyButNotReady() throws IOException {
     await().atMost(TIMEOUT).until(() -> getPage(1, "/ready").startsWith("HTTP/1.1 200"));

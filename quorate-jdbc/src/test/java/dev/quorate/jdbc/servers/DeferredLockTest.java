@@ -3,6 +3,7 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
@@ -130,7 +131,7 @@ final class DeferredLockTest extends UndecidedWriteTest {
   }
 
   @Test
-  void insertLeavesItsLocksToTheCommit() throws Exception {
+  void onlyInsertOfBranchLeavesItsLocksToTheCommit() throws Exception {
     database.execute("CREATE TABLE coupon (id INT PRIMARY KEY)", "INSERT INTO coupon VALUES (1)");
     for (Scope scope : Scope.values()) {
       GlobalTransaction writer = beginWriter("DELETE FROM coupon WHERE id = 1");
@@ -139,9 +140,16 @@ final class DeferredLockTest extends UndecidedWriteTest {
           connection ->
               insertCount.complete(executeUpdate(connection, "INSERT INTO coupon VALUES (1), (2)"));
       CompletableFuture<Void> inserter = startWaiter(scope, inTransaction(insert));
-      assertThat(insertCount).isCompletedWithValue(2);
-      writer.rollback();
-      assertSerializationFailure(inserter::join);
+      if (scope == Scope.LOCAL) {
+        writer.rollback();
+        assertThat(catchThrowable(inserter::join).getCause())
+            .matches(WrappedDatabase::isConstraintViolation);
+        assertThat(insertCount).isNotDone();
+      } else {
+        assertThat(insertCount).isCompletedWithValue(2);
+        writer.rollback();
+        assertSerializationFailure(inserter::join);
+      }
       wrapped.waitUntilSettled();
       assertThat(database.queryRows("SELECT id FROM coupon")).containsExactly("1");
     }

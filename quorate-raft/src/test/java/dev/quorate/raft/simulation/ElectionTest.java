@@ -83,6 +83,58 @@ class ElectionTest {
         .isLessThan(1_200);
   }
 
+  @Property(seed = "71", tries = 20)
+  void leaderWhoseQuorumNeedsItsStalledDiskStepsDown(@ForAll long seed) {
+    Consumer<SimulatedCluster> fault =
+        cluster -> {
+          disconnectFromNode1(cluster, 3);
+          cluster.getNode(1).setFsyncDelayMs(600_000, 600_000);
+        };
+
+    assertThat(measureFailoverMs(seed, fault)).isLessThan(2_000);
+  }
+
+  @Property(seed = "72", tries = 20)
+  void leaderWhoseQuorumNeedsAStalledFollowerStepsDown(@ForAll long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed, ClusterOptions.forFounders(5).withSettings(RaftSettings.DEFAULTS));
+    cluster.startLoad(2, 20);
+    disconnectFromNode1(cluster, 4);
+    disconnectFromNode1(cluster, 5);
+    cluster.getNode(2).setFsyncDelayMs(600_000, 600_000);
+
+    assertThat(
+            cluster.waitUntil(
+                "another node leads",
+                () -> cluster.findLeader().filter(node -> node.getId() > 2).isPresent()))
+        .isLessThan(2_000);
+  }
+
+  @Property(seed = "73", tries = 6)
+  void electionsEndWhenEveryFsyncTakes3Seconds(@ForAll long seed, @ForAll boolean hasFiveVoters) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed,
+            ClusterOptions.forFounders(hasFiveVoters ? 5 : 3).withSettings(RaftSettings.DEFAULTS));
+    cluster.startLoad(50, 20);
+    cluster.getNodes().forEach(node -> node.setFsyncDelayMs(3_000, 3_000));
+    cluster.runFor(90_000);
+    SimulatedNode leader = cluster.waitForLeader();
+    long term = leader.getStatus().term();
+    long commitIndex = leader.getStatus().commitIndex();
+
+    cluster.runFor(60_000);
+
+    assertThat(leader.getStatus().term()).isEqualTo(term);
+    assertThat(leader.getStatus().commitIndex()).isGreaterThan(commitIndex);
+  }
+
+  private static void disconnectFromNode1(SimulatedCluster cluster, int nodeId) {
+    cluster.getNetwork().blockLink(1, nodeId);
+    cluster.getNetwork().blockLink(nodeId, 1);
+  }
+
   @Property(seed = "70", tries = 3)
   void leaderWithFullLogTransfersLeadership(@ForAll long seed) {
     Consumer<SimulatedCluster> fillLog =

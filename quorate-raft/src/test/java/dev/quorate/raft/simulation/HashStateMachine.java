@@ -16,6 +16,7 @@ final class HashStateMachine implements StateMachine {
   private long appliedIndex;
   private long hash;
   private boolean isLeading;
+  private long sizeBytes;
 
   HashStateMachine(Invariants invariants, int nodeId, int snapshotPaddingBytes) {
     this.invariants = invariants;
@@ -37,6 +38,15 @@ final class HashStateMachine implements StateMachine {
     appliedIndex = index;
     hash = ((hash * 1_000_003 + term) * 1_000_003 + timeMs) * 1_000_003 + Arrays.hashCode(payload);
     invariants.recordAppliedEntry(nodeId, index, term, timeMs, hash);
+  }
+
+  void setSizeBytes(long newSizeBytes) {
+    sizeBytes = newSizeBytes;
+  }
+
+  @Override
+  public long estimateSizeBytes() {
+    return sizeBytes;
   }
 
   @Override

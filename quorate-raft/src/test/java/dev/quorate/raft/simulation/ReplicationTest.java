@@ -16,6 +16,37 @@ import net.jqwik.api.ShrinkingMode;
 class ReplicationTest {
   private static final RaftSettings SETTINGS = ClusterOptions.SMALL_SETTINGS;
 
+  @Property(seed = "90", tries = 3)
+  void snapshotFollowsAShrinkingStateWithoutFurtherEntries(@ForAll long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+    SimulatedNode node = cluster.waitForLeader();
+    node.getStateMachine().setSizeBytes(100 << 20);
+    long appliedIndex = cluster.commitEntries(3).index();
+    cluster.runFor(100);
+    node.getStateMachine().setSizeBytes(80 << 20);
+    cluster.runFor(100);
+    assertThat(node.getStatus().snapshotIndex()).isZero();
+
+    node.getStateMachine().setSizeBytes(50 << 20);
+    cluster.runFor(100);
+
+    assertThat(node.getStatus().snapshotIndex()).isEqualTo(appliedIndex);
+  }
+
+  @Property(seed = "91", tries = 3)
+  void statusReportsAStalledDisk(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    cluster.getNode(3).setFsyncDelayMs(600_000, 600_000);
+    cluster.commitEntries(1);
+    cluster.runFor(1_500);
+
+    assertThat(cluster.getNodes().subList(0, 3))
+        .map(node -> node.getStatus().isDiskStalled())
+        .containsExactly(false, false, true);
+  }
+
   @Property(seed = "1")
   void commitWaitsForFsyncOnAQuorum(@ForAll long seed) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);

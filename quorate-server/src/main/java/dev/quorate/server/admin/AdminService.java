@@ -150,6 +150,8 @@ public final class AdminService {
         statistics.openTransactionCount(),
         statistics.resolvingTransactionCount() + statistics.getBacklogCount(),
         statistics.resources().stream().map(ResourceStatus::describeResource).toList(),
+        raft.isDiskStalled()
+            || raft.followers().stream().anyMatch(follower -> follower.isReceivingSnapshot()),
         raft.haltReason().orElse(null),
         statistics.counters(),
         statistics.commitCountsByDurationMs());

@@ -107,6 +107,7 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
             .filter(replica -> replica.groupId() == group.groupId())
             .filter(replica -> replica.leaderNodeId() == group.leaderNodeId())
             .filter(replica -> replica.role() == Role.LEADER || replica.role() == Role.FOLLOWER)
+            .filter(replica -> !replica.isReplicationDelayed())
             .count();
     return group.learnerNodeIds().isEmpty() && votingCount == group.voterNodeIds().size();
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param openTransactionCount undecided transactions whose home is this group
  * @param unsettledTransactionCount decided transactions whose outcome a resource group still lacks,
  *     plus the backlogs of this group's resources
+ * @param isReplicationDelayed whether its disk stalls, or it leads a member that needs a snapshot
  * @param haltReason why the role is {@code HALTED}, or null
  * @param commitCountsByDurationMs see {@link dev.quorate.coordinator.GroupStatistics}
  */
@@ -28,6 +29,7 @@ public record ReplicaStatus(
     long openTransactionCount,
     long unsettledTransactionCount,
     List<ResourceStatus> resources,
+    boolean isReplicationDelayed,
     @Nullable String haltReason,
     Map<Counter, Long> counters,
     Map<Long, Long> commitCountsByDurationMs) {}

@@ -8,6 +8,7 @@ import dev.quorate.raft.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 
 /** The TOML form of a {@link NodeConfig}. */
@@ -43,6 +44,9 @@ public final class NodeConfigFile {
           .removeIf(
               setting -> setting.getValue().equals(defaults.getValue().get(setting.getKey())));
     }
-    Files.writeString(file, TomlRecords.format(table));
+    // The file holds cluster.header_key, and only its owner can read a temporary file.
+    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), null, null);
+    Files.writeString(temporaryFile, TomlRecords.format(table));
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

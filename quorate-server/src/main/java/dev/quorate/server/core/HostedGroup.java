@@ -249,6 +249,11 @@ public final class HostedGroup {
     }
 
     @Override
+    public long estimateSizeBytes() {
+      return coordinator.getState().estimateSizeBytes();
+    }
+
+    @Override
     public SnapshotContent captureSnapshot() {
       return coordinator.captureSnapshot()::writeTo;
     }

@@ -62,7 +62,8 @@ final class MessageRouter {
 
   /**
    * Drops the message if no leader is known; the sender retransmits when one is announced. Two
-   * leaders with a failed link between them both keep their quorums, so a third node relays a copy.
+   * leaders with a failed link between them both keep their quorums, so the other members relay
+   * copies.
    */
   void sendToLeader(int groupId, byte[] payload) {
     PeerMessage.ToLeader message = new PeerMessage.ToLeader(nodeId, groupId, payload);
@@ -94,14 +95,11 @@ final class MessageRouter {
     }
   }
 
-  /** Stops at the first healthy link. Failed ones get a copy too, which makes them reconnect. */
+  /** Any member may lack a link to the leader. A copy also makes a failed link reconnect. */
   private void sendThroughMember(RouteRecord route, PeerMessage.Relay relay) {
     for (int memberId : route.getMemberNodeIdsList()) {
       if (memberId != nodeId && memberId != route.getLeaderNodeId()) {
         sendToNode(memberId, relay);
-        if (!runtime.isLinkFailing(memberId)) {
-          return;
-        }
       }
     }
   }

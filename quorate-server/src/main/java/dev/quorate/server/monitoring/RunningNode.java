@@ -81,6 +81,7 @@ public record RunningNode(
     }
     ReplicaStatus status = group.getReplica().getStatus();
     return status.leaderNodeId() != 0
+        && !status.isDiskStalled()
         && (status.role() == Role.LEADER || status.role() == Role.FOLLOWER);
   }
 }

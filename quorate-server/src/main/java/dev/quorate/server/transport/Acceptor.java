@@ -36,7 +36,6 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int MAX_HELLO_BYTES = 4 << 10;
   private static final long HELLO_TIMEOUT_MS = 10_000;
   private static final long ACCEPT_RETRY_DELAY_MS = 100;
-  private static final int MAX_HANDSHAKE_COUNT = 8_192;
   private static final int MAX_PEER_CONNECTION_COUNT = 16_384;
   private static final int MAX_OPERATOR_CONNECTION_COUNT = 256;
 
@@ -49,7 +48,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private final HttpGateway http;
   private final RejectionLog rejections = new RejectionLog();
   private final BufferBudget budget;
-  private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
+  private final Semaphore handshakePermits;
 
   /** Each purpose has its own limit, so that clients cannot lock out peers and operators. */
   private final Map<Hello.Purpose, Semaphore> permits = new EnumMap<>(Hello.Purpose.class);
@@ -71,10 +70,13 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     this.adminService = adminService;
     RuntimeConfig limits = context.config().runtime();
     budget = new BufferBudget((long) limits.maxBufferMib() << 20);
-    permits.put(Hello.Purpose.CLIENT, new Semaphore(limits.maxConnectionCount()));
+    ConnectionLimits connectionLimits =
+        ConnectionLimits.computeForProcess(limits.maxConnectionCount());
+    handshakePermits = new Semaphore(connectionLimits.maxHandshakeCount());
+    permits.put(Hello.Purpose.CLIENT, new Semaphore(connectionLimits.maxClientCount()));
     permits.put(Hello.Purpose.PEER, new Semaphore(MAX_PEER_CONNECTION_COUNT));
     permits.put(Hello.Purpose.ADMIN, new Semaphore(MAX_OPERATOR_CONNECTION_COUNT));
-    permits.put(Hello.Purpose.DISCOVERY, new Semaphore(MAX_HANDSHAKE_COUNT));
+    permits.put(Hello.Purpose.DISCOVERY, new Semaphore(connectionLimits.maxDiscoveryCount()));
     for (EventLoop loop : loops) {
       HandshakeQueue queue = new HandshakeQueue();
       handshakeQueues.add(queue);
@@ -163,7 +165,9 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
           channel,
           Welcome.newBuilder()
               .setRefusal(
-                  "The node has reached its limit of " + hello.getPurpose() + " connections")
+                  "The node has reached its limit of "
+                      + hello.getPurpose()
+                      + " connections; see max_connection_count and the open-file limit")
               .setIsRetryable(true));
     }
   }

@@ -22,8 +22,8 @@ class RelayTest {
   }
 
   @Test
-  void oneMemberRelaysIfTheLinkToTheLeaderFails() {
-    assertThat(listRecipientIds(Set.of(2))).containsExactly(2, 3);
+  void everyMemberRelaysIfTheLinkToTheLeaderFails() {
+    assertThat(listRecipientIds(Set.of(2))).containsExactly(2, 3, 4);
   }
 
   /** A link reconnects only for a message, so an unused one would stay failed forever. */

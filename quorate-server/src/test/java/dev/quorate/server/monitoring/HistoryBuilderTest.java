@@ -81,6 +81,7 @@ class HistoryBuilderTest {
             0,
             0,
             List.of(),
+            false,
             null,
             Map.of(),
             commitCounts);

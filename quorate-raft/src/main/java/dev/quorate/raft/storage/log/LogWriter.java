@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,14 @@ public final class LogWriter implements Closeable {
 
     /** Runs on the writer's thread once the records are durable, and takes the buffer back. */
     void reportDurable();
+  }
+
+  /** Includes the write in progress, so that the time grows while the disk stalls. */
+  private record WriteTime(long completedNs, OptionalLong startTimeNs) {
+    long computeTotalNs() {
+      long nowNs = System.nanoTime();
+      return completedNs + nowNs - startTimeNs.orElse(nowNs);
+    }
   }
 
   /** The memory of a submission besides its records, so that tiny ones are bounded too. */
@@ -48,12 +57,12 @@ public final class LogWriter implements Closeable {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong batchCount = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
-  private final AtomicLong writeTimeNs = new AtomicLong();
   private final List<Submission> submissions = new ArrayList<>();
   private final List<RecordBuffer> buffers = new ArrayList<>();
   private LogState state;
   private volatile @Nullable RecoveryReason unknownGroupReason;
   private volatile long currentSegment;
+  private volatile WriteTime writeTime = new WriteTime(0, OptionalLong.empty());
   private volatile @Nullable Thread thread;
   private volatile boolean threadStopping;
 
@@ -110,7 +119,7 @@ public final class LogWriter implements Closeable {
     return new StorageStatistics(
         batchCount.get(),
         writtenBytes.get(),
-        writeTimeNs.get(),
+        writeTime.computeTotalNs(),
         retention.getLogBytes(),
         pendingBytes.get(),
         retention.getSnapshotBytes());
@@ -181,8 +190,9 @@ public final class LogWriter implements Closeable {
         LockSupport.park(this);
       } else {
         long startTimeNs = System.nanoTime();
+        writeTime = new WriteTime(writeTime.completedNs(), OptionalLong.of(startTimeNs));
         runStep();
-        writeTimeNs.addAndGet(System.nanoTime() - startTimeNs);
+        writeTime = new WriteTime(writeTime.computeTotalNs(), OptionalLong.empty());
         if (startTimeNs - renewalTimeNs >= 0) {
           renewalTimeNs = startTimeNs + MARKER_LIFETIME_NS;
           markers.startRenewal();

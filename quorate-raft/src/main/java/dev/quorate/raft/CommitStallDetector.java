@@ -1,0 +1,77 @@
+package dev.quorate.raft;
+
+/**
+ * Detects a leader that hears a quorum but commits nothing, because a disk of that quorum stalls.
+ * It outlives terms: its timeout is twice the longest recent delay, so disks that are merely slow
+ * cause only a few elections.
+ */
+final class CommitStallDetector {
+  /** A delay is remembered for this multiple of its length. */
+  private static final int RETENTION_FACTOR = 10;
+
+  /** Bounds, in progress timeouts, what an earlier stall of this disk adds to the timeout. */
+  private static final int MAX_WRITE_DELAY_FACTOR = 8;
+
+  private final ReplicaContext context;
+  private long term;
+  private long commitIndex;
+  private long progressMs;
+  private long longestDelayMs;
+  private long longestDelayExpiryMs = TimeoutClock.NEVER;
+
+  CommitStallDetector(ReplicaContext context) {
+    this.context = context;
+  }
+
+  long getTimeoutMs() {
+    return Math.max(context.getSettings().getProgressTimeoutMs(), 2 * longestDelayMs);
+  }
+
+  /** Runs at each tick of any other role, so that a new leader knows that its disk is slow. */
+  void recordWriteDelay() {
+    long nowMs = context.clock().getNowMs();
+    long maxDelayMs = MAX_WRITE_DELAY_FACTOR * context.getSettings().getProgressTimeoutMs();
+    long delayMs = Math.min(context.log().getWriteDelayMs(nowMs), maxDelayMs);
+    if (delayMs > longestDelayMs) {
+      recordDelay(delayMs, nowMs);
+    }
+  }
+
+  /** Runs at each tick of a leader. Returns false if it must step down. */
+  boolean checkProgress() {
+    RaftLog log = context.log();
+    long nowMs = context.clock().getNowMs();
+    if (term != context.getTerm()) {
+      term = context.getTerm();
+      commitIndex = log.getCommitIndex();
+      progressMs = nowMs;
+    }
+    long delayMs = nowMs - progressMs;
+    if (commitIndex < log.getCommitIndex() || commitIndex == log.getLastIndex()) {
+      commitIndex = log.getCommitIndex();
+      progressMs = nowMs;
+      recordDelay(delayMs, nowMs);
+      return true;
+    }
+    if (delayMs <= getTimeoutMs() || !mayOtherLeaderCommit()) {
+      return true;
+    }
+    recordDelay(delayMs, nowMs);
+    return false;
+  }
+
+  /** Of three voters, the two others include the responding one, whose disk is then the cause. */
+  private boolean mayOtherLeaderCommit() {
+    int voterCount = context.log().getMembership().getVoters().size();
+    return voterCount > 3 || (voterCount == 3 && context.isDiskStalled());
+  }
+
+  private void recordDelay(long delayMs, long nowMs) {
+    if (delayMs >= longestDelayMs || nowMs >= longestDelayExpiryMs) {
+      longestDelayMs = delayMs;
+    }
+    if (2 * delayMs >= longestDelayMs) {
+      longestDelayExpiryMs = nowMs + RETENTION_FACTOR * longestDelayMs;
+    }
+  }
+}
