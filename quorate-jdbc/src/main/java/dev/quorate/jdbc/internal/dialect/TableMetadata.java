@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect;
 
+import java.util.Map;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The definition of a table. Every name has its catalog spelling.
  *
  * @param columns the columns of {@code SELECT *} in order, then the hidden ones
+ * @param typeNames the type of each column without its arguments; empty if no DDL can change one
  * @param primaryKey the columns in index order; empty if the table has none
  * @param uniqueKeys the columns of each other unique index. An indexed expression or prefix is a
  *     {@linkplain Column#createExpression hidden column}, and so is the predicate of a partial
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableMetadata(
     TableName name,
-    List<Column> columns,
+    List<Column> columns, Map<String, String> typeNames,
     List<String> primaryKey,
     List<List<String>> uniqueKeys,
     List<ForeignKey> foreignKeys,

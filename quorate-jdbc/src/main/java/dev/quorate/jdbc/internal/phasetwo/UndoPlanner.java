@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
@@ -98,6 +99,9 @@ final class UndoPlanner {
       statements.add(listCorrections(operations));
     }
     statements.add(planner.versions.listRemainingIncrements());
+    for (Change.ColumnTypes types : record.listChanges(Change.ColumnTypes.class)) {
+      schema.findTable(() -> session, types.layout().table()).ifPresent(table -> RecordedTypes.describeChangedTypes(types, table).forEach(planner.report::addProblem));
+    }
     planner.bindings.getDroppedColumns().forEach(planner.report::addProblem);
     for (RowChange change : rowChanges) {
       Table table = planner.bindings.getBinding(change).table();

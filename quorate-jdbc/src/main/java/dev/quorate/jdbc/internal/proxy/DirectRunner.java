@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
@@ -84,20 +85,31 @@ record DirectRunner(
   Execution runCommand(Direct.Kind kind) throws SQLException {
     boolean isAdministration = kind == Direct.Kind.ADMINISTRATION;
     DirectStep step = createStep(isAdministration ? Access.WRITE : Access.READ, isInTransaction());
-    if (!isInTransaction()) {
-      step.runStatement();
-    } else {
-      if (isAdministration) {
-        getConnection().getTransaction().recordSchemaChange();
-      }
-      router.runStep(step, usedNames);
-    }
     if (isAdministration) {
+      runAdministration(step);
       getConnection().getParticipant().catalog().invalidateSchema();
+    } else if (isInTransaction()) {
+      router.runStep(step, usedNames);
+    } else {
+      step.runStatement();
     }
     // DDL can create a temporary table.
     getHolder().recordSessionStatement(commands.get(0).sql());
     return createExecution(step);
+  }
+
+  private void runAdministration(DirectStep step) throws SQLException {
+    if (isInTransaction()) {
+      getConnection().getTransaction().recordSchemaChange();
+    }
+    MigrationGuard guard = GuardedDdlStep.prepareGuard(getConnection(), commands.get(0).sql());
+    if (isInTransaction()) {
+      router.runStep(guard == null ? step : new GuardedDdlStep(step, guard), usedNames);
+    } else if (guard == null) {
+      step.runStatement();
+    } else {
+      guard.runStatement(/* isInTransaction= */ false, step::runStatement);
+    }
   }
 
   private Execution runLockingRead(LockingReadPlan plan) throws SQLException {

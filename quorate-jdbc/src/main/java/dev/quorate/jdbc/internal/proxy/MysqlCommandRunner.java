@@ -50,7 +50,10 @@ final class MysqlCommandRunner {
     dialect = connection.getParticipant().sessions().getDialect();
   }
 
-  /** Runs the statement of {@code runner}, whose effect is that of {@code sql}. */
+  boolean holdsTableLocks() {
+ return holdsTableLocks; }
+
+ /** Runs the statement of {@code runner}, whose effect is that of {@code sql}. */
   Execution runCommand(DirectRunner runner, String sql) throws SQLException {
     MysqlCommand command = MysqlCommand.parseCommand(sql, dialect.getSyntax());
     return switch (command.kind()) {

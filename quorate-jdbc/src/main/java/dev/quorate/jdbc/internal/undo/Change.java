@@ -49,6 +49,9 @@ public sealed interface Change {
   /** A large object that the branch created, by its oid. */
   record CreatedObject(Layout layout, Tuple key) implements KeyedChange {}
 
+  /** The type names that the layout's columns had when the branch recorded their values. */
+  record ColumnTypes(Layout layout, Tuple key) implements KeyedChange {}
+
   /** A change without row images. */
   sealed interface KeyedChange extends Change {
     Tuple key();

@@ -49,6 +49,7 @@ public final class UndoEncoding {
   private static final int VERSION_CHANGE = 5;
   private static final int ORPHANED_VALUE = 6;
   private static final int CREATED_OBJECT = 7;
+ private static final int COLUMN_TYPES = 8;
 
   private static final int NULL = 0;
   private static final int LONG = 1;
@@ -149,7 +150,7 @@ public final class UndoEncoding {
       output.writeUInt32NoTag(
           change instanceof VersionChange
               ? VERSION_CHANGE
-              : change instanceof OrphanedValue ? ORPHANED_VALUE : CREATED_OBJECT);
+              : change instanceof OrphanedValue ? ORPHANED_VALUE : change instanceof CreatedObject ? CREATED_OBJECT : COLUMN_TYPES);
       writeLayout(output, change.layout(), layoutIndexes);
       writeValues(output, change.getKey(), 0);
     }
@@ -175,7 +176,8 @@ public final class UndoEncoding {
       case VERSION_CHANGE -> new VersionChange(layout, readKey(input, layout));
       case ORPHANED_VALUE -> new OrphanedValue(layout, readKey(input, layout));
       case CREATED_OBJECT -> new CreatedObject(layout, readKey(input, layout));
-      default -> throw new IOException("it has the unknown change kind " + kind);
+      case COLUMN_TYPES -> new Change.ColumnTypes(layout, readKey(input, layout));
+ default -> throw new IOException("it has the unknown change kind " + kind);
     };
   }
 

@@ -112,7 +112,8 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
         .filter(Objects::nonNull)
         .distinct()
         .forEach(additions::add);
-    if (!additions.isEmpty()) {
+    additions.addAll(RecordedTypes.listTypes(rows));
+ if (!additions.isEmpty()) {
       statements.add(additions);
     }
   }

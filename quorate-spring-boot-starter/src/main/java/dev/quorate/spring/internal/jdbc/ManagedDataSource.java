@@ -1,5 +1,7 @@
 package dev.quorate.spring.internal.jdbc;
 
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.QuorateClient;
@@ -32,6 +34,11 @@ import org.springframework.util.StringUtils;
  */
 public final class ManagedDataSource extends DelegatingDataSource {
   private static final ThreadLocal<Boolean> IS_UNWRAPPED = ThreadLocal.withInitial(() -> false);
+
+  @FunctionalInterface
+  private interface ConnectionFactory {
+    Connection openConnection() throws SQLException;
+  }
 
   private final QuorateClient client;
   private final ResourceName resourceName;
@@ -70,12 +77,14 @@ public final class ManagedDataSource extends DelegatingDataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return selectSource().getConnection();
+    DataSource source = selectSource();
+ return guardMigration(source, source::getConnection);
   }
 
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
-    return selectSource().getConnection(username, password);
+    DataSource source = selectSource();
+ return guardMigration(source, () -> source.getConnection(username, password));
   }
 
   /** Opens a store in this database, named {@code storeName} or else after this resource. */
@@ -171,6 +180,19 @@ public final class ManagedDataSource extends DelegatingDataSource {
             && TransactionContext.getCurrent() == null
         ? getPool()
         : obtainWrapper();
+  }
+
+  /** Makes a migration wait for the global transactions of other instances and of earlier runs. */
+  private Connection guardMigration(DataSource source, ConnectionFactory factory) throws SQLException {
+    Dialect dialect =
+        (source instanceof QuorateDataSource || IS_UNWRAPPED.get()) ? null : MigrationConnection.findResourceDialect(source);
+    if (dialect == null) {
+      return factory.openConnection();
+    }
+    if (wrapper == null && MigrationConnection.hasUndoRecords(source)) {
+      obtainWrapper(); // No other instance may be running their phase two.
+    }
+    return MigrationConnection.wrapConnection(source, factory.openConnection(), dialect, options.lockWaitTimeout());
   }
 
   private DataSource getPool() {

@@ -174,8 +174,7 @@ final class MysqlCatalog {
             name,
             columns.values().stream()
                 .sorted(Comparator.comparing(column -> column.hasTrait(Trait.HIDDEN)))
-                .toList(),
-            primaryKey,
+                .toList(), columnRows.stream().collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())), primaryKey,
             uniqueKeys,
             foreignKeys,
             checkConstraints,

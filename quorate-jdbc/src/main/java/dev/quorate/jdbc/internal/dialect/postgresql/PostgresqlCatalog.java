@@ -189,7 +189,7 @@ final class PostgresqlCatalog {
 
   private record Relation(String oid, @Nullable String refusalReason) {}
 
-  private record Attribute(Column column, @Nullable Comparison comparison) {}
+  private record Attribute(Column column, String typeName, @Nullable Comparison comparison) {}
 
   private record IndexPart(
       String indexOid,
@@ -250,7 +250,9 @@ final class PostgresqlCatalog {
         PostgresqlValidity.readCondition(connection, oid, implicitCalls, checkFunction);
     Map<String, Column> columns = new LinkedHashMap<>();
     Map<String, Comparison> comparisons = new HashMap<>();
-    for (Attribute attribute : readAttributes(connection, oid)) {
+    Map<String, String> typeNames = new HashMap<>();
+ for (Attribute attribute : readAttributes(connection, oid)) {
+ typeNames.put(attribute.column.name(), attribute.typeName);
       columns.put(attribute.column.name(), attribute.column);
       if (attribute.comparison != null) {
         comparisons.put(attribute.column.name(), attribute.comparison);
@@ -273,7 +275,7 @@ final class PostgresqlCatalog {
     return Optional.of(
         new TableMetadata(
             table,
-            List.copyOf(columns.values()),
+            List.copyOf(columns.values()), typeNames,
             primaryKey,
             uniqueKeys,
             Queries.queryRows(connection, FOREIGN_KEYS_SQL, PostgresqlCatalog::mapForeignKey, oid),
@@ -363,7 +365,7 @@ final class PostgresqlCatalog {
             Trait.EXACT_NUMERIC, PostgresqlCodecs.isExactNumeric(codec));
     return new Attribute(
         CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait),
-        PostgresqlCodecs.findComparison(type, codec));
+        type.name(), PostgresqlCodecs.findComparison(type, codec));
   }
 
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)

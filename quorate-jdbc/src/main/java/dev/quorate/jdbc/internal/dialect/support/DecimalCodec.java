@@ -34,6 +34,14 @@ public record DecimalCodec(SqlTemplate selection, String placeholder, @Nullable 
     return placeholder;
   }
 
+  /** DDL may have changed the scale of the column. */
+  @Override
+  public boolean matchesRecordedValue(@Nullable Object current, @Nullable Object recorded) {
+    return (limits != null && current instanceof BigDecimal left && recorded instanceof BigDecimal right)
+        ? left.compareTo(right) == 0
+        : Objects.equals(current, recorded);
+  }
+
   @Override
   public @Nullable Object readValue(ResultSet row, int columnIndex) throws SQLException {
     String text = row.getString(columnIndex);

@@ -1,0 +1,179 @@
+package dev.quorate.jdbc.internal.proxy;
+
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.util.ArrayList;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import java.util.Collection;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import java.sql.SQLException;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.Scripts;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import org.jspecify.annotations.Nullable;
+import java.sql.Statement;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import java.time.Duration;
+import java.sql.Connection;
+import java.util.List;
+import java.lang.reflect.Method;
+import java.sql.Wrapper;
+import javax.sql.DataSource;
+
+/**
+ * A connection for a migration tool. It runs any SQL as written, but a statement that could
+ * invalidate an undo, or copy a value that is later undone, passes a {@link MigrationGuard}.
+ */
+public final class MigrationConnection extends JdbcProxy {
+  private final Connection delegate;
+  private final DataSource pool;
+  private final Dialect dialect;
+  private final Duration timeout;
+  private boolean holdsTableLocks;
+  private boolean hasBegunWithSql;
+
+  private MigrationConnection(DataSource pool, Connection delegate, Dialect dialect, Duration timeout) {
+    this.pool = pool;
+    this.delegate = delegate;
+    this.dialect = dialect;
+    this.timeout = timeout;
+  }
+
+  /** Returns the dialect of {@code pool}, or null if no branch has ever run there. */
+  public static @Nullable Dialect findResourceDialect(DataSource pool) throws SQLException {
+    return queryPool(pool, connection -> {
+      Dialect dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+      return dialect.loadTable(connection, new TableName(dialect.getHomeSchema(), UndoTable.NAME)).map(table -> dialect);
+    }).orElse(null);
+  }
+
+  public static boolean hasUndoRecords(DataSource pool) throws SQLException {
+    String sql = "SELECT 1 FROM " + UndoTable.NAME + " WHERE payload IS NOT NULL LIMIT 1";
+    return !queryPool(pool, connection -> Queries.queryStrings(connection, sql)).isEmpty();
+  }
+
+  /** Wraps {@code connection}, which is from {@code pool}. */
+  public static Connection wrapConnection(DataSource pool, Connection connection, Dialect dialect, Duration timeout) {
+    return new MigrationConnection(pool, connection, dialect, timeout).createProxy(Connection.class);
+  }
+
+  @Override
+  Wrapper findDelegate() {
+    return delegate;
+  }
+
+  @Override
+  @Nullable Object handleCall(Object proxy, Method method, Arguments arguments) throws SQLException {
+    Object result = callDelegate(delegate, method, arguments);
+    return result instanceof Statement statement
+        ? new MigrationStatement(proxy, statement, findSql(arguments)).createProxy(method.getReturnType())
+        : result;
+  }
+
+  private static <T> T queryPool(DataSource pool, CatalogReader.CatalogQuery<T> query) throws SQLException {
+    try (Connection connection = pool.getConnection()) {
+      T result = query.runQuery(connection);
+      if (!connection.getAutoCommit()) {
+        connection.rollback();
+      }
+      return result;
+    }
+  }
+
+  private static @Nullable String findSql(Arguments arguments) {
+    return (arguments.size() > 0 && arguments.getValue(0) instanceof String sql) ? sql : null;
+  }
+
+  private void runGuarded(Collection<String> texts, MigrationGuard.GuardedStatement statement) throws SQLException {
+    List<String> statements = new ArrayList<>();
+    for (String text : texts) {
+      List<SqlFragment> parts = Scripts.splitStatements(text, dialect.getSyntax());
+      statements.addAll(parts.isEmpty() ? List.of(text) : parts.stream().map(SqlFragment::text).toList());
+    }
+    MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
+    boolean isInTransaction = hasBegunWithSql || !delegate.getAutoCommit();
+    boolean controlsLocks = false;
+    for (String sql : statements) {
+      controlsLocks |= recordControl(sql);
+    }
+    if (effects.kind() == MigrationEffects.Kind.NONE) {
+      statement.runStatement();
+      return;
+    }
+    MigrationGuard guard = new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
+    guard.awaitCurrentWriters();
+    if (holdsTableLocks || controlsLocks) {
+      statement.runStatement();
+    } else {
+      guard.runStatement(isInTransaction, statement);
+    }
+  }
+
+  /** Returns whether {@code sql} begins or ends a transaction or LOCK TABLES. */
+  private boolean recordControl(String sql) {
+    String verb = MigrationEffects.findVerb(sql, dialect.getSyntax());
+    switch (verb) {
+      case "LOCK", "UNLOCK" -> holdsTableLocks = verb.equals("LOCK") && dialect.getConstraintControl() == ConstraintControl.MYSQL;
+      case "BEGIN", "START" -> hasBegunWithSql = true;
+      case "COMMIT", "END", "ROLLBACK" -> hasBegunWithSql &= sql.matches("(?is).*\\bROLLBACK\\s+TO\\b.*");
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Uses the migration's own connection if that sees the latest records, since a pool may have one. */
+  private <T> T readRecords(CatalogReader.CatalogQuery<T> query) throws SQLException {
+    boolean seesLatestRecords =
+        switch (dialect.getConstraintControl()) {
+          case MYSQL -> false;
+          case POSTGRESQL -> !dialect.hidesNewDefinitions(delegate, null);
+          case SQLITE -> true; // A transaction with an older snapshot cannot write.
+        };
+    return seesLatestRecords ? query.runQuery(delegate) : queryPool(pool, query);
+  }
+
+  private final class MigrationStatement extends JdbcProxy {
+    private final Object connectionProxy;
+    private final Statement statement;
+    private final @Nullable String preparedSql;
+    private final List<String> batch = new ArrayList<>();
+
+    MigrationStatement(Object connectionProxy, Statement statement, @Nullable String preparedSql) {
+      this.connectionProxy = connectionProxy;
+      this.statement = statement;
+      this.preparedSql = preparedSql;
+    }
+
+    @Override
+    Wrapper findDelegate() {
+      return statement;
+    }
+
+    @Override
+    @Nullable Object handleCall(Object proxy, Method method, Arguments arguments) throws SQLException {
+      String name = method.getName();
+      String sql = preparedSql != null ? preparedSql : findSql(arguments);
+      if (name.equals("getConnection")) {
+        return connectionProxy;
+      } else if (name.equals("addBatch") && sql != null) {
+        batch.add(sql);
+      } else if (name.equals("clearBatch")) {
+        batch.clear();
+      } else if (name.startsWith("execute")) {
+        List<String> texts = sql != null ? List.of(sql) : List.copyOf(batch);
+        if (name.endsWith("Batch")) {
+          batch.clear();
+        }
+        @Nullable Object[] result = new Object[1];
+        runGuarded(texts, () -> result[0] = callDelegate(statement, method, arguments));
+        return result[0];
+      }
+      return callDelegate(statement, method, arguments);
+    }
+  }
+}

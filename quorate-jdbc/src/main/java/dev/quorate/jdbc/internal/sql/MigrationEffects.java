@@ -1,0 +1,138 @@
+package dev.quorate.jdbc.internal.sql;
+
+import java.util.ArrayList;
+import java.util.Locale;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Set;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
+import java.util.List;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+
+/**
+ * How a statement that takes no global locks can invalidate a pending undo.
+ *
+ * @param relations the tables concerned, and possibly other names
+ */
+public record MigrationEffects(Kind kind, List<RelationName> relations) {
+  private static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
+  private static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
+
+  /** The forms of such a statement. The handling of each also suits the earlier ones. */
+  public enum Kind {
+    /** A query, a setting or additive DDL. */
+    NONE,
+    /** It changes definitions, and can run while the tables are locked. */
+    DEFINITION,
+    /** It changes definitions, and MariaDB and MySQL cannot run it under LOCK TABLES. */
+    NEW_NAME,
+    /** It changes definitions, and cannot run in a transaction. */
+    CONCURRENT,
+    /** It writes rows. */
+    DATA,
+    /** It may concern any table. */
+    UNKNOWN
+  }
+
+  /** Returns the joint effects of {@code statements}, which run in one call. */
+  public static MigrationEffects findEffects(List<String> statements, SqlSyntax syntax) {
+    Kind kind = Kind.NONE;
+    List<RelationName> names = new ArrayList<>();
+    for (String sql : statements) {
+      MigrationEffects effects = findEffects(sql, syntax);
+      kind = Collections.max(List.of(kind, effects.kind));
+      names.addAll(effects.relations);
+    }
+    // The other statements may use tables that are not locked.
+    return new MigrationEffects((kind == Kind.DEFINITION && statements.size() > 1) ? Kind.NEW_NAME : kind, names);
+  }
+
+  /** Returns the first word of {@code sql} in upper case, or an empty text. */
+  public static String findVerb(String sql, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      return (tokens.isIdentifier(0) && !Scripts.isAnonymousBlock(tokens)) ? tokens.getToken(0).text().toUpperCase(Locale.ROOT) : "";
+    } catch (SQLException unsupported) {
+      return "";
+    }
+  }
+
+  public static MigrationEffects findEffects(String sql, SqlSyntax syntax) {
+    try {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD") || tokens.isSymbol(0, "{") || Scripts.isAnonymousBlock(tokens)) {
+        return UNKNOWN;
+      } else if (tokens.isKeyword(0, "CREATE", "ALTER", "DROP", "RENAME")) {
+        return findDefinitionEffects(tokens, QueryStructure.createsTableFromQuery(sql, syntax));
+      }
+      RelationScanner scanner = new RelationScanner(tokens, Set.of());
+      List<RelationName> names = new ArrayList<>(scanner.getWrittenNames());
+      if (tokens.isKeyword(0, "COPY")) {
+        addName(names, tokens, 1);
+      } else if (names.isEmpty() || tokens.isKeyword(0, "GRANT", "REVOKE")) {
+        return NONE;
+      }
+      names.addAll(scanner.getReadNames());
+      return new MigrationEffects(Kind.DATA, names);
+    } catch (SQLException unsupported) {
+      return UNKNOWN;
+    }
+  }
+
+  private static MigrationEffects findDefinitionEffects(Tokens tokens, boolean copiesRows) throws SQLException {
+    int typeIndex =
+        tokens.findKeyword(1, "TABLE", "TABLES", "INDEX", "TRIGGER", "TYPE", "DOMAIN", "SCHEMA", "DATABASE", "FUNCTION", "PROCEDURE", "VIEW", "EVENT", "PUBLICATION", "PRIVILEGES");
+    boolean isCreation = tokens.isKeyword(0, "CREATE");
+    List<RelationName> names = new ArrayList<>();
+    if (tokens.isKeyword(typeIndex, "INDEX", "TRIGGER")) {
+      if (isCreation && tokens.isKeyword(typeIndex, "INDEX") && !tokens.isKeyword(typeIndex - 1, "UNIQUE")) {
+        return NONE;
+      }
+      addName(names, tokens, tokens.findKeyword(typeIndex, "ON") + 1);
+      Kind kind = tokens.isKeyword(typeIndex + 1, "CONCURRENTLY") ? Kind.CONCURRENT : Kind.DEFINITION;
+      return names.isEmpty() ? UNKNOWN : new MigrationEffects(kind, names);
+    } else if (!tokens.isKeyword(typeIndex, "TABLE", "TABLES")) {
+      return !isCreation && tokens.isKeyword(typeIndex, "TYPE", "DOMAIN", "SCHEMA", "DATABASE") ? UNKNOWN : NONE;
+    }
+    int nameIndex = skipModifiers(tokens, typeIndex + 1);
+    if (tokens.isKeyword(0, "ALTER")
+        && tokens.sliceFrom(TableParser.skipName(tokens, nameIndex)).splitList().stream().allMatch(MigrationEffects::isAdditive)) {
+      return NONE;
+    }
+    if (!isCreation || tokens.isKeyword(2, "REPLACE")) {
+      addName(names, tokens, nameIndex);
+    }
+    boolean hasNameList = tokens.isKeyword(0, "DROP", "RENAME");
+    for (int index = nameIndex + 1; index < tokens.size(); index++) {
+      if (tokens.isKeyword(index, "REFERENCES", "TABLE", "INHERIT") || (hasNameList && tokens.isSymbol(index, ","))) {
+        addName(names, tokens, index + 1);
+      }
+    }
+    if (copiesRows) {
+      names.addAll(new RelationScanner(tokens, Set.of()).getReadNames());
+    }
+    Kind kind = (isCreation || tokens.isKeyword(0, "RENAME")) ? Kind.NEW_NAME : Kind.DEFINITION;
+    return names.isEmpty() ? NONE : new MigrationEffects(kind, names);
+  }
+
+  /** Returns whether an {@code action} of ALTER TABLE leaves every recorded row restorable. */
+  private static boolean isAdditive(Tokens action) {
+    if (!action.isKeyword(0, "ADD")) {
+      return action.isKeyword(0, "ALGORITHM", "LOCK", "COMMENT", "AUTO_INCREMENT");
+    }
+    boolean isNotNull = action.containsMatch(index -> action.isKeyword(index, "NOT") && action.isKeyword(index + 1, "NULL"));
+    return (!isNotNull || action.findKeyword(0, "DEFAULT") < action.size())
+        && !action.containsMatch(index -> action.isKeyword(index, "UNIQUE", "PRIMARY", "REFERENCES", "CHECK", "EXCLUDE", "AS", "SERIAL", "PERIOD", "VERSIONING"));
+  }
+
+  private static void addName(List<RelationName> names, Tokens tokens, int startIndex) throws SQLException {
+    int index = skipModifiers(tokens, startIndex);
+    if (tokens.isIdentifier(index)) {
+      names.add(RelationScanner.parseName(tokens, index));
+    }
+  }
+
+  private static int skipModifiers(Tokens tokens, int startIndex) {
+    return tokens.findIndex(startIndex, index -> !tokens.isKeyword(index, "IF", "NOT", "EXISTS", "ONLY"));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.quorate.jdbc.servers;
+
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import java.sql.SQLException;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.internal.proxy.MigrationConnection;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import org.junit.jupiter.params.provider.MethodSource;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.time.Duration;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import javax.sql.DataSource;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** DDL and backfills between a branch's local commit and its rollback. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class MigrationTest extends EngineTest {
+  private static final Duration TIMEOUT = Duration.ofMillis(100);
+  private static final String DELETE = "DELETE FROM stock WHERE id = 1";
+  private static final String CREATE_INDEX = "CREATE UNIQUE INDEX by_quantity ON stock (quantity)";
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return super.createOptions().setLockWaitTimeout(TIMEOUT);
+  }
+
+  @Test
+  void ddlThatCouldInvalidateUndoFailsUntilWriterEnds() throws SQLException {
+    createStock();
+    List<String> statements =
+        List.of(
+            CREATE_INDEX,
+            "CREATE TABLE line (stock_id INT, FOREIGN KEY (stock_id) REFERENCES stock (id))",
+            "ALTER TABLE stock DROP COLUMN depot",
+            chooseSql("ALTER TABLE stock RENAME TO item", "RENAME TABLE stock TO item"));
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, DELETE);
+    for (boolean isAutoCommit : List.of(true, false)) {
+      for (String sql : statements) {
+        assertTimesOut(() -> executeLocally(sql, isAutoCommit));
+      }
+    }
+    executeLocally("ALTER TABLE stock ADD COLUMN weight INT NOT NULL DEFAULT 5", true);
+    executeLocally("CREATE INDEX by_weight ON stock (weight)", true);
+    wrapped.rollBack(transaction);
+
+    for (String sql : statements) {
+      executeLocally(sql, statements.indexOf(sql) % 2 == 1);
+    }
+    assertThat(database.queryRows("SELECT * FROM item WHERE id = 1")).containsExactly("1,10,5");
+  }
+
+  @Test
+  void backfillOfMigrationToolDoesNotCopyUndoneValue() throws SQLException {
+    createStock();
+    String backfill = "UPDATE stock SET depot = quantity";
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      assertTimesOut(() -> executeSql(connection, backfill));
+      assertTimesOut(() -> executeSql(connection, CREATE_INDEX));
+    }
+    transaction.rollback();
+    try (Connection connection = openMigrationConnection(TestCluster.TIMEOUT)) {
+      executeSql(connection, backfill);
+      connection.setAutoCommit(false);
+      executeSql(connection, CREATE_INDEX);
+      executeSql(connection, "UPDATE stock SET depot = depot + 1");
+      connection.commit();
+    }
+    assertThat(database.queryRows("SELECT * FROM stock WHERE id = 1")).containsExactly("1,10,11");
+  }
+
+  @Test
+  void writerThatFollowsUnlockedWaitIsNoticed() throws SQLException {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (Connection connection = database.createDataSource("").getConnection()) {
+      Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
+      MigrationEffects effects = MigrationEffects.findEffects(CREATE_INDEX, dialect.getSyntax());
+      MigrationGuard guard = new MigrationGuard(connection, dialect, this::readRecords, effects, TIMEOUT);
+      guard.awaitCurrentWriters();
+      wrapped.execute(transaction, DELETE);
+
+      assertTimesOut(() -> guard.runStatement(false, () -> executeSql(connection, CREATE_INDEX)));
+
+      wrapped.rollBack(transaction); // It needs the lock that the guard has released.
+    }
+  }
+
+  private <T> T readRecords(CatalogReader.CatalogQuery<T> query) throws SQLException {
+    return query.runQuery(database.getConnection());
+  }
+
+  private Connection openMigrationConnection(Duration timeout) throws SQLException {
+    DataSource pool = database.createDataSource("");
+    return MigrationConnection.wrapConnection(pool, pool.getConnection(), MigrationConnection.findResourceDialect(pool), timeout);
+  }
+
+  private void executeLocally(String sql, boolean isAutoCommit) throws SQLException {
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(isAutoCommit);
+      executeSql(connection, sql);
+      connection.setAutoCommit(true);
+    }
+  }
+
+  private static void assertTimesOut(ThrowingCallable statement) {
+    assertThatThrownBy(statement).hasMessageContaining("could invalidate the undo");
+  }
+}
