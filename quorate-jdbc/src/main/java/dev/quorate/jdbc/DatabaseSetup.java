@@ -1,5 +1,7 @@
 package dev.quorate.jdbc;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
@@ -45,7 +47,8 @@ record DatabaseSetup(
     Dialect dialect;
     PoolDefaults poolDefaults;
     DatabaseGuard guard;
-    try (Connection connection = pool.getConnection()) {
+ Declarations declarations;
+ try (Connection connection = pool.getConnection()) {
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
       DialectProvider provider = Dialects.findProvider(connection.getMetaData());
@@ -61,8 +64,8 @@ record DatabaseSetup(
         guard.monitorDurability(pool, dialect);
       }
       ensureTables(connection, provider, dialect, options.createsTables());
-      poolDefaults =
-          new PoolDefaults(
+      declarations = createDeclarations(connection, options);
+ poolDefaults = new PoolDefaults(
               dialect.readNamespace(connection),
               isAutoCommit,
               connection.isReadOnly(),
@@ -71,7 +74,7 @@ record DatabaseSetup(
     }
     SessionSource sessions = new SessionSource(pool, dialect, options.idleTransactionTimeout());
     ResourceTable resourceTable = new ResourceTable(dialect, name.value(), client.getClusterId());
-    Catalog catalog = new Catalog(dialect, createDeclarations(options));
+    Catalog catalog = new Catalog(dialect, declarations);
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);
       resourceTable.verifyResource(session);
@@ -125,7 +128,18 @@ record DatabaseSetup(
     return missingNames;
   }
 
-  static Declarations createDeclarations(DataSourceOptions options) {
+  /** Returns the data source of phase two if its account is not that of {@code connection}. */
+  private static @Nullable DataSource findOtherAccount(Connection connection, DataSourceOptions options) throws SQLException {
+    DataSource source = options.phaseTwoDataSource();
+    if (source == null) {
+      return null;
+    }
+    try (Connection other = source.getConnection()) {
+      return Objects.equals(other.getMetaData().getUserName(), connection.getMetaData().getUserName()) ? null : source;
+    }
+  }
+
+  static Declarations createDeclarations(Connection connection, DataSourceOptions options) throws SQLException {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
     excludedTables.addAll(TABLE_NAMES);
     return new Declarations(
@@ -143,7 +157,6 @@ record DatabaseSetup(
         options.unversionedTables(),
         excludedTables,
         options.tablesWithSafeTriggers(),
-        options.safeFunctions(),
-        options.phaseTwoDataSource());
+        options.safeFunctions(), findOtherAccount(connection, options));
   }
 }

@@ -85,6 +85,16 @@ final class AccountPrivilegeTest {
   }
 
   @Test
+  void grantThatOpenConnectionsLackDoesNotPermitHiddenCascade() throws Exception {
+    grantPrivileges("TRIGGER", database.getName());
+    createHiddenLine("id", "ON DELETE CASCADE");
+    wrapDatabase();
+    wrapped.assertRefused(getHiddenLine(), DELETE, "GRANT REFERENCES ON *.*");
+    grantPrivileges("REFERENCES", "*");
+    wrapped.assertRefused(getHiddenLine(), DELETE, "restart the service");
+  }
+
+  @Test
   void hiddenUpdateCascadeIsRefused() throws Exception {
     grantPrivileges("TRIGGER", database.getName());
     createHiddenLine("code", "ON UPDATE CASCADE");

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.client.TransactionContext;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -184,6 +185,41 @@ final class LeastPrivilegeTest {
         .contains("RowExclusiveLock");
     pausePoint.resume();
     work.join();
+    wrapped.rollBack(transaction);
+  }
+
+  @Test
+  void hiddenUpdateActionIsRefusedWithColumnPrivilege() throws Exception {
+    database.execute(
+        "ALTER TABLE stock ADD UNIQUE (quantity)",
+        "CREATE TABLE line (quantity INT, FOREIGN KEY (quantity) REFERENCES stock (quantity) ON UPDATE SET NULL)",
+        "INSERT INTO line VALUES (10)");
+    grantPrivileges("SELECT, UPDATE (quantity)", "stock");
+    wrapped.assertRefused("line", UPDATE, "Quorate refuses");
+  }
+
+  @Test
+  void writeWhoseUndoLacksColumnPrivilegeIsRefused() throws Exception {
+    database.execute(
+        "CREATE TABLE line (id INT PRIMARY KEY, stock_id INT, note INT, FOREIGN KEY (stock_id) REFERENCES stock (id) ON DELETE SET NULL)",
+        "INSERT INTO line VALUES (1, 1, 1)");
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    grantPrivileges("SELECT, INSERT (id, note), UPDATE (note), DELETE", "line");
+    
+    wrapped.assertRefused("line", "DELETE FROM line WHERE id = 1", "GRANT INSERT");
+    wrapped.assertRefused("line", "DELETE FROM stock WHERE id = 1", "GRANT UPDATE (stock_id)");
+  }
+
+  @Test
+  void writeThatAccountOfPhaseTwoCannotUndoIsRefused() throws Exception {
+    grantPrivileges("SELECT", "stock");
+    DataSourceOptions options = DataSourceOptions.builder().setPhaseTwoDataSource(wrapped.getInstance().getPool()).build();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    try (ServiceInstance owner = new ServiceInstance(database, pool -> {}, options);
+        TransactionContext.Scope ignored = transaction.getContext().bind();
+        Connection connection = owner.getDataSource().getConnection()) {
+      assertThatThrownBy(() -> Queries.executeSql(connection, UPDATE)).hasMessageContaining("GRANT UPDATE");
+    }
     wrapped.rollBack(transaction);
   }
 

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import java.util.stream.Stream;
+import dev.quorate.jdbc.internal.dialect.Column;
+import java.util.HashSet;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.Identifier;
@@ -204,7 +207,7 @@ public final class Schema {
             TriggerEffects.inspectTriggers(connection, dialect, metadata),
             isOtherResource(connection, name.schema()),
             declarations);
-    Table table = new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata));
+    Table table = new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata, policy));
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
   }
 
@@ -220,14 +223,34 @@ public final class Schema {
     }
   }
 
-  /** Asks phase two's account only if the application's lacks a privilege. */
-  private List<String> loadDeniedUndoPrivileges(TableMetadata table) throws SQLException {
-    if (declarations.phaseTwoDataSource() == null || table.deniedPrivileges().isEmpty()) {
-      return table.deniedPrivileges();
+  /** Of the columns, returns only those that a write changes without naming them. */
+  private List<String> loadDeniedUndoPrivileges(TableMetadata table, TablePolicy policy) throws SQLException {
+    List<String> denied = table.deniedPrivileges();
+    if (declarations.phaseTwoDataSource() != null && policy.refusalReason() == null ) {
+      try (Connection connection = declarations.phaseTwoDataSource().getConnection()) {
+        denied = dialect.loadTable(connection, table.name()).map(TableMetadata::deniedPrivileges).orElse(List.of("INSERT", "UPDATE", "DELETE"));
+      }
+      if (denied.stream().anyMatch(privilege -> privilege.contains("(") && !table.deniedPrivileges().contains(privilege))) {
+        return Stream.concat(denied.stream().filter(privilege -> !privilege.contains("(")), Stream.of("UPDATE")).distinct().toList();
+      }
     }
-    try (Connection connection = declarations.phaseTwoDataSource().getConnection()) {
-      return dialect.loadTable(connection, table.name()).orElse(table).deniedPrivileges();
+    Set<String> columnNames = new HashSet<>();
+    for (int index = 0; index < table.columns().size(); index++) {
+      Column column = table.columns().get(index);
+      if (column.hasTrait(Column.Trait.AUTO_UPDATED) || policy.triggerColumns().contains(index)) {
+        columnNames.add(column.name());
+      }
     }
+    table.foreignKeys().stream()
+        .filter(key -> key.childTable().equals(table.name()) && key.deleteAction() == ForeignKey.Action.SET_VALUE)
+        .forEach(key -> columnNames.addAll(key.childColumns()));
+    VersionColumn version = policy.version();
+    if (version != null) {
+      columnNames.add(version.name());
+    }
+    return denied.stream()
+        .filter(privilege -> !privilege.contains("(") || columnNames.stream().anyMatch(name -> privilege.equals("UPDATE (" + name + ")")))
+        .toList();
   }
 
   /** The home schema of every resource has the table that names the resource. */

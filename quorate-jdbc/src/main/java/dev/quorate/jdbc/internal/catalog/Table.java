@@ -118,8 +118,10 @@ public final class Table {
           case UPDATE -> List.of("UPDATE");
           case DELETE -> List.of("INSERT", "UPDATE");
         });
-    return missing.isEmpty()
-        ? null
+    if (kind == WriteKind.UPDATE || kind == WriteKind.UPSERT) {
+      deniedUndoPrivileges.stream().filter(privilege -> privilege.startsWith("UPDATE (")).forEach(missing::add);
+    }
+    return missing.isEmpty() ? null
         : "its undo needs GRANT " + String.join(", ", missing) + " ON " + this;
   }
 

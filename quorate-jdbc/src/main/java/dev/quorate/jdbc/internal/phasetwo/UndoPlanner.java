@@ -105,8 +105,8 @@ final class UndoPlanner {
     planner.bindings.getDroppedColumns().forEach(planner.report::addProblem);
     for (RowChange change : rowChanges) {
       Table table = planner.bindings.getBinding(change).table();
-      if (!KeylessPlan.isKeyless(change)) {
-        planner.restoredRows.putRow(
+      session.getWrittenTables().recordWrite(table.getMetadata()); // The commit verifies it.
+ if (!KeylessPlan.isKeyless(change)) { planner.restoredRows.putRow(
             table, change.getKey(), planner.getRows(table).get(change.getKey()));
       }
     }

@@ -103,6 +103,10 @@ public final class MigrationConnection extends JdbcProxy {
       statement.runStatement();
       return;
     }
+    if (isInTransaction && dialect.getSingleWriter().isPresent()) {
+      // After a read, another connection's commit would make the write fail.
+      Queries.executeSql(delegate, MigrationGuard.SQLITE_LOCK_SQL);
+    }
     MigrationGuard guard = new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
     guard.awaitCurrentWriters();
     if (holdsTableLocks || controlsLocks) {

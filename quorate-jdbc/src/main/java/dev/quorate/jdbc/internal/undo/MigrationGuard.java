@@ -22,6 +22,9 @@ import dev.quorate.jdbc.internal.sql.MigrationEffects.Kind;
  * stores its record before it releases a table, so the check is final under that table's lock.
  */
 public final class MigrationGuard {
+  /** Takes SQLite's write lock. */
+  public static final String SQLITE_LOCK_SQL = "DELETE FROM main." + UndoTable.NAME + " WHERE 0";
+
   /** A commit's records go while the tables are locked, but an undo needs them. */
   private static final Duration MAX_LOCKED_WAIT = Duration.ofSeconds(1);
 

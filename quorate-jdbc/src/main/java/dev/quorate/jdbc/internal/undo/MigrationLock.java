@@ -43,7 +43,7 @@ final class MigrationLock {
       Queries.executeSql(
           connection,
           dialect.getConstraintControl() == ConstraintControl.SQLITE
-              ? "DELETE FROM main." + UndoTable.NAME + " WHERE 0"
+              ? MigrationGuard.SQLITE_LOCK_SQL
               : "LOCK TABLE " + String.join(", ", names) + " IN EXCLUSIVE MODE");
     } catch (SQLException failure) {
       releaseAfterFailure(failure);

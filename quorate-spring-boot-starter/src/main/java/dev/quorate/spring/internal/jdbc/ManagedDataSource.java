@@ -37,13 +37,14 @@ public final class ManagedDataSource extends DelegatingDataSource {
 
   @FunctionalInterface
   private interface ConnectionFactory {
-    Connection openConnection() throws SQLException;
+    Connection openConnection(DataSource source) throws SQLException;
   }
 
   private final QuorateClient client;
   private final ResourceName resourceName;
   private final DataSourceOptions options;
   private final BooleanSupplier isMigrationPending;
+ private final BooleanSupplier isMigrationRunning;
   private final Lock creationLock = new ReentrantLock();
   private final List<VersionColumn> mappedVersions = new ArrayList<>();
   private volatile @Nullable QuorateDataSource wrapper;
@@ -53,12 +54,13 @@ public final class ManagedDataSource extends DelegatingDataSource {
       QuorateClient client,
       ResourceName resourceName,
       DataSourceOptions options,
-      BooleanSupplier isMigrationPending) {
+      BooleanSupplier isMigrationPending, BooleanSupplier isMigrationRunning) {
     super(pool);
     this.client = client;
     this.resourceName = resourceName;
     this.options = options;
     this.isMigrationPending = isMigrationPending;
+ this.isMigrationRunning = isMigrationRunning;
   }
 
   /**
@@ -77,14 +79,12 @@ public final class ManagedDataSource extends DelegatingDataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    DataSource source = selectSource();
- return guardMigration(source, source::getConnection);
+    return openConnection(DataSource::getConnection);
   }
 
   @Override
   public Connection getConnection(String username, String password) throws SQLException {
-    DataSource source = selectSource();
- return guardMigration(source, () -> source.getConnection(username, password));
+    return openConnection(source -> source.getConnection(username, password));
   }
 
   /** Opens a store in this database, named {@code storeName} or else after this resource. */
@@ -183,16 +183,18 @@ public final class ManagedDataSource extends DelegatingDataSource {
   }
 
   /** Makes a migration wait for the global transactions of other instances and of earlier runs. */
-  private Connection guardMigration(DataSource source, ConnectionFactory factory) throws SQLException {
+  private Connection openConnection(ConnectionFactory factory) throws SQLException {
+ DataSource source = selectSource();
     Dialect dialect =
         (source instanceof QuorateDataSource || IS_UNWRAPPED.get()) ? null : MigrationConnection.findResourceDialect(source);
     if (dialect == null) {
-      return factory.openConnection();
-    }
+      return factory.openConnection(source); } else if (!isMigrationRunning.getAsBoolean()) {
+ return factory.openConnection(obtainWrapper()); // Another bean precedes the migration.
+ }
     if (wrapper == null && MigrationConnection.hasUndoRecords(source)) {
       obtainWrapper(); // No other instance may be running their phase two.
     }
-    return MigrationConnection.wrapConnection(source, factory.openConnection(), dialect, options.lockWaitTimeout());
+    return MigrationConnection.wrapConnection(source, factory.openConnection(source), dialect, options.lockWaitTimeout());
   }
 
   private DataSource getPool() {

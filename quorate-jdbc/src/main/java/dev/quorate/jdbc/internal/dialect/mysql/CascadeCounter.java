@@ -35,18 +35,19 @@ final class CascadeCounter {
   private final List<Write> writes = new ArrayList<>();
   private final long openCount;
 
-  /** Counts now. {@code columnName} is any column that an update may assign. */
-  CascadeCounter(Connection connection, ServerSettings settings, TableName table, String columnName)
+  /** Counts now. An update counts if the account may assign any of {@code columnNames}. */
+  CascadeCounter(Connection connection, ServerSettings settings, TableName table, List<String> columnNames)
       throws SQLException {
     this.settings = settings;
     this.table = table;
     String tableSql = MysqlDialect.quoteTableName(table);
-    String column = MysqlDialect.quoteName(columnName);
     addWrite(connection, "DELETE FROM " + tableSql, Constraint::deleteAction);
-    addWrite(
-        connection,
-        "UPDATE " + tableSql + " SET " + column + " = " + column,
-        Constraint::updateAction);
+ for (String columnName : columnNames) {
+      String update = "UPDATE %s SET %2$s = %2$s".formatted(tableSql, MysqlDialect.quoteName(columnName));
+      if (addWrite(connection, update, Constraint::updateAction)) {
+        break;
+      }
+    }
     Queries.executeSql(
         connection,
         "BEGIN NOT ATOMIC %s SET @quorate_open_count = %s - previous_count; END"
@@ -101,8 +102,8 @@ final class CascadeCounter {
         .collect(Collectors.joining("", "CONCAT_WS(',', ", "'')"));
   }
 
-  /** Also warms the table cache, whose first load of a table opens the statistics tables too. */
-  private void addWrite(
+  /** Returns false if the write is denied. Also warms the table cache, whose first load of a table opens the statistics tables too. */
+  private boolean addWrite(
       Connection connection, String sql, Function<Constraint, ForeignKey.Action> getAction)
       throws SQLException {
     String prepareSql =
@@ -110,10 +111,11 @@ final class CascadeCounter {
     try {
       Queries.executeSql(connection, prepareSql);
       writes.add(new Write(prepareSql, getAction));
+ return true;
     } catch (SQLException failure) {
       if (!DENIAL_ERRORS.contains(failure.getErrorCode())) {
-        throw failure;
-      }
+        throw failure; }
+ return false;
     }
   }
 

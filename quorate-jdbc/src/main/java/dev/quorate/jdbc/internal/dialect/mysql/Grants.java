@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
@@ -34,6 +37,12 @@ final class Grants {
   /** A null schema or table stands for all. A schema without a table is a LIKE pattern. */
   private record Grant(
       boolean isRevoked, String text, @Nullable String schema, @Nullable String table) {
+    boolean includesColumnPrivilege(String privilege, String column) {
+      Matcher list = Pattern.compile(privilege + " \\((.*?)\\)(,|$)").matcher(text);
+      return includesPrivilege(privilege)
+          || (list.find() && Stream.of(list.group(1).split(", ", -1)).map(Grants::unquoteName).anyMatch(column::equalsIgnoreCase));
+    }
+
     boolean includesPrivilege(String privilege) {
       List<String> privileges = List.of(text.replaceAll("\\(.*\\)", "()").split(", ", -1));
       return privileges.contains(privilege) || privileges.contains("ALL PRIVILEGES");
@@ -95,18 +104,32 @@ final class Grants {
     return isGranted || (!patterns.isEmpty() && !patterns.containsValue(false));
   }
 
-  /** Returns those of INSERT and DELETE that no grant can give on {@code table}. */
-  List<String> listDeniedWritePrivileges(TableName table) {
-    List<String> denied = new ArrayList<>(List.of("INSERT", "DELETE"));
+  /** Returns whether a grant names {@code table} itself. Unlike others, it applies at once. */
+  boolean hasGrantOnTable(String privilege, TableName table) {
+    return grants.stream().anyMatch(grant ->
+        grant.includesPrivilege(privilege) && table.schema().equals(grant.schema) && table.name().equals(grant.table));
+  }
+
+  /** Returns the {@linkplain TableMetadata#deniedPrivileges privileges} that no grant can give. */
+  List<String> listDeniedWritePrivileges(TableName table, List<String> columnNames) {
     String schema = table.schema().toLowerCase(Locale.ROOT);
-    for (Grant grant : grants) {
-      if (!grant.isRevoked
+    List<Grant> matching =
+        grants.stream().filter(grant -> !grant.isRevoked
           && (grant.schema == null || matchesPattern(grant.schema.toLowerCase(Locale.ROOT), schema))
-          && (grant.table == null || grant.table.equalsIgnoreCase(table.name()))) {
-        denied.removeIf(name -> grant.includesPrivilege(name) || grant.text.contains(name));
+          && (grant.table == null || grant.table.equalsIgnoreCase(table.name()))).toList();
+    Set<String> denied = new LinkedHashSet<>();
+    for (String column : columnNames) {
+      if (matching.stream().noneMatch(grant -> grant.includesColumnPrivilege("INSERT", column))) {
+        denied.add("INSERT");
+      }
+      if (matching.stream().noneMatch(grant -> grant.includesColumnPrivilege("UPDATE", column))) {
+        denied.add("UPDATE (" + column + ")");
       }
     }
-    return denied;
+    if (matching.stream().noneMatch(grant -> grant.includesPrivilege("DELETE"))) {
+      denied.add("DELETE");
+    }
+    return List.copyOf(denied);
   }
 
   private static boolean matchesPattern(String pattern, String schema) {

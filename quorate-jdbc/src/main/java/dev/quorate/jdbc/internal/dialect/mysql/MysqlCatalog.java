@@ -96,7 +96,7 @@ final class MysqlCatalog {
     // Counted first, so that a foreign key that is added meanwhile fails the reference check.
     CascadeCounter cascades =
         settings.isMariadb() && refusalReason == null
-            ? new CascadeCounter(connection, settings, name, columnRows.get(0).name())
+            ? new CascadeCounter(connection, settings, name, columnRows.stream().map(ColumnRow::name).toList())
             : null;
     List<IndexPart> allIndexParts =
         columnRows.isEmpty() ? List.of() : readIndexParts(connection, name);
@@ -182,7 +182,7 @@ final class MysqlCatalog {
             refusalReason,
             findMissingPrivilege(
                 grants, name, cascades != null && cascades.isExplainedBy(constraints)),
-            grants.listDeniedWritePrivileges(name),
+            grants.listDeniedWritePrivileges(name, columns.values().stream().filter(column -> !column.hasTrait(Trait.GENERATED)).map(Column::name).toList()),
             List.of(),
             null,
             version,
@@ -236,6 +236,13 @@ final class MysqlCatalog {
     }
     if (!seesAllCascades && !grants.hasGlobalPrivilege("REFERENCES")) {
       problems.add("the account cannot see all foreign keys to it without GRANT REFERENCES ON *.*");
+    }
+    // A session keeps the global and schema privileges with which it has connected.
+    Grants initial = settings.initialGrants();
+    if (problems.isEmpty()
+        && ((!seesAllCascades && !initial.hasGlobalPrivilege("REFERENCES"))
+            || (!settings.showsTriggersToWriters() && !initial.hasTablePrivilege("TRIGGER", table) && !grants.hasGrantOnTable("TRIGGER", table)))) {
+      problems.add("a new GRANT of REFERENCES or TRIGGER does not apply to open connections; restart the service");
     }
     return problems.isEmpty() ? null : String.join(", and ", problems);
   }

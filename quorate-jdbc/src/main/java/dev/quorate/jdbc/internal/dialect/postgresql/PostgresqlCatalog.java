@@ -182,6 +182,9 @@ final class PostgresqlCatalog {
           ('UPDATE', has_any_column_privilege(id, 'UPDATE')),
           ('DELETE', has_table_privilege(id, 'DELETE'))) AS account (privilege, is_granted)
       WHERE NOT is_granted
+      UNION ALL
+      SELECT format('UPDATE (%s)', attname) FROM pg_attribute
+      WHERE attrelid = CAST(? AS oid) AND attnum > 0 AND NOT has_column_privilege(attrelid, attnum, 'UPDATE')
       """;
 
   private static final ValueCodec PREDICATE_CODEC =
@@ -283,7 +286,7 @@ final class PostgresqlCatalog {
             Queries.queryStrings(connection, TRIGGERS_SQL, oid, oid),
             relations.get(0).refusalReason(),
             null,
-            Queries.queryStrings(connection, DENIED_PRIVILEGES_SQL, oid),
+            Queries.queryStrings(connection, DENIED_PRIVILEGES_SQL, oid, oid),
             validity.writingDefaultFunctions(),
             validity,
             null,
