@@ -45,7 +45,8 @@ final class DatabaseCheck implements CatalogReader {
     this.connection = connection;
     this.options = options;
     dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
-    schema = new Catalog(dialect, DatabaseSetup.createDeclarations(connection, options)).getSchema();
+    schema =
+        new Catalog(dialect, DatabaseSetup.createDeclarations(connection, options)).getSchema();
     schemaPattern = dialect.getHomeSchema().replaceAll("[\\\\_%]", "\\\\$0");
   }
 

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.internal.catalog.Catalog;
 import dev.quorate.jdbc.internal.catalog.Declarations;
@@ -24,7 +22,9 @@ import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /** What a data source learns about its database, and checks, before it serves a connection. */
 record DatabaseSetup(
@@ -47,8 +47,8 @@ record DatabaseSetup(
     Dialect dialect;
     PoolDefaults poolDefaults;
     DatabaseGuard guard;
- Declarations declarations;
- try (Connection connection = pool.getConnection()) {
+    Declarations declarations;
+    try (Connection connection = pool.getConnection()) {
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
       DialectProvider provider = Dialects.findProvider(connection.getMetaData());
@@ -65,7 +65,8 @@ record DatabaseSetup(
       }
       ensureTables(connection, provider, dialect, options.createsTables());
       declarations = createDeclarations(connection, options);
- poolDefaults = new PoolDefaults(
+      poolDefaults =
+          new PoolDefaults(
               dialect.readNamespace(connection),
               isAutoCommit,
               connection.isReadOnly(),
@@ -129,17 +130,22 @@ record DatabaseSetup(
   }
 
   /** Returns the data source of phase two if its account is not that of {@code connection}. */
-  private static @Nullable DataSource findOtherAccount(Connection connection, DataSourceOptions options) throws SQLException {
+  private static @Nullable DataSource findOtherAccount(
+      Connection connection, DataSourceOptions options) throws SQLException {
     DataSource source = options.phaseTwoDataSource();
     if (source == null) {
       return null;
     }
     try (Connection other = source.getConnection()) {
-      return Objects.equals(other.getMetaData().getUserName(), connection.getMetaData().getUserName()) ? null : source;
+      return Objects.equals(
+              other.getMetaData().getUserName(), connection.getMetaData().getUserName())
+          ? null
+          : source;
     }
   }
 
-  static Declarations createDeclarations(Connection connection, DataSourceOptions options) throws SQLException {
+  static Declarations createDeclarations(Connection connection, DataSourceOptions options)
+      throws SQLException {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
     excludedTables.addAll(TABLE_NAMES);
     return new Declarations(
@@ -157,6 +163,7 @@ record DatabaseSetup(
         options.unversionedTables(),
         excludedTables,
         options.tablesWithSafeTriggers(),
-        options.safeFunctions(), findOtherAccount(connection, options));
+        options.safeFunctions(),
+        findOtherAccount(connection, options));
   }
 }

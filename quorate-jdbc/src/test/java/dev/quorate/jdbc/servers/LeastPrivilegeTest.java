@@ -1,12 +1,12 @@
 package dev.quorate.jdbc.servers;
 
-import dev.quorate.client.TransactionContext;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateSchema;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
@@ -205,7 +205,7 @@ final class LeastPrivilegeTest {
         "INSERT INTO line VALUES (1, 1, 1)");
     grantPrivileges(ALL_PRIVILEGES, "stock");
     grantPrivileges("SELECT, INSERT (id, note), UPDATE (note), DELETE", "line");
-    
+
     wrapped.assertRefused("line", "DELETE FROM line WHERE id = 1", "GRANT INSERT");
     wrapped.assertRefused("line", "DELETE FROM stock WHERE id = 1", "GRANT UPDATE (stock_id)");
   }
@@ -213,12 +213,14 @@ final class LeastPrivilegeTest {
   @Test
   void writeThatAccountOfPhaseTwoCannotUndoIsRefused() throws Exception {
     grantPrivileges("SELECT", "stock");
-    DataSourceOptions options = DataSourceOptions.builder().setPhaseTwoDataSource(wrapped.getInstance().getPool()).build();
+    DataSourceOptions options =
+        DataSourceOptions.builder().setPhaseTwoDataSource(wrapped.getInstance().getPool()).build();
     GlobalTransaction transaction = wrapped.beginTransaction();
     try (ServiceInstance owner = new ServiceInstance(database, pool -> {}, options);
         TransactionContext.Scope ignored = transaction.getContext().bind();
         Connection connection = owner.getDataSource().getConnection()) {
-      assertThatThrownBy(() -> Queries.executeSql(connection, UPDATE)).hasMessageContaining("GRANT UPDATE");
+      assertThatThrownBy(() -> Queries.executeSql(connection, UPDATE))
+          .hasMessageContaining("GRANT UPDATE");
     }
     wrapped.rollBack(transaction);
   }

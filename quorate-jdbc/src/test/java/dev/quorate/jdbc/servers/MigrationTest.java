@@ -1,23 +1,24 @@
 package dev.quorate.jdbc.servers;
 
-import dev.quorate.jdbc.internal.session.CatalogReader;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import java.sql.SQLException;
-import dev.quorate.client.GlobalTransaction;
-import dev.quorate.jdbc.internal.proxy.MigrationConnection;
-import dev.quorate.jdbc.internal.sql.MigrationEffects;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.quorate.jdbc.internal.undo.MigrationGuard;
-import dev.quorate.jdbc.DataSourceOptions;
-import java.time.Duration;
-import java.sql.Connection;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.proxy.MigrationConnection;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** DDL and backfills between a branch's local commit and its rollback. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -85,7 +86,8 @@ final class MigrationTest extends EngineTest {
     try (Connection connection = database.createDataSource("").getConnection()) {
       Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
       MigrationEffects effects = MigrationEffects.findEffects(CREATE_INDEX, dialect.getSyntax());
-      MigrationGuard guard = new MigrationGuard(connection, dialect, this::readRecords, effects, TIMEOUT);
+      MigrationGuard guard =
+          new MigrationGuard(connection, dialect, this::readRecords, effects, TIMEOUT);
       guard.awaitCurrentWriters();
       wrapped.execute(transaction, DELETE);
 
@@ -101,7 +103,8 @@ final class MigrationTest extends EngineTest {
 
   private Connection openMigrationConnection(Duration timeout) throws SQLException {
     DataSource pool = database.createDataSource("");
-    return MigrationConnection.wrapConnection(pool, pool.getConnection(), MigrationConnection.findResourceDialect(pool), timeout);
+    return MigrationConnection.wrapConnection(
+        pool, pool.getConnection(), MigrationConnection.findResourceDialect(pool), timeout);
   }
 
   private void executeLocally(String sql, boolean isAutoCommit) throws SQLException {

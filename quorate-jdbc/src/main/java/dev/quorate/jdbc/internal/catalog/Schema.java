@@ -1,8 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import java.util.stream.Stream;
 import dev.quorate.jdbc.internal.dialect.Column;
-import java.util.HashSet;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.Identifier;
@@ -17,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,7 +207,8 @@ public final class Schema {
             TriggerEffects.inspectTriggers(connection, dialect, metadata),
             isOtherResource(connection, name.schema()),
             declarations);
-    Table table = new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata, policy));
+    Table table =
+        new Table(metadata, parents, dialect, policy, loadDeniedUndoPrivileges(metadata, policy));
     return Optional.of(tables.computeIfAbsent(name, absent -> table));
   }
 
@@ -224,14 +225,25 @@ public final class Schema {
   }
 
   /** Of the columns, returns only those that a write changes without naming them. */
-  private List<String> loadDeniedUndoPrivileges(TableMetadata table, TablePolicy policy) throws SQLException {
+  private List<String> loadDeniedUndoPrivileges(TableMetadata table, TablePolicy policy)
+      throws SQLException {
     List<String> denied = table.deniedPrivileges();
-    if (declarations.phaseTwoDataSource() != null && policy.refusalReason() == null ) {
+    if (declarations.phaseTwoDataSource() != null && policy.refusalReason() == null) {
       try (Connection connection = declarations.phaseTwoDataSource().getConnection()) {
-        denied = dialect.loadTable(connection, table.name()).map(TableMetadata::deniedPrivileges).orElse(List.of("INSERT", "UPDATE", "DELETE"));
+        denied =
+            dialect
+                .loadTable(connection, table.name())
+                .map(TableMetadata::deniedPrivileges)
+                .orElse(List.of("INSERT", "UPDATE", "DELETE"));
       }
-      if (denied.stream().anyMatch(privilege -> privilege.contains("(") && !table.deniedPrivileges().contains(privilege))) {
-        return Stream.concat(denied.stream().filter(privilege -> !privilege.contains("(")), Stream.of("UPDATE")).distinct().toList();
+      if (denied.stream()
+          .anyMatch(
+              privilege ->
+                  privilege.contains("(") && !table.deniedPrivileges().contains(privilege))) {
+        return Stream.concat(
+                denied.stream().filter(privilege -> !privilege.contains("(")), Stream.of("UPDATE"))
+            .distinct()
+            .toList();
       }
     }
     Set<String> columnNames = new HashSet<>();
@@ -242,14 +254,21 @@ public final class Schema {
       }
     }
     table.foreignKeys().stream()
-        .filter(key -> key.childTable().equals(table.name()) && key.deleteAction() == ForeignKey.Action.SET_VALUE)
+        .filter(
+            key ->
+                key.childTable().equals(table.name())
+                    && key.deleteAction() == ForeignKey.Action.SET_VALUE)
         .forEach(key -> columnNames.addAll(key.childColumns()));
     VersionColumn version = policy.version();
     if (version != null) {
       columnNames.add(version.name());
     }
     return denied.stream()
-        .filter(privilege -> !privilege.contains("(") || columnNames.stream().anyMatch(name -> privilege.equals("UPDATE (" + name + ")")))
+        .filter(
+            privilege ->
+                !privilege.contains("(")
+                    || columnNames.stream()
+                        .anyMatch(name -> privilege.equals("UPDATE (" + name + ")")))
         .toList();
   }
 

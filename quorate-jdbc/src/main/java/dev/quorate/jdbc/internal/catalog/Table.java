@@ -119,9 +119,12 @@ public final class Table {
           case DELETE -> List.of("INSERT", "UPDATE");
         });
     if (kind == WriteKind.UPDATE || kind == WriteKind.UPSERT) {
-      deniedUndoPrivileges.stream().filter(privilege -> privilege.startsWith("UPDATE (")).forEach(missing::add);
+      deniedUndoPrivileges.stream()
+          .filter(privilege -> privilege.startsWith("UPDATE ("))
+          .forEach(missing::add);
     }
-    return missing.isEmpty() ? null
+    return missing.isEmpty()
+        ? null
         : "its undo needs GRANT " + String.join(", ", missing) + " ON " + this;
   }
 

@@ -1,7 +1,7 @@
 package dev.quorate.jdbc.internal.dialect;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,14 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param triggerNames the application's triggers on the table
  * @param refusalReason why no write to the table can be undone, such as "it is a view"
  * @param missingPrivilege why the account may not see all effects of a write, and what to grant
- * @param deniedPrivileges those of INSERT, UPDATE and DELETE that the account lacks for an undo, and {@code UPDATE (column)} for each column that it may not update
+ * @param deniedPrivileges those of INSERT, UPDATE and DELETE that the account lacks for an undo,
+ *     and {@code UPDATE (column)} for each column that it may not update
  * @param writingDefaultFunctions the functions that may write and that a column default calls
  * @param validityCondition null unless one is cheap enough for every write to return
  * @param version null unless the dialect has {@link DefinitionProbes}
  */
 public record TableMetadata(
     TableName name,
-    List<Column> columns, Map<String, String> typeNames,
+    List<Column> columns,
+    Map<String, String> typeNames,
     List<String> primaryKey,
     List<List<String>> uniqueKeys,
     List<ForeignKey> foreignKeys,

@@ -53,6 +53,7 @@ final class OrderApplier {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }
     applyPlan(session, plan, reordersRows);
+    session.getWrittenTables().verifyDefinitions(null, null);
     if (!restoresReportedRows) {
       plan.restoredRows().verifyRows(session);
     }

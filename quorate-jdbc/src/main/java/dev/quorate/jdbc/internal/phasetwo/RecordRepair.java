@@ -82,7 +82,8 @@ public final class RecordRepair implements BranchRepair {
   public List<String> describeChanges(long transactionId) throws SQLException {
     List<UndoRecord> records = runTransaction(session -> claimRecords(session, transactionId));
     return UndoRecord.combineRecords(records).listChanges(Change.class).stream()
-        .filter(change -> !(change instanceof Change.ColumnTypes)).map(ChangeFormat::formatChange)
+        .filter(change -> !(change instanceof Change.ColumnTypes))
+        .map(ChangeFormat::formatChange)
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.Schema;
@@ -15,6 +14,7 @@ import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.Change.VersionChange;
 import dev.quorate.jdbc.internal.undo.Counters;
+import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.References;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.math.BigDecimal;
@@ -100,13 +100,19 @@ final class UndoPlanner {
     }
     statements.add(planner.versions.listRemainingIncrements());
     for (Change.ColumnTypes types : record.listChanges(Change.ColumnTypes.class)) {
-      schema.findTable(() -> session, types.layout().table()).ifPresent(table -> RecordedTypes.describeChangedTypes(types, table).forEach(planner.report::addProblem));
+      schema
+          .findTable(() -> session, types.layout().table())
+          .ifPresent(
+              table ->
+                  RecordedTypes.describeChangedTypes(types, table)
+                      .forEach(planner.report::addProblem));
     }
     planner.bindings.getDroppedColumns().forEach(planner.report::addProblem);
     for (RowChange change : rowChanges) {
       Table table = planner.bindings.getBinding(change).table();
-      session.getWrittenTables().recordWrite(table.getMetadata()); // The commit verifies it.
- if (!KeylessPlan.isKeyless(change)) { planner.restoredRows.putRow(
+      session.getWrittenTables().recordWrite(table.getMetadata());
+      if (!KeylessPlan.isKeyless(change)) {
+        planner.restoredRows.putRow(
             table, change.getKey(), planner.getRows(table).get(change.getKey()));
       }
     }

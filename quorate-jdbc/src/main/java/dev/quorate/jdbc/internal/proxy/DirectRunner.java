@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
@@ -21,6 +20,7 @@ import dev.quorate.jdbc.internal.transaction.ReadTracker;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;

@@ -1,32 +1,44 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.jdbc.internal.capture.Capture;
-import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import java.sql.SQLException;
-import dev.quorate.jdbc.internal.sql.MigrationEffects;
-import dev.quorate.jdbc.internal.transaction.SessionHolder;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.jdbc.internal.transaction.Step;
 import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.SessionHolder;
+import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
 /** DDL in an open transaction, behind its {@link MigrationGuard}. */
 record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
-  /** Returns null unless {@code sql} is DDL that needs a guard. Otherwise waits for its tables' writers. */
-  static @Nullable MigrationGuard prepareGuard(LogicalConnection connection, String sql) throws SQLException {
+  /**
+   * Returns null unless {@code sql} is DDL that needs a guard. Otherwise waits for its tables'
+   * writers.
+   */
+  static @Nullable MigrationGuard prepareGuard(LogicalConnection connection, String sql)
+      throws SQLException {
     Participant participant = connection.getParticipant();
     Dialect dialect = participant.sessions().getDialect();
     MigrationEffects effects = MigrationEffects.findEffects(sql, dialect.getSyntax());
-    if (effects.kind() == MigrationEffects.Kind.NONE || effects.kind() == MigrationEffects.Kind.DATA) {
+    if (effects.kind() == MigrationEffects.Kind.NONE
+        || effects.kind() == MigrationEffects.Kind.DATA) {
       return null;
     }
     SessionHolder holder = connection.getHolder();
     CatalogReader outsideReader = participant.outsideReader();
     boolean needsOutsideReader =
-        dialect.getConstraintControl() != ConstraintControl.POSTGRESQL && outsideReader.hasOtherConnection();
+        dialect.getConstraintControl() != ConstraintControl.POSTGRESQL
+            && outsideReader.hasOtherConnection();
     MigrationGuard guard =
-        new MigrationGuard(holder.getSession().getConnection(), dialect, needsOutsideReader ? outsideReader : holder, effects, participant.lockWaitTimeout());
+        new MigrationGuard(
+            holder.getSession().getConnection(),
+            dialect,
+            needsOutsideReader ? outsideReader : holder,
+            effects,
+            participant.lockWaitTimeout());
     guard.awaitCurrentWriters();
     // Under the application's own LOCK TABLES, that wait is final.
     return connection.getMysqlCommandRunner().holdsTableLocks() ? null : guard;

@@ -1,27 +1,27 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.jdbc.internal.dialect.support.Queries;
-import java.util.ArrayList;
-import dev.quorate.jdbc.internal.session.CatalogReader;
-import java.util.Collection;
-import dev.quorate.jdbc.internal.dialect.Dialects;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import java.sql.SQLException;
-import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.undo.UndoTable;
-import dev.quorate.jdbc.internal.sql.SqlFragment;
-import dev.quorate.jdbc.internal.sql.Scripts;
-import dev.quorate.jdbc.internal.sql.MigrationEffects;
-import org.jspecify.annotations.Nullable;
-import java.sql.Statement;
-import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
-import java.time.Duration;
-import java.sql.Connection;
-import java.util.List;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import dev.quorate.jdbc.internal.sql.Scripts;
+import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
+import dev.quorate.jdbc.internal.undo.UndoTable;
 import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Wrapper;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection for a migration tool. It runs any SQL as written, but a statement that could
@@ -35,7 +35,8 @@ public final class MigrationConnection extends JdbcProxy {
   private boolean holdsTableLocks;
   private boolean hasBegunWithSql;
 
-  private MigrationConnection(DataSource pool, Connection delegate, Dialect dialect, Duration timeout) {
+  private MigrationConnection(
+      DataSource pool, Connection delegate, Dialect dialect, Duration timeout) {
     this.pool = pool;
     this.delegate = delegate;
     this.dialect = dialect;
@@ -44,10 +45,16 @@ public final class MigrationConnection extends JdbcProxy {
 
   /** Returns the dialect of {@code pool}, or null if no branch has ever run there. */
   public static @Nullable Dialect findResourceDialect(DataSource pool) throws SQLException {
-    return queryPool(pool, connection -> {
-      Dialect dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
-      return dialect.loadTable(connection, new TableName(dialect.getHomeSchema(), UndoTable.NAME)).map(table -> dialect);
-    }).orElse(null);
+    return queryPool(
+            pool,
+            connection -> {
+              Dialect dialect =
+                  Dialects.findProvider(connection.getMetaData()).createDialect(connection);
+              return dialect
+                  .loadTable(connection, new TableName(dialect.getHomeSchema(), UndoTable.NAME))
+                  .map(table -> dialect);
+            })
+        .orElse(null);
   }
 
   public static boolean hasUndoRecords(DataSource pool) throws SQLException {
@@ -56,8 +63,10 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   /** Wraps {@code connection}, which is from {@code pool}. */
-  public static Connection wrapConnection(DataSource pool, Connection connection, Dialect dialect, Duration timeout) {
-    return new MigrationConnection(pool, connection, dialect, timeout).createProxy(Connection.class);
+  public static Connection wrapConnection(
+      DataSource pool, Connection connection, Dialect dialect, Duration timeout) {
+    return new MigrationConnection(pool, connection, dialect, timeout)
+        .createProxy(Connection.class);
   }
 
   @Override
@@ -66,14 +75,17 @@ public final class MigrationConnection extends JdbcProxy {
   }
 
   @Override
-  @Nullable Object handleCall(Object proxy, Method method, Arguments arguments) throws SQLException {
+  @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
+      throws SQLException {
     Object result = callDelegate(delegate, method, arguments);
     return result instanceof Statement statement
-        ? new MigrationStatement(proxy, statement, findSql(arguments)).createProxy(method.getReturnType())
+        ? new MigrationStatement(proxy, statement, findSql(arguments))
+            .createProxy(method.getReturnType())
         : result;
   }
 
-  private static <T> T queryPool(DataSource pool, CatalogReader.CatalogQuery<T> query) throws SQLException {
+  private static <T> T queryPool(DataSource pool, CatalogReader.CatalogQuery<T> query)
+      throws SQLException {
     try (Connection connection = pool.getConnection()) {
       T result = query.runQuery(connection);
       if (!connection.getAutoCommit()) {
@@ -87,11 +99,13 @@ public final class MigrationConnection extends JdbcProxy {
     return (arguments.size() > 0 && arguments.getValue(0) instanceof String sql) ? sql : null;
   }
 
-  private void runGuarded(Collection<String> texts, MigrationGuard.GuardedStatement statement) throws SQLException {
+  private void runGuarded(Collection<String> texts, MigrationGuard.GuardedStatement statement)
+      throws SQLException {
     List<String> statements = new ArrayList<>();
     for (String text : texts) {
       List<SqlFragment> parts = Scripts.splitStatements(text, dialect.getSyntax());
-      statements.addAll(parts.isEmpty() ? List.of(text) : parts.stream().map(SqlFragment::text).toList());
+      statements.addAll(
+          parts.isEmpty() ? List.of(text) : parts.stream().map(SqlFragment::text).toList());
     }
     MigrationEffects effects = MigrationEffects.findEffects(statements, dialect.getSyntax());
     boolean isInTransaction = hasBegunWithSql || !delegate.getAutoCommit();
@@ -107,7 +121,8 @@ public final class MigrationConnection extends JdbcProxy {
       // After a read, another connection's commit would make the write fail.
       Queries.executeSql(delegate, MigrationGuard.SQLITE_LOCK_SQL);
     }
-    MigrationGuard guard = new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
+    MigrationGuard guard =
+        new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
     guard.awaitCurrentWriters();
     if (holdsTableLocks || controlsLocks) {
       statement.runStatement();
@@ -120,9 +135,12 @@ public final class MigrationConnection extends JdbcProxy {
   private boolean recordControl(String sql) {
     String verb = MigrationEffects.findVerb(sql, dialect.getSyntax());
     switch (verb) {
-      case "LOCK", "UNLOCK" -> holdsTableLocks = verb.equals("LOCK") && dialect.getConstraintControl() == ConstraintControl.MYSQL;
+      case "LOCK", "UNLOCK" ->
+          holdsTableLocks =
+              verb.equals("LOCK") && dialect.getConstraintControl() == ConstraintControl.MYSQL;
       case "BEGIN", "START" -> hasBegunWithSql = true;
-      case "COMMIT", "END", "ROLLBACK" -> hasBegunWithSql &= sql.matches("(?is).*\\bROLLBACK\\s+TO\\b.*");
+      case "COMMIT", "END", "ROLLBACK" ->
+          hasBegunWithSql &= sql.matches("(?is).*\\bROLLBACK\\s+TO\\b.*");
       default -> {
         return false;
       }
@@ -130,7 +148,9 @@ public final class MigrationConnection extends JdbcProxy {
     return true;
   }
 
-  /** Uses the migration's own connection if that sees the latest records, since a pool may have one. */
+  /**
+   * Uses the migration's own connection if that sees the latest records, since a pool may have one.
+   */
   private <T> T readRecords(CatalogReader.CatalogQuery<T> query) throws SQLException {
     boolean seesLatestRecords =
         switch (dialect.getConstraintControl()) {
@@ -159,7 +179,8 @@ public final class MigrationConnection extends JdbcProxy {
     }
 
     @Override
-    @Nullable Object handleCall(Object proxy, Method method, Arguments arguments) throws SQLException {
+    @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
+        throws SQLException {
       String name = method.getName();
       String sql = preparedSql != null ? preparedSql : findSql(arguments);
       if (name.equals("getConnection")) {

@@ -51,9 +51,10 @@ final class MysqlCommandRunner {
   }
 
   boolean holdsTableLocks() {
- return holdsTableLocks; }
+    return holdsTableLocks;
+  }
 
- /** Runs the statement of {@code runner}, whose effect is that of {@code sql}. */
+  /** Runs the statement of {@code runner}, whose effect is that of {@code sql}. */
   Execution runCommand(DirectRunner runner, String sql) throws SQLException {
     MysqlCommand command = MysqlCommand.parseCommand(sql, dialect.getSyntax());
     return switch (command.kind()) {

@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.internal.sql;
 
-import java.util.ArrayList;
-import java.util.Locale;
-import java.sql.SQLException;
-import java.util.Collections;
-import java.util.Set;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
-import java.util.List;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 
 /**
  * How a statement that takes no global locks can invalidate a pending undo.
@@ -44,14 +44,17 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
       names.addAll(effects.relations);
     }
     // The other statements may use tables that are not locked.
-    return new MigrationEffects((kind == Kind.DEFINITION && statements.size() > 1) ? Kind.NEW_NAME : kind, names);
+    return new MigrationEffects(
+        (kind == Kind.DEFINITION && statements.size() > 1) ? Kind.NEW_NAME : kind, names);
   }
 
   /** Returns the first word of {@code sql} in upper case, or an empty text. */
   public static String findVerb(String sql, SqlSyntax syntax) {
     try {
       Tokens tokens = Lexer.tokenize(sql, syntax);
-      return (tokens.isIdentifier(0) && !Scripts.isAnonymousBlock(tokens)) ? tokens.getToken(0).text().toUpperCase(Locale.ROOT) : "";
+      return (tokens.isIdentifier(0) && !Scripts.isAnonymousBlock(tokens))
+          ? tokens.getToken(0).text().toUpperCase(Locale.ROOT)
+          : "";
     } catch (SQLException unsupported) {
       return "";
     }
@@ -60,7 +63,9 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
   public static MigrationEffects findEffects(String sql, SqlSyntax syntax) {
     try {
       Tokens tokens = Lexer.tokenize(sql, syntax);
-      if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD") || tokens.isSymbol(0, "{") || Scripts.isAnonymousBlock(tokens)) {
+      if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD")
+          || tokens.isSymbol(0, "{")
+          || Scripts.isAnonymousBlock(tokens)) {
         return UNKNOWN;
       } else if (tokens.isKeyword(0, "CREATE", "ALTER", "DROP", "RENAME")) {
         return findDefinitionEffects(tokens, QueryStructure.createsTableFromQuery(sql, syntax));
@@ -79,24 +84,46 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
     }
   }
 
-  private static MigrationEffects findDefinitionEffects(Tokens tokens, boolean copiesRows) throws SQLException {
+  private static MigrationEffects findDefinitionEffects(Tokens tokens, boolean copiesRows)
+      throws SQLException {
     int typeIndex =
-        tokens.findKeyword(1, "TABLE", "TABLES", "INDEX", "TRIGGER", "TYPE", "DOMAIN", "SCHEMA", "DATABASE", "FUNCTION", "PROCEDURE", "VIEW", "EVENT", "PUBLICATION", "PRIVILEGES");
+        tokens.findKeyword(
+            1,
+            "TABLE",
+            "TABLES",
+            "INDEX",
+            "TRIGGER",
+            "TYPE",
+            "DOMAIN",
+            "SCHEMA",
+            "DATABASE",
+            "FUNCTION",
+            "PROCEDURE",
+            "VIEW",
+            "EVENT",
+            "PUBLICATION",
+            "PRIVILEGES");
     boolean isCreation = tokens.isKeyword(0, "CREATE");
     List<RelationName> names = new ArrayList<>();
     if (tokens.isKeyword(typeIndex, "INDEX", "TRIGGER")) {
-      if (isCreation && tokens.isKeyword(typeIndex, "INDEX") && !tokens.isKeyword(typeIndex - 1, "UNIQUE")) {
+      if (isCreation
+          && tokens.isKeyword(typeIndex, "INDEX")
+          && !tokens.isKeyword(typeIndex - 1, "UNIQUE")) {
         return NONE;
       }
       addName(names, tokens, tokens.findKeyword(typeIndex, "ON") + 1);
-      Kind kind = tokens.isKeyword(typeIndex + 1, "CONCURRENTLY") ? Kind.CONCURRENT : Kind.DEFINITION;
+      Kind kind =
+          tokens.isKeyword(typeIndex + 1, "CONCURRENTLY") ? Kind.CONCURRENT : Kind.DEFINITION;
       return names.isEmpty() ? UNKNOWN : new MigrationEffects(kind, names);
     } else if (!tokens.isKeyword(typeIndex, "TABLE", "TABLES")) {
-      return !isCreation && tokens.isKeyword(typeIndex, "TYPE", "DOMAIN", "SCHEMA", "DATABASE") ? UNKNOWN : NONE;
+      return !isCreation && tokens.isKeyword(typeIndex, "TYPE", "DOMAIN", "SCHEMA", "DATABASE")
+          ? UNKNOWN
+          : NONE;
     }
     int nameIndex = skipModifiers(tokens, typeIndex + 1);
     if (tokens.isKeyword(0, "ALTER")
-        && tokens.sliceFrom(TableParser.skipName(tokens, nameIndex)).splitList().stream().allMatch(MigrationEffects::isAdditive)) {
+        && tokens.sliceFrom(TableParser.skipName(tokens, nameIndex)).splitList().stream()
+            .allMatch(MigrationEffects::isAdditive)) {
       return NONE;
     }
     if (!isCreation || tokens.isKeyword(2, "REPLACE")) {
@@ -104,7 +131,8 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
     }
     boolean hasNameList = tokens.isKeyword(0, "DROP", "RENAME");
     for (int index = nameIndex + 1; index < tokens.size(); index++) {
-      if (tokens.isKeyword(index, "REFERENCES", "TABLE", "INHERIT") || (hasNameList && tokens.isSymbol(index, ","))) {
+      if (tokens.isKeyword(index, "REFERENCES", "TABLE", "INHERIT")
+          || (hasNameList && tokens.isSymbol(index, ","))) {
         addName(names, tokens, index + 1);
       }
     }
@@ -120,12 +148,27 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
     if (!action.isKeyword(0, "ADD")) {
       return action.isKeyword(0, "ALGORITHM", "LOCK", "COMMENT", "AUTO_INCREMENT");
     }
-    boolean isNotNull = action.containsMatch(index -> action.isKeyword(index, "NOT") && action.isKeyword(index + 1, "NULL"));
+    boolean isNotNull =
+        action.containsMatch(
+            index -> action.isKeyword(index, "NOT") && action.isKeyword(index + 1, "NULL"));
     return (!isNotNull || action.findKeyword(0, "DEFAULT") < action.size())
-        && !action.containsMatch(index -> action.isKeyword(index, "UNIQUE", "PRIMARY", "REFERENCES", "CHECK", "EXCLUDE", "AS", "SERIAL", "PERIOD", "VERSIONING"));
+        && !action.containsMatch(
+            index ->
+                action.isKeyword(
+                    index,
+                    "UNIQUE",
+                    "PRIMARY",
+                    "REFERENCES",
+                    "CHECK",
+                    "EXCLUDE",
+                    "AS",
+                    "SERIAL",
+                    "PERIOD",
+                    "VERSIONING"));
   }
 
-  private static void addName(List<RelationName> names, Tokens tokens, int startIndex) throws SQLException {
+  private static void addName(List<RelationName> names, Tokens tokens, int startIndex)
+      throws SQLException {
     int index = skipModifiers(tokens, startIndex);
     if (tokens.isIdentifier(index)) {
       names.add(RelationScanner.parseName(tokens, index));
@@ -133,6 +176,7 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
   }
 
   private static int skipModifiers(Tokens tokens, int startIndex) {
-    return tokens.findIndex(startIndex, index -> !tokens.isKeyword(index, "IF", "NOT", "EXISTS", "ONLY"));
+    return tokens.findIndex(
+        startIndex, index -> !tokens.isKeyword(index, "IF", "NOT", "EXISTS", "ONLY"));
   }
 }

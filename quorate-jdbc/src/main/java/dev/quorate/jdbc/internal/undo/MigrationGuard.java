@@ -1,21 +1,20 @@
 package dev.quorate.jdbc.internal.undo;
 
-import dev.quorate.jdbc.internal.session.CatalogReader;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import dev.quorate.jdbc.internal.sql.MigrationEffects.Kind;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
-import dev.quorate.jdbc.internal.dialect.TableName;
-import java.util.HashSet;
-import dev.quorate.jdbc.internal.sql.MigrationEffects;
-import java.util.Set;
-import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import java.time.Duration;
-import dev.quorate.jdbc.internal.dialect.TableMetadata;
-import java.sql.Connection;
-import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
-import dev.quorate.jdbc.internal.sql.MigrationEffects.Kind;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Runs one statement that could invalidate an undo, once no undo record names its tables. A branch
@@ -45,7 +44,13 @@ public final class MigrationGuard {
   private boolean mayConcernAnyTable;
 
   /** {@code recordReader} must see all committed rows, whatever {@code connection} has locked. */
-  public MigrationGuard(Connection connection, Dialect dialect, CatalogReader recordReader, MigrationEffects effects, Duration timeout) throws SQLException {
+  public MigrationGuard(
+      Connection connection,
+      Dialect dialect,
+      CatalogReader recordReader,
+      MigrationEffects effects,
+      Duration timeout)
+      throws SQLException {
     this.connection = connection;
     this.dialect = dialect;
     this.recordReader = recordReader;
@@ -53,7 +58,8 @@ public final class MigrationGuard {
     kind = effects.kind();
     mayConcernAnyTable = kind == Kind.UNKNOWN;
     for (RelationName name : Set.copyOf(effects.relations())) {
-      TableName resolved = dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
+      TableName resolved =
+          dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
       if (resolved != null) {
         dialect.loadTable(connection, resolved).ifPresent(this::addTable);
       }
@@ -70,7 +76,8 @@ public final class MigrationGuard {
   }
 
   /** Follows {@link #awaitCurrentWriters}. It fails with 40001 if writers remain at the timeout. */
-  public void runStatement(boolean isInTransaction, GuardedStatement statement) throws SQLException {
+  public void runStatement(boolean isInTransaction, GuardedStatement statement)
+      throws SQLException {
     boolean isMysql = dialect.getConstraintControl() == ConstraintControl.MYSQL;
     if (tables.isEmpty()) {
       statement.runStatement();
@@ -88,7 +95,8 @@ public final class MigrationGuard {
     }
   }
 
-  private boolean tryRunLocked(boolean isInTransaction, GuardedStatement statement) throws SQLException {
+  private boolean tryRunLocked(boolean isInTransaction, GuardedStatement statement)
+      throws SQLException {
     MigrationLock lock = new MigrationLock(connection, dialect, isInTransaction);
     lock.acquireLock(tables);
     boolean hasWriters;
@@ -114,7 +122,8 @@ public final class MigrationGuard {
    * LOCK TABLES would commit. InnoDB locks the rows that a write uses, so an earlier writer that
    * ends while they are locked has not undone one of them.
    */
-  private void runUnderRowLocks(boolean isInTransaction, GuardedStatement statement) throws SQLException {
+  private void runUnderRowLocks(boolean isInTransaction, GuardedStatement statement)
+      throws SQLException {
     if (!isInTransaction) {
       Queries.executeSql(connection, "BEGIN");
     }
@@ -136,7 +145,8 @@ public final class MigrationGuard {
     mayConcernAnyTable |= !table.readDefinition().sources().isEmpty();
     if (table.refusalReason() == null && !table.name().name().startsWith("quorate_")) {
       tables.add(table.name());
-      mayConcernAnyTable |= kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
+      mayConcernAnyTable |=
+          kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
     }
   }
 
@@ -146,10 +156,16 @@ public final class MigrationGuard {
     if (includesAnyTable || !tables.isEmpty()) {
       String sql =
           "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
-              .formatted(dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME)));
+              .formatted(
+                  dialect.quoteTable(new TableName(dialect.getHomeSchema(), UndoTable.NAME)));
       recordReader.readCatalog(
-          reader -> Queries.queryRows(reader, sql,
-              row -> (includesAnyTable || namesTable(row.getBytes(2))) && transactionIds.add(row.getLong(1))));
+          reader ->
+              Queries.queryRows(
+                  reader,
+                  sql,
+                  row ->
+                      (includesAnyTable || namesTable(row.getBytes(2)))
+                          && transactionIds.add(row.getLong(1))));
     }
     return transactionIds;
   }
@@ -161,14 +177,17 @@ public final class MigrationGuard {
 
   private void pauseBeforePoll() throws SQLException {
     if (System.nanoTime() - deadlineNanos >= 0) {
-      throw new SQLTransientException("The statement could invalidate the undo of a global transaction that has written %s, and that did not end within the lock wait timeout"
-              .formatted(mayConcernAnyTable ? "this database" : tables), "40001");
+      throw new SQLTransientException(
+          "The statement could invalidate the undo of a global transaction that has written %s, and that did not end within the lock wait timeout"
+              .formatted(mayConcernAnyTable ? "this database" : tables),
+          "40001");
     }
     try {
       Thread.sleep(POLL_INTERVAL_MS);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
-      throw new SQLException("Interrupted while waiting for global transactions", "HY008", interrupted);
+      throw new SQLException(
+          "Interrupted while waiting for global transactions", "HY008", interrupted);
     }
   }
 }

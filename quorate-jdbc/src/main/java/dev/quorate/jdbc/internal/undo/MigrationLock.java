@@ -1,14 +1,15 @@
 package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import java.sql.SQLException;
-import java.sql.Connection;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
-import java.util.Set;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
+
 /** Keeps all other writers off some tables, on the connection that runs a migration's statement. */
 final class MigrationLock {
   private static final String SAVEPOINT = "SAVEPOINT quorate_migration";

@@ -1,22 +1,24 @@
 package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.catalog.Table;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.regex.Pattern;
-import java.util.LinkedHashMap;
-import java.util.Set;
 import dev.quorate.jdbc.internal.catalog.Tuple;
-import java.util.List;
 import dev.quorate.jdbc.internal.undo.Change.ColumnTypes;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Notices DDL that has changed the type of a column, and so the meaning of its recorded values. */
 public final class RecordedTypes {
   /** A value means the same in all types of one pattern. */
   private static final List<Pattern> COMPATIBLE_TYPES =
-      List.of(Pattern.compile("int[248]|(tiny|small|medium|big)?int"), Pattern.compile("varchar|(tiny|medium|long)?text"));
+      List.of(
+          Pattern.compile("int[248]|(tiny|small|medium|big)?int"),
+          Pattern.compile("varchar|(tiny|medium|long)?text"));
 
   private RecordedTypes() {}
 
@@ -25,15 +27,19 @@ public final class RecordedTypes {
     Map<Table, Set<String>> columnsByTable = new LinkedHashMap<>();
     for (WrittenRow row : rows) {
       if (row.change().before() != null && !row.table().getMetadata().typeNames().isEmpty()) {
-        columnsByTable.computeIfAbsent(row.table(), absent -> new LinkedHashSet<>()).addAll(row.change().layout().columns());
+        columnsByTable
+            .computeIfAbsent(row.table(), absent -> new LinkedHashSet<>())
+            .addAll(row.change().layout().columns());
       }
     }
     List<Change> changes = new ArrayList<>();
     columnsByTable.forEach(
         (table, columns) ->
-            changes.add(new ColumnTypes(
-                new Layout(table.getName(), List.copyOf(columns), columns.size()),
-                new Tuple(columns.stream().map(table.getMetadata().typeNames()::get).toArray()))));
+            changes.add(
+                new ColumnTypes(
+                    new Layout(table.getName(), List.copyOf(columns), columns.size()),
+                    new Tuple(
+                        columns.stream().map(table.getMetadata().typeNames()::get).toArray()))));
     return changes;
   }
 
@@ -45,8 +51,12 @@ public final class RecordedTypes {
       String oldType = String.valueOf(recorded.key().getValue(position));
       String newType = table.getMetadata().typeNames().getOrDefault(column, oldType);
       if (!oldType.equals(newType)
-          && COMPATIBLE_TYPES.stream().noneMatch(types -> types.matcher(oldType).matches() && types.matcher(newType).matches())) {
-        descriptions.add("The type of %s in %s changed from %s to %s".formatted(column, table, oldType, newType));
+          && COMPATIBLE_TYPES.stream()
+              .noneMatch(
+                  types -> types.matcher(oldType).matches() && types.matcher(newType).matches())) {
+        descriptions.add(
+            "The type of %s in %s changed from %s to %s"
+                .formatted(column, table, oldType, newType));
       }
     }
     return descriptions;

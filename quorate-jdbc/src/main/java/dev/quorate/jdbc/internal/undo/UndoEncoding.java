@@ -49,7 +49,7 @@ public final class UndoEncoding {
   private static final int VERSION_CHANGE = 5;
   private static final int ORPHANED_VALUE = 6;
   private static final int CREATED_OBJECT = 7;
- private static final int COLUMN_TYPES = 8;
+  private static final int COLUMN_TYPES = 8;
 
   private static final int NULL = 0;
   private static final int LONG = 1;
@@ -150,7 +150,9 @@ public final class UndoEncoding {
       output.writeUInt32NoTag(
           change instanceof VersionChange
               ? VERSION_CHANGE
-              : change instanceof OrphanedValue ? ORPHANED_VALUE : change instanceof CreatedObject ? CREATED_OBJECT : COLUMN_TYPES);
+              : change instanceof OrphanedValue
+                  ? ORPHANED_VALUE
+                  : change instanceof CreatedObject ? CREATED_OBJECT : COLUMN_TYPES);
       writeLayout(output, change.layout(), layoutIndexes);
       writeValues(output, change.getKey(), 0);
     }
@@ -177,7 +179,7 @@ public final class UndoEncoding {
       case ORPHANED_VALUE -> new OrphanedValue(layout, readKey(input, layout));
       case CREATED_OBJECT -> new CreatedObject(layout, readKey(input, layout));
       case COLUMN_TYPES -> new Change.ColumnTypes(layout, readKey(input, layout));
- default -> throw new IOException("it has the unknown change kind " + kind);
+      default -> throw new IOException("it has the unknown change kind " + kind);
     };
   }
 

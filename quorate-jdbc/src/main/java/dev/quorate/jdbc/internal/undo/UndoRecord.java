@@ -113,7 +113,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
         .distinct()
         .forEach(additions::add);
     additions.addAll(RecordedTypes.listTypes(rows));
- if (!additions.isEmpty()) {
+    if (!additions.isEmpty()) {
       statements.add(additions);
     }
   }

@@ -180,7 +180,8 @@ public final class DataSourcePostProcessor
             obtainClient(beanName),
             new ResourceName(resourceName),
             options.build(),
-            () -> !pendingInitializerNames.isEmpty(), () -> pendingInitializerNames.stream().anyMatch(beanFactory::isCurrentlyInCreation));
+            () -> !pendingInitializerNames.isEmpty(),
+            () -> pendingInitializerNames.stream().anyMatch(beanFactory::isCurrentlyInCreation));
     sourcesByBeanName.put(beanName, source);
     return source;
   }

@@ -1,7 +1,5 @@
 package dev.quorate.spring.internal.jdbc;
 
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.QuorateClient;
@@ -11,6 +9,8 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.DataSourceOptions.VersionColumn;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.QuorateSchema;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.tcc.JdbcTccStore;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.Invocation;
@@ -44,7 +44,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
   private final ResourceName resourceName;
   private final DataSourceOptions options;
   private final BooleanSupplier isMigrationPending;
- private final BooleanSupplier isMigrationRunning;
+  private final BooleanSupplier isMigrationRunning;
   private final Lock creationLock = new ReentrantLock();
   private final List<VersionColumn> mappedVersions = new ArrayList<>();
   private volatile @Nullable QuorateDataSource wrapper;
@@ -54,13 +54,14 @@ public final class ManagedDataSource extends DelegatingDataSource {
       QuorateClient client,
       ResourceName resourceName,
       DataSourceOptions options,
-      BooleanSupplier isMigrationPending, BooleanSupplier isMigrationRunning) {
+      BooleanSupplier isMigrationPending,
+      BooleanSupplier isMigrationRunning) {
     super(pool);
     this.client = client;
     this.resourceName = resourceName;
     this.options = options;
     this.isMigrationPending = isMigrationPending;
- this.isMigrationRunning = isMigrationRunning;
+    this.isMigrationRunning = isMigrationRunning;
   }
 
   /**
@@ -184,17 +185,21 @@ public final class ManagedDataSource extends DelegatingDataSource {
 
   /** Makes a migration wait for the global transactions of other instances and of earlier runs. */
   private Connection openConnection(ConnectionFactory factory) throws SQLException {
- DataSource source = selectSource();
+    DataSource source = selectSource();
     Dialect dialect =
-        (source instanceof QuorateDataSource || IS_UNWRAPPED.get()) ? null : MigrationConnection.findResourceDialect(source);
+        (source instanceof QuorateDataSource || IS_UNWRAPPED.get())
+            ? null
+            : MigrationConnection.findResourceDialect(source);
     if (dialect == null) {
-      return factory.openConnection(source); } else if (!isMigrationRunning.getAsBoolean()) {
- return factory.openConnection(obtainWrapper()); // Another bean precedes the migration.
- }
+      return factory.openConnection(source);
+    } else if (!isMigrationRunning.getAsBoolean()) {
+      return factory.openConnection(obtainWrapper()); // Another bean precedes the migration.
+    }
     if (wrapper == null && MigrationConnection.hasUndoRecords(source)) {
       obtainWrapper(); // No other instance may be running their phase two.
     }
-    return MigrationConnection.wrapConnection(source, factory.openConnection(source), dialect, options.lockWaitTimeout());
+    return MigrationConnection.wrapConnection(
+        source, factory.openConnection(source), dialect, options.lockWaitTimeout());
   }
 
   private DataSource getPool() {

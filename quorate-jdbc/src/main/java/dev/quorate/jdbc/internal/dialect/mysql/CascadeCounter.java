@@ -36,14 +36,16 @@ final class CascadeCounter {
   private final long openCount;
 
   /** Counts now. An update counts if the account may assign any of {@code columnNames}. */
-  CascadeCounter(Connection connection, ServerSettings settings, TableName table, List<String> columnNames)
+  CascadeCounter(
+      Connection connection, ServerSettings settings, TableName table, List<String> columnNames)
       throws SQLException {
     this.settings = settings;
     this.table = table;
     String tableSql = MysqlDialect.quoteTableName(table);
     addWrite(connection, "DELETE FROM " + tableSql, Constraint::deleteAction);
- for (String columnName : columnNames) {
-      String update = "UPDATE %s SET %2$s = %2$s".formatted(tableSql, MysqlDialect.quoteName(columnName));
+    for (String columnName : columnNames) {
+      String update =
+          "UPDATE %s SET %2$s = %2$s".formatted(tableSql, MysqlDialect.quoteName(columnName));
       if (addWrite(connection, update, Constraint::updateAction)) {
         break;
       }
@@ -102,7 +104,10 @@ final class CascadeCounter {
         .collect(Collectors.joining("", "CONCAT_WS(',', ", "'')"));
   }
 
-  /** Returns false if the write is denied. Also warms the table cache, whose first load of a table opens the statistics tables too. */
+  /**
+   * Returns false if the write is denied. Also warms the table cache, whose first load of a table
+   * opens the statistics tables too.
+   */
   private boolean addWrite(
       Connection connection, String sql, Function<Constraint, ForeignKey.Action> getAction)
       throws SQLException {
@@ -111,11 +116,12 @@ final class CascadeCounter {
     try {
       Queries.executeSql(connection, prepareSql);
       writes.add(new Write(prepareSql, getAction));
- return true;
+      return true;
     } catch (SQLException failure) {
       if (!DENIAL_ERRORS.contains(failure.getErrorCode())) {
-        throw failure; }
- return false;
+        throw failure;
+      }
+      return false;
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
@@ -9,12 +7,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The privileges of a session's account and active roles. */
@@ -40,7 +40,10 @@ final class Grants {
     boolean includesColumnPrivilege(String privilege, String column) {
       Matcher list = Pattern.compile(privilege + " \\((.*?)\\)(,|$)").matcher(text);
       return includesPrivilege(privilege)
-          || (list.find() && Stream.of(list.group(1).split(", ", -1)).map(Grants::unquoteName).anyMatch(column::equalsIgnoreCase));
+          || (list.find()
+              && Stream.of(list.group(1).split(", ", -1))
+                  .map(Grants::unquoteName)
+                  .anyMatch(column::equalsIgnoreCase));
     }
 
     boolean includesPrivilege(String privilege) {
@@ -106,17 +109,26 @@ final class Grants {
 
   /** Returns whether a grant names {@code table} itself. Unlike others, it applies at once. */
   boolean hasGrantOnTable(String privilege, TableName table) {
-    return grants.stream().anyMatch(grant ->
-        grant.includesPrivilege(privilege) && table.schema().equals(grant.schema) && table.name().equals(grant.table));
+    return grants.stream()
+        .anyMatch(
+            grant ->
+                grant.includesPrivilege(privilege)
+                    && table.schema().equals(grant.schema)
+                    && table.name().equals(grant.table));
   }
 
   /** Returns the {@linkplain TableMetadata#deniedPrivileges privileges} that no grant can give. */
   List<String> listDeniedWritePrivileges(TableName table, List<String> columnNames) {
     String schema = table.schema().toLowerCase(Locale.ROOT);
     List<Grant> matching =
-        grants.stream().filter(grant -> !grant.isRevoked
-          && (grant.schema == null || matchesPattern(grant.schema.toLowerCase(Locale.ROOT), schema))
-          && (grant.table == null || grant.table.equalsIgnoreCase(table.name()))).toList();
+        grants.stream()
+            .filter(
+                grant ->
+                    !grant.isRevoked
+                        && (grant.schema == null
+                            || matchesPattern(grant.schema.toLowerCase(Locale.ROOT), schema))
+                        && (grant.table == null || grant.table.equalsIgnoreCase(table.name())))
+            .toList();
     Set<String> denied = new LinkedHashSet<>();
     for (String column : columnNames) {
       if (matching.stream().noneMatch(grant -> grant.includesColumnPrivilege("INSERT", column))) {

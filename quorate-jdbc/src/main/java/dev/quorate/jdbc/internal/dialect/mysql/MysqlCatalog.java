@@ -96,7 +96,8 @@ final class MysqlCatalog {
     // Counted first, so that a foreign key that is added meanwhile fails the reference check.
     CascadeCounter cascades =
         settings.isMariadb() && refusalReason == null
-            ? new CascadeCounter(connection, settings, name, columnRows.stream().map(ColumnRow::name).toList())
+            ? new CascadeCounter(
+                connection, settings, name, columnRows.stream().map(ColumnRow::name).toList())
             : null;
     List<IndexPart> allIndexParts =
         columnRows.isEmpty() ? List.of() : readIndexParts(connection, name);
@@ -174,7 +175,10 @@ final class MysqlCatalog {
             name,
             columns.values().stream()
                 .sorted(Comparator.comparing(column -> column.hasTrait(Trait.HIDDEN)))
-                .toList(), columnRows.stream().collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())), primaryKey,
+                .toList(),
+            columnRows.stream()
+                .collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())),
+            primaryKey,
             uniqueKeys,
             foreignKeys,
             checkConstraints,
@@ -182,7 +186,12 @@ final class MysqlCatalog {
             refusalReason,
             findMissingPrivilege(
                 grants, name, cascades != null && cascades.isExplainedBy(constraints)),
-            grants.listDeniedWritePrivileges(name, columns.values().stream().filter(column -> !column.hasTrait(Trait.GENERATED)).map(Column::name).toList()),
+            grants.listDeniedWritePrivileges(
+                name,
+                columns.values().stream()
+                    .filter(column -> !column.hasTrait(Trait.GENERATED))
+                    .map(Column::name)
+                    .toList()),
             List.of(),
             null,
             version,
@@ -241,8 +250,11 @@ final class MysqlCatalog {
     Grants initial = settings.initialGrants();
     if (problems.isEmpty()
         && ((!seesAllCascades && !initial.hasGlobalPrivilege("REFERENCES"))
-            || (!settings.showsTriggersToWriters() && !initial.hasTablePrivilege("TRIGGER", table) && !grants.hasGrantOnTable("TRIGGER", table)))) {
-      problems.add("a new GRANT of REFERENCES or TRIGGER does not apply to open connections; restart the service");
+            || (!settings.showsTriggersToWriters()
+                && !initial.hasTablePrivilege("TRIGGER", table)
+                && !grants.hasGrantOnTable("TRIGGER", table)))) {
+      problems.add(
+          "a new GRANT of REFERENCES or TRIGGER does not apply to open connections; restart the service");
     }
     return problems.isEmpty() ? null : String.join(", and ", problems);
   }

@@ -18,7 +18,9 @@ record ServerSettings(
     String version,
     String homeSchema,
     Set<String> sqlModes,
-    String timeZone, Grants initialGrants, boolean hasCaseSensitiveTableNames,
+    String timeZone,
+    Grants initialGrants,
+    boolean hasCaseSensitiveTableNames,
     long maxPacketBytes,
     long waitTimeoutS,
     boolean rollsBackOnLockTimeout,
@@ -38,7 +40,8 @@ record ServerSettings(
     boolean usesMariadbDriver = connection.getMetaData().getDriverName().contains("MariaDB");
     boolean keepsServerSession = Drivers.keepsServerSession(connection);
     Grants grants = Grants.readGrants(connection);
- ServerSettings settings = Queries.queryRows(
+    ServerSettings settings =
+        Queries.queryRows(
                 connection,
                 "SELECT COALESCE(DATABASE(), ''), @@sql_mode, @@lower_case_table_names,"
                     + " @@max_allowed_packet, @@innodb_rollback_on_timeout, VERSION(), @@wait_timeout, "
@@ -49,7 +52,8 @@ record ServerSettings(
                         row.getString(6),
                         row.getString(1),
                         Set.of(row.getString(2).split(",", -1)),
-                        row.getString(8), grants,
+                        row.getString(8),
+                        grants,
                         row.getInt(3) == 0,
                         row.getLong(4),
                         row.getLong(7),

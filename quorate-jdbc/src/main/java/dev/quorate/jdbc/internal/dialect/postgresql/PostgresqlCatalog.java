@@ -254,8 +254,8 @@ final class PostgresqlCatalog {
     Map<String, Column> columns = new LinkedHashMap<>();
     Map<String, Comparison> comparisons = new HashMap<>();
     Map<String, String> typeNames = new HashMap<>();
- for (Attribute attribute : readAttributes(connection, oid)) {
- typeNames.put(attribute.column.name(), attribute.typeName);
+    for (Attribute attribute : readAttributes(connection, oid)) {
+      typeNames.put(attribute.column.name(), attribute.typeName);
       columns.put(attribute.column.name(), attribute.column);
       if (attribute.comparison != null) {
         comparisons.put(attribute.column.name(), attribute.comparison);
@@ -278,7 +278,8 @@ final class PostgresqlCatalog {
     return Optional.of(
         new TableMetadata(
             table,
-            List.copyOf(columns.values()), typeNames,
+            List.copyOf(columns.values()),
+            typeNames,
             primaryKey,
             uniqueKeys,
             Queries.queryRows(connection, FOREIGN_KEYS_SQL, PostgresqlCatalog::mapForeignKey, oid),
@@ -368,7 +369,8 @@ final class PostgresqlCatalog {
             Trait.EXACT_NUMERIC, PostgresqlCodecs.isExactNumeric(codec));
     return new Attribute(
         CatalogRows.createColumn(row.getString("attname"), codec, conversion, hasTrait),
-        type.name(), PostgresqlCodecs.findComparison(type, codec));
+        type.name(),
+        PostgresqlCodecs.findComparison(type, codec));
   }
 
   private static Collection<List<IndexPart>> readUniqueIndexes(Connection connection, String oid)

@@ -105,7 +105,10 @@ final class SqliteCatalog {
 
   private static TableMetadata refuseTable(Connection connection, TableName table, String reason)
       throws SQLException {
-    return new TableMetadata(table, List.of(), Map.of(),
+    return new TableMetadata(
+        table,
+        List.of(),
+        Map.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -151,7 +154,10 @@ final class SqliteCatalog {
         uniqueKeys.add(createUniqueKey(index));
       }
     }
-    return new TableMetadata(table, columns, Map.of(),
+    return new TableMetadata(
+        table,
+        columns,
+        Map.of(),
         columnRows.stream()
             .filter(row -> row.keyPosition > 0)
             .sorted(Comparator.comparingInt(ColumnRow::keyPosition))

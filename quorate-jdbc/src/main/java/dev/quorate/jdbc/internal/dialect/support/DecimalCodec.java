@@ -37,7 +37,9 @@ public record DecimalCodec(SqlTemplate selection, String placeholder, @Nullable 
   /** DDL may have changed the scale of the column. */
   @Override
   public boolean matchesRecordedValue(@Nullable Object current, @Nullable Object recorded) {
-    return (limits != null && current instanceof BigDecimal left && recorded instanceof BigDecimal right)
+    return (limits != null
+            && current instanceof BigDecimal left
+            && recorded instanceof BigDecimal right)
         ? left.compareTo(right) == 0
         : Objects.equals(current, recorded);
   }

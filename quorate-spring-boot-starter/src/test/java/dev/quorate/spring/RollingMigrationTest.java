@@ -1,0 +1,79 @@
+package dev.quorate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.jdbc.core.JdbcTemplate;
+
+/** An instance starts while another has an undecided transaction. */
+class RollingMigrationTest {
+  private static final String BACKFILL = "INSERT INTO entry SELECT quantity FROM counter";
+
+  @EnableAutoConfiguration
+  static class Service {}
+
+  @EnableAutoConfiguration
+  static class ServiceWithStartupWrite {
+    @Bean
+    Integer writtenRowCount(DataSource source) {
+      return new JdbcTemplate(source).update(BACKFILL);
+    }
+  }
+
+  @Test
+  void neitherMigrationNorStartupWriteCopiesUndoneValue(@TempDir Path directory) throws Exception {
+    Path migrationDirectory = Files.createDirectory(directory.resolve("migrations"));
+    Files.writeString(migrationDirectory.resolve("V2__backfill.sql"), BACKFILL);
+    String locations =
+        "spring.flyway.locations=classpath:db/migration,filesystem:" + migrationDirectory;
+    try (ConfigurableApplicationContext first =
+        startService(Service.class, directory, "quorate.data-source.lock-wait-timeout=60s")) {
+      JdbcTemplate template = first.getBean(JdbcTemplate.class);
+      GlobalTransaction transaction =
+          first.getBean(QuorateClient.class).beginAsync(Duration.ofMinutes(5)).join();
+      try (TransactionContext.Scope ignored = transaction.getContext().bind()) {
+        template.update("UPDATE counter SET quantity = 7 WHERE id = 1");
+      }
+
+      assertThatThrownBy(() -> startService(Service.class, directory, locations).close())
+          .hasStackTraceContaining("could invalidate the undo");
+      assertThatThrownBy(
+              () ->
+                  startService(
+                          ServiceWithStartupWrite.class,
+                          directory,
+                          "quorate.data-source.strict=true")
+                      .close())
+          .hasStackTraceContaining("strict mode");
+
+      transaction.rollback();
+      assertThat(template.queryForObject("SELECT quantity FROM counter", Integer.class))
+          .isEqualTo(10);
+      startService(Service.class, directory, locations).close();
+      assertThat(template.queryForList("SELECT name FROM entry", String.class))
+          .containsExactly("10");
+    }
+  }
+
+  private static ConfigurableApplicationContext startService(
+      Class<?> source, Path directory, String property) {
+    return Applications.startWithEntryTable(
+        source,
+        directory,
+        "rolling-migration",
+        "quorate.data-source.lock-wait-timeout=500ms",
+        property);
+  }
+}
