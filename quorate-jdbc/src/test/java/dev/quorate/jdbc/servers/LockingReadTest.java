@@ -253,23 +253,26 @@ final class LockingReadTest extends UndecidedWriteTest {
   @Test
   void effectOnSessionIsNotRepeated() throws Exception {
     GlobalTransaction writer = beginWriter(WRITE);
-    List<String> statements =
-        engine.isMysqlFamily()
-            ? List.of(
-                "SELECT GET_LOCK(DATABASE(), 0)",
-                "UPDATE stock SET depot = (@n := COALESCE(@n, 0) + 1) WHERE id = 2")
-            : List.of("SELECT pg_advisory_lock_shared(1)");
-    for (String sql : statements) {
-      ConnectionAction action =
+    ConnectionAction lock =
+        connection -> {
+          executeSql(
+              connection,
+              chooseSql("SELECT pg_advisory_lock_shared(1)", "SELECT GET_LOCK(DATABASE(), 0)"));
+          executeSql(connection, WRITE);
+        };
+    assertThat(catchSqlFailure(startReader(Scope.LOCAL, inTransaction(lock))::join).getMessage())
+        .contains("cannot be replayed");
+    wrapped.rollBack(writer);
+    if (engine.isMysqlFamily()) {
+      ConnectionAction count =
           connection -> {
-            executeSql(connection, sql);
+            executeSql(
+                connection, "UPDATE stock SET depot = (@n := COALESCE(@n, 0) + 1) WHERE id = 2");
             executeSql(connection, WRITE);
           };
-      assertThat(
-              catchSqlFailure(startReader(Scope.LOCAL, inTransaction(action))::join).getMessage())
-          .contains("cannot be replayed");
+      runAfterUndo(WRITE, Scope.LOCAL, inTransaction(count));
+      assertThat(database.queryRows("SELECT depot FROM stock WHERE id = 2")).containsExactly("1");
     }
-    wrapped.rollBack(writer);
   }
 
   private static ConnectionAction createTimedWrite(String sql) {

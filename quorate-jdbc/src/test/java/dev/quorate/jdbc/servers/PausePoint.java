@@ -4,7 +4,9 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import javax.sql.DataSource;
 
 /**
@@ -13,6 +15,10 @@ import javax.sql.DataSource;
  */
 final class PausePoint {
   private static final long TIMEOUT_S = 60;
+
+  /** It is part of borrowing a connection, and precedes the branch. */
+  private static final Pattern NAMESPACE_QUERY =
+      Pattern.compile("SELECT (?:COALESCE\\(DATABASE|current_setting\\('role')");
 
   private final AtomicInteger remainingCallCount = new AtomicInteger(-1);
   private volatile CompletableFuture<Void> paused = new CompletableFuture<>();
@@ -61,16 +67,23 @@ final class PausePoint {
   }
 
   private <T> T wrapObject(Class<T> type, Object target) {
+    AtomicBoolean hasStatement = new AtomicBoolean(); // Before one, there is nothing to commit.
     return Interceptors.createProxy(
         type,
         target,
         (method, arguments, invocation) -> {
+          if (arguments != null
+              && arguments[0] instanceof String sql
+              && NAMESPACE_QUERY.matcher(sql).lookingAt()) {
+            return invocation.call();
+          }
           String name = method.getName();
           boolean reachesDatabase =
               (name.startsWith("execute") && !countsOnlyCommits)
                   || name.equals("commit")
                   || (name.equals("setAutoCommit")
                       && (Boolean) arguments[0]
+                      && hasStatement.get()
                       && !((Connection) target).getAutoCommit());
           if (reachesDatabase && remainingCallCount.getAndDecrement() == 0) {
             CompletableFuture<Void> resumption = resumed;
@@ -78,6 +91,7 @@ final class PausePoint {
             resumption.get(TIMEOUT_S, TimeUnit.SECONDS);
           }
           Class<?> resultType = method.getReturnType();
+          hasStatement.compareAndSet(false, Statement.class.isAssignableFrom(resultType));
           return resultType == Connection.class || Statement.class.isAssignableFrom(resultType)
               ? wrapObject(resultType, invocation.call())
               : invocation.call();

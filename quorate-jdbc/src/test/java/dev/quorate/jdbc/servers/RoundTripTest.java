@@ -19,6 +19,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Counts a branch's network round trips, commit included, between the driver and the server. */
 class RoundTripTest {
   private static final int WARMUP_COUNT = 8;
+
+  /** Each borrow reads the namespace. A branch that starts with a write borrows twice. */
+  private static final int BORROW_COUNT = 2;
+
   private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
   private static final SqlWrite UPDATE =
       new SqlWrite(
@@ -38,14 +42,18 @@ class RoundTripTest {
     try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
         WrappedDatabase wrapped =
             wrapDatabase(engine, counter, pool -> pool.setAutoCommit(isPoolAutoCommit))) {
+      // Connector/J also sends the rollback with which the pool ends the first borrow.
+      int rollbackCount = engine.usesConnectorJ() && !isPoolAutoCommit ? 1 : 0;
       // Connector/J commits again after a merged commit, unless SQL has begun the transaction.
       int expectedCount =
-          switch (engine) {
-            case MARIADB -> isPoolAutoCommit ? 4 : 3;
-            case MYSQL -> isPoolAutoCommit ? 4 : 5;
-            case POSTGRESQL -> 3;
-            default -> 4;
-          };
+          BORROW_COUNT
+              + rollbackCount
+              + switch (engine) {
+                case MARIADB -> isPoolAutoCommit ? 4 : 3;
+                case MYSQL -> isPoolAutoCommit ? 4 : 5;
+                case POSTGRESQL -> 3;
+                default -> 4;
+              };
       assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
           .isEqualTo(expectedCount);
       boolean defersWrite = engine.getDialectName().equals("mariadb");
@@ -53,7 +61,7 @@ class RoundTripTest {
           .isEqualTo(expectedCount - (defersWrite ? 1 : 0));
       ConnectionAction read = connection -> Queries.executeSql(connection, READ);
       assertThat(countRoundTrips(wrapped, counter, true, read))
-          .isEqualTo(!engine.isMysqlFamily() ? 3 : isPoolAutoCommit ? 4 : 3);
+          .isEqualTo(!engine.isMysqlFamily() ? 4 : isPoolAutoCommit ? 5 : 4);
       // The read locks its table first, and the driver begins the transaction.
       ConnectionAction readAndUpdate =
           connection -> {
@@ -63,9 +71,9 @@ class RoundTripTest {
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
           .isEqualTo(
               switch (engine) {
-                case POSTGRESQL -> 5;
+                case POSTGRESQL -> 6;
                 default ->
-                    5
+                    6
                         + (isPoolAutoCommit ? 1 : 0)
                         + (engine.usesConnectorJ() ? 1 : 0)
                         + (engine.isMysql() ? 1 : 0);
@@ -91,7 +99,8 @@ class RoundTripTest {
       try (RoundTripCounter counter = new RoundTripCounter(engine.getServer().getPort());
           WrappedDatabase wrapped = wrapDatabase(engine, counter, setting)) {
         assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
-            .isEqualTo(5 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
+            .isEqualTo(
+                BORROW_COUNT + 5 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
       }
     }
   }

@@ -91,6 +91,19 @@ public final class Planner {
     this.catalog = catalog;
   }
 
+  /** Returns false for a plain query or a setting. It needs no connection. */
+  public boolean mayLockRows(String sql) {
+    PlannedStatement entry = entries.getIfPresent(sql);
+    try {
+      return !((entry != null
+              ? entry.statement
+              : StatementParser.parseStatement(sql, dialect.getSyntax()))
+          instanceof ParsedStatement.Direct);
+    } catch (SQLException malformed) {
+      return true;
+    }
+  }
+
   /** Plans {@code sql} with cached definitions, and with fresh ones if those would refuse it. */
   public PlannedStatement planStatement(SessionSupplier sessions, String namespace, String sql)
       throws SQLException {

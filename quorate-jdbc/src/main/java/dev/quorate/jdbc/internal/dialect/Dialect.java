@@ -35,6 +35,24 @@ public interface Dialect {
   /** Reads the session state that resolves unqualified table names, such as the search path. */
   String readNamespace(Connection connection) throws SQLException;
 
+  /** Like {@link #readNamespace}, and verifies the settings that the dialect assumes. */
+  default String inspectBorrowedConnection(Connection connection) throws SQLException {
+    return readNamespace(connection);
+  }
+
+  /** Returns whether a rollback reverts a SET. */
+  default boolean hasTransactionalSettings() {
+    return false;
+  }
+
+  /** Makes the session forget the keys and sequence values that it has generated. */
+  void eraseGeneratedKeys(Connection connection) throws SQLException;
+
+  /** Returns a query that gives 0 for an erased key; null if a read of one fails by itself. */
+  default @Nullable String getGeneratedKeyQuery() {
+    return null;
+  }
+
   /** Restores a result of {@link #readNamespace}, in autocommit mode. */
   void restoreNamespace(Connection connection, String namespace) throws SQLException;
 

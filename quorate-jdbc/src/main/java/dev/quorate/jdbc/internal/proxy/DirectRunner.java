@@ -135,11 +135,14 @@ record DirectRunner(
     if (isLocalCall) {
       checkCannotCommit(commands.get(0).sql());
     }
+    boolean needsTransaction =
+        isInTransaction() || (!plan.isEmpty() && TransactionContext.getCurrent() != null);
+    if (connection.isAutoCommit() && (needsTransaction || plan.hasUncapturedWrites())) {
+      router.recordSessionEffects(planned, planned.calls().sessionEffects());
+    }
     if (plan.hasUncapturedWrites()) {
       return isLocalCall ? runOpaqueWrite(plan, OpaqueStep.Kind.ROUTINE) : runWrite(plan);
     }
-    boolean needsTransaction =
-        isInTransaction() || (!plan.isEmpty() && TransactionContext.getCurrent() != null);
     DirectStep step = createStep(Access.READ, needsTransaction);
     if (isCall) {
       step.expectFurtherResults();

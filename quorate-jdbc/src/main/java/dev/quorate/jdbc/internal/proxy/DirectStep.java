@@ -9,7 +9,9 @@ import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Parameters.Argument;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.Subqueries;
 import dev.quorate.jdbc.internal.transaction.ReplayLog;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
@@ -21,6 +23,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that the driver runs as written. Its result set stays the driver's own. */
@@ -48,6 +51,8 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private @Nullable Statement statement;
   private boolean mayHaveFurtherResults;
   private boolean hasUnrecordedResult;
+  private boolean locksReadRows;
+  private @Nullable Long foundRowCount;
   private long[] updateCounts = {};
   private @Nullable BufferedRows generatedKeys;
 
@@ -72,6 +77,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   DirectStep copyForHolder(SessionHolder other) {
     DirectStep copy = new DirectStep(other, request, access, log, results);
     copy.updateCounts = updateCounts;
+    copy.foundRowCount = foundRowCount;
     return copy;
   }
 
@@ -90,6 +96,11 @@ final class DirectStep implements Step, SessionHolder.Cursor {
             request.fetchesAllRows,
             request.options,
             request.keyRequest);
+  }
+
+  /** Sets whether further runs read the latest rows under shared locks, not the snapshot. */
+  void setLocksReadRows(boolean isEnabled) {
+    locksReadRows = isEnabled;
   }
 
   Request getRequest() {
@@ -150,10 +161,12 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   /** Returns whether a new run gives everything that the application has received. */
   boolean repeatStatement() throws SQLException {
     long[] expectedCounts = updateCounts;
+    Long expectedFoundRowCount = foundRowCount;
     WriteResult expectedKeys = new WriteResult(0, generatedKeys);
     runStatement();
     boolean isSame =
         Arrays.equals(expectedCounts, updateCounts)
+            && Objects.equals(expectedFoundRowCount, foundRowCount)
             && expectedKeys.hasSameValues(new WriteResult(0, generatedKeys))
             && results.replayCalls();
     if (results.isClosed() || (!results.hasRows() && !mayHaveFurtherResults)) {
@@ -202,12 +215,17 @@ final class DirectStep implements Step, SessionHolder.Cursor {
       session.getConnection(); // Sends the leading statements, which the driver would misread.
     }
     LeadingStatements leading = session.takeLeadingStatements();
-    String sql = leading.prependTo(new SqlBuilder(request.sql)).getText();
+    String text =
+        locksReadRows ? Subqueries.addLocks(request.sql, session.getDialect()) : request.sql;
+    String sql = leading.prependTo(new SqlBuilder(text)).getText();
     Statement opened = openStatement(session, sql);
     try {
       request.options.applySettings(opened);
+
       // A cursor would lock its rows only as it fetches them, after their global locks were taken.
-      if (request.fetchesAllRows || access == Access.LOCK) {
+      if (request.fetchesAllRows
+          || access == Access.LOCK
+          || DiagnosticCalls.mayContain(request.sql, "sql_calc_found_rows")) {
         opened.setFetchSize(0);
       }
       session.setActiveStatement(opened);
@@ -218,6 +236,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
               : null;
       if (opened.getFetchSize() == 0) {
         session.getDiagnostics().recordStatement(opened, request.sql, rows != null);
+        foundRowCount = rows == null ? null : session.getDiagnostics().getFoundRowCount();
       }
       results.attachDelegate(rows);
     } catch (SQLException | RuntimeException failure) {

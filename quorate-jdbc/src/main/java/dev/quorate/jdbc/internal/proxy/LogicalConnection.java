@@ -84,7 +84,9 @@ public final class LogicalConnection extends JdbcProxy {
 
   /** Returns whether each statement sees its own snapshot, so earlier reads promise nothing. */
   boolean isReadCommitted() {
-    return holder.getIsolationLevel() <= Connection.TRANSACTION_READ_COMMITTED;
+    // SQLite is serializable at every level.
+    return holder.getIsolationLevel() <= Connection.TRANSACTION_READ_COMMITTED
+        && participant.sessions().getDialect().getSingleWriter().isEmpty();
   }
 
   /** Returns whether any connection of the pool would run the next write as this one does. */
@@ -273,8 +275,9 @@ public final class LogicalConnection extends JdbcProxy {
         connection -> callDelegate(connection, method, arguments));
     if (name.equals("setReadOnly")) {
       isReadOnly = arguments.getRequired(0, Boolean.class);
-    } else if (name.equals("setTransactionIsolation")) {
-      holder.recordIsolationLevel(arguments.getInt(0));
+    } else if (name.equals("setTransactionIsolation")
+        && holder.recordIsolationLevel(arguments.getInt(0))) {
+      getTransaction().getLog().discardSteps("it changed the isolation level");
     }
   }
 
@@ -297,6 +300,7 @@ public final class LogicalConnection extends JdbcProxy {
                   rowKey.table(), participant.sessions().getDialect().getSyntax()),
               rowKey.keyValues()));
     }
+    holder.resolveNamespace(true);
     runStep(new DeclarationStep(holder.getNamespace(), rows));
   }
 

@@ -56,7 +56,7 @@ final class ParameterRecorder {
       return new Argument(Parameters.UNKNOWN_VALUE, createBinding(setter, call, copies));
     }
     // The application may reuse a mutable value before a batch or a replay binds it.
-    Object copy = copyValue(value);
+    Object copy = copyValue(LobCopies.copyIfLob(value));
     Arguments copiedCall =
         call.size() == 3 ? call.replaceValue(2, copyValue(call.getValue(2))) : call;
     Object knownValue =

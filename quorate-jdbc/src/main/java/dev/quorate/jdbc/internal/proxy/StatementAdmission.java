@@ -5,12 +5,12 @@ import dev.quorate.jdbc.internal.capture.Plan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.catalog.CallInspector;
 import dev.quorate.jdbc.internal.catalog.UsedNames;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.FunctionCalls;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Unsupported;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
-import dev.quorate.jdbc.internal.sql.SessionUse;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.Participant;
@@ -44,6 +44,9 @@ final class StatementAdmission {
   static Admission admitStatement(LogicalConnection connection, String sql) throws SQLException {
     Participant participant = connection.getParticipant();
     SessionHolder holder = connection.getHolder();
+    if (holder.needsNamespace()) {
+      resolveNamespace(connection, sql);
+    }
     try {
       if (TransactionContext.getCurrent() == null) {
         return admitLocalStatement(participant, holder, sql);
@@ -66,12 +69,66 @@ final class StatementAdmission {
       connection.getTransaction().getAdmittedStatements().addStatement(sql);
       CallInspector inspector = participant.catalog().getSchema().getCallInspector();
       return new Admission(
-          planned,
+          addStoredEffects(participant, holder, planned, sql),
           inspector.findUsedNames(
               holder.getNamespace(), sql, planned.calls(), planned.findWrittenTable()),
           null);
     } catch (SQLException refusal) {
       throw connection.recordRefusal(preferParseError(holder, sql, refusal));
+    }
+  }
+
+  /** A query that gets no connection does not fail its global transaction. */
+  private static void resolveNamespace(LogicalConnection connection, String sql)
+      throws SQLException {
+    boolean startsBranch =
+        TransactionContext.getCurrent() != null
+            && connection.getParticipant().planner().mayLockRows(sql);
+    try {
+      connection.getHolder().resolveNamespace(startsBranch);
+    } catch (SQLException failure) {
+      throw startsBranch ? connection.recordRefusal(failure) : failure;
+    }
+  }
+
+  private static PlannedStatement addStoredEffects(
+      Participant participant, SessionHolder holder, PlannedStatement planned, String sql)
+      throws SQLException {
+    FunctionCalls calls = planned.calls();
+    boolean mayRunStoredCode =
+        planned.statement() instanceof Direct direct
+            ? direct.kind() != Direct.Kind.ADMINISTRATION
+                && !(calls.calls().isEmpty() && calls.relations().isEmpty())
+            : !(planned.statement() instanceof Unsupported
+                && TransactionControl.mayCommit(
+                    sql, participant.sessions().getDialect().getSyntax()));
+    SessionEffects effects =
+        mayRunStoredCode
+            ? participant
+                .readAnalyzer()
+                .planReads(holder, holder.getNamespace(), sql)
+                .getSessionEffects()
+            : SessionEffects.NONE;
+    return effects.equals(SessionEffects.NONE)
+        ? planned
+        : new PlannedStatement(
+            planned.statement(),
+            calls.addEffects(effects),
+            planned.namespace(),
+            planned.schema(),
+            planned.plan(),
+            planned.writeRefusal());
+  }
+
+  private static FunctionCalls findCalls(String sql, SqlSyntax syntax) throws SQLException {
+    try {
+      return FunctionCalls.findCalls(sql, syntax);
+    } catch (SQLFeatureNotSupportedException unreadable) {
+      return new FunctionCalls(
+          List.of(),
+          List.of(),
+          false,
+          SessionEffects.createEffects(SessionEffects.Kind.CALLS_UNKNOWN_CODE));
     }
   }
 
@@ -115,7 +172,7 @@ final class StatementAdmission {
       planned =
           new PlannedStatement(
               new Unsupported(construct, List.of()),
-              new FunctionCalls(List.of(), List.of(), false, SessionUse.NONE, SessionEffects.NONE),
+              findCalls(sql, participant.sessions().getDialect().getSyntax()),
               holder.getNamespace(),
               participant.catalog().getSchema(),
               new Plan.Uncaptured(construct, false),
@@ -124,7 +181,10 @@ final class StatementAdmission {
     if (control == null) {
       checkLocalStatement(planned.plan(), participant.isStrict());
     }
-    return new Admission(planned, null, control);
+    return new Admission(
+        control == null ? addStoredEffects(participant, holder, planned, sql) : planned,
+        null,
+        control);
   }
 
   private static void checkLocalStatement(Plan plan, boolean isStrict) throws SQLException {

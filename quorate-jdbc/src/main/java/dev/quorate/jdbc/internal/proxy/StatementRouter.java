@@ -12,7 +12,6 @@ import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
-import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SessionUse;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
@@ -98,43 +97,62 @@ record StatementRouter(
     }
     SessionHolder holder = connection.getHolder();
     PlannedStatement first = statements.get(0);
-    for (int index = 0; index < statements.size(); index++) {
-      recordSessionEffects(statements.get(index));
-    }
+    SessionEffects effects =
+        statements.stream()
+            .map(planned -> planned.calls().sessionEffects())
+            .reduce(SessionEffects::addEffects)
+            .orElseThrow();
+    boolean isQuery = first.plan() instanceof Plan.Unmodified;
     try {
-      holder.prepareStatementUse(first.calls().sessionUse());
+      holder.prepareStatementUse(effects);
+      // A query in autocommit mode may run without a transaction, which would then not end.
+      if (!connection.isAutoCommit() || !isQuery) {
+        recordSessionEffects(first, effects);
+      }
     } catch (SQLException failure) {
       throw connection.recordRefusal(failure);
     }
-    if (holder.readsUnrepeatableKey(!(first.plan() instanceof Plan.Unmodified))) {
+    boolean storesValues =
+        !isQuery
+            || (!connection.isAutoCommit()
+                && (effects.hasKind(SessionEffects.Kind.CHANGES_STATE)
+                    || effects.hasKind(SessionEffects.Kind.LOCKS_ROWS)));
+    if (holder.readsUnrepeatableKey(storesValues)
+        || (storesValues && !effects.readSequences().isEmpty())) {
       connection
           .getTransaction()
           .getLog()
           .discardSteps("it reads the session's last generated key");
     }
-    if (first.calls().takesTransactionLock()) {
+    if (effects.hasKind(SessionEffects.Kind.TAKES_ADVISORY_LOCK)
+        || effects.hasKind(SessionEffects.Kind.CALLS_UNKNOWN_CODE)
+        || (isQuery && effects.hasKind(SessionEffects.Kind.LOCKS_ROWS))) {
       connection.getTransaction().getReads().recordAdvisoryLock();
     }
-    Execution execution =
-        areAllCaptured
-            ? executeWrites(commands, usedNames, isBatch)
-            : createDirectRunner(commands, usedNames, isBatch).runStatement(first);
+    Execution execution;
+    try {
+      execution =
+          areAllCaptured
+              ? executeWrites(commands, usedNames, isBatch)
+              : createDirectRunner(commands, usedNames, isBatch).runStatement(first);
+    } catch (SQLException failure) {
+      throw holder.getLastKey().translateFailure(failure);
+    }
     for (PlannedStatement planned : statements) {
-      boolean advancesSequence =
-          planned.plan() instanceof Plan.Unmodified && planned.calls().advancesSequence();
       holder.recordStatementUse(
-          planned.calls().sessionUse(),
-          planned.statement() instanceof Insert || advancesSequence,
-          advancesSequence || execution.generatedKeys != null || execution.returnedRows != null);
+          planned.calls().sessionEffects(),
+          isQuery || execution.generatedKeys != null || execution.returnedRows != null);
     }
     return execution;
   }
 
-  private void recordSessionEffects(PlannedStatement planned) {
-    SessionEffects effects = planned.calls().sessionEffects();
-    // A query in autocommit mode may run without a transaction, which would then not end.
-    if (!connection.isAutoCommit() || !(planned.plan() instanceof Plan.Unmodified)) {
-      connection.getTransaction().getLog().recordSessionEffects(effects);
+  void recordSessionEffects(PlannedStatement planned, SessionEffects effects) throws SQLException {
+    Direct.Kind kind = planned.statement() instanceof Direct direct ? direct.kind() : null;
+    if (kind != Direct.Kind.ADMINISTRATION) { // DDL only stores the code that it contains.
+      connection
+          .getTransaction()
+          .getLog()
+          .recordSessionEffects(effects, kind == Direct.Kind.SESSION, connection.getHolder());
     }
   }
 

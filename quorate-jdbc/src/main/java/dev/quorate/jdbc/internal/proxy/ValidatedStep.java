@@ -3,7 +3,10 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.sql.Subqueries;
 import dev.quorate.jdbc.internal.transaction.ReadTracker;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
@@ -50,7 +53,8 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     statement.getResults().setRead(read);
     if (statement.getAccess() == Access.READ
         && comparison != Comparison.INCONCLUSIVE
-        && !holder.isSessionModified()) {
+        && !holder.isSessionModified()
+        && !holder.readsGeneratedKey()) {
       read.setRepetition(this);
     }
   }
@@ -85,6 +89,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
 
   @Override
   public void execute(Capture capture) throws SQLException {
+    avoidEarlySnapshot();
     beginRun();
     statement.runStatement();
     countWrittenRows(capture);
@@ -93,6 +98,7 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
 
   @Override
   public boolean replay(Capture capture) throws SQLException {
+    avoidEarlySnapshot();
     RecordedResultSet results = statement.getResults();
     boolean isOptional =
         comparison == Comparison.OPTIONAL
@@ -130,6 +136,26 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     }
     beginRun(other);
     return statement.copyForHolder(other).repeatStatement();
+  }
+
+  /** A snapshot that the wrapper has taken would hide the commits that precede this query. */
+  private void avoidEarlySnapshot() throws SQLException {
+    Session session = holder.getSession();
+    if (getAccess() == Access.WRITE || holder.hasStatementSnapshots()) {
+      return;
+    }
+    statement.setLocksReadRows(session.hasEarlySnapshot() && getAccess() == Access.READ);
+    String sql = statement.getRequest().sql();
+    if (!session.hasEarlySnapshot()) {
+      if (getAccess() == Access.READ && !plan.isEmpty()) {
+        session.recordApplicationSnapshot();
+      }
+    } else if (plan.readsThroughStoredCode()
+        || (getAccess() == Access.LOCK
+            && !Subqueries.addLocks(sql, session.getDialect()).equals(sql))) {
+      throw SqlErrors.createRefusal(
+          "a read through a view, a routine or a locking read's subquery after a write whose capture has taken the snapshot; read before that write, or use READ COMMITTED");
+    }
   }
 
   /** The only uncaptured write of a branch is that of a sequence table. */

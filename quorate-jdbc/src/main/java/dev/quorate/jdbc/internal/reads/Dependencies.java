@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.reads;
 
 import dev.quorate.jdbc.internal.dialect.SqlBody;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -12,6 +13,25 @@ final class Dependencies {
   private final Set<TableRead> reads = new LinkedHashSet<>();
   private final Set<String> validityConditions = new LinkedHashSet<>();
   private @Nullable String unknownCause;
+  private SessionEffects sessionEffects = SessionEffects.NONE;
+  private boolean hasIndirectRead;
+
+  SessionEffects getSessionEffects() {
+    return sessionEffects;
+  }
+
+  void addSessionEffects(SessionEffects effects) {
+    sessionEffects = sessionEffects.addEffects(effects);
+  }
+
+  /** Returns whether a view or a routine may read a table. */
+  boolean hasIndirectRead() {
+    return hasIndirectRead || unknownCause != null;
+  }
+
+  void recordIndirectRead() {
+    hasIndirectRead = true;
+  }
 
   /** Returns the SQL conditions under which the reads of views and routines are as planned. */
   Set<String> getValidityConditions() {

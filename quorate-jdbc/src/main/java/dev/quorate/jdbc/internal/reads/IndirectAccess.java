@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SqlEffects;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class IndirectAccess {
   private final Dependencies writes;
   private final Set<Visit> visits = new HashSet<>();
   private final Set<TableName> writtenTables = new HashSet<>();
+  private int writeBodyDepth;
 
   /**
    * Creates a traversal.
@@ -58,7 +60,9 @@ final class IndirectAccess {
   /** Adds what the triggers, defaults and constraints of {@code table} run. */
   void addWriteBodies(Table table, boolean collectsWrites) throws SQLException {
     for (SqlBody body : table.getMetadata().readDefinition().listWriteBodies()) {
+      writeBodyDepth++;
       addBody(body, "a trigger or a constraint of " + table, collectsWrites);
+      writeBodyDepth--;
     }
   }
 
@@ -132,7 +136,11 @@ final class IndirectAccess {
     if (effects == null) {
       return;
     }
+    reads.addSessionEffects(
+        SessionEffects.findBodyEffects(
+            requireNonNull(body.text()), resolver.dialect().getSyntax()));
     for (RelationName name : effects.readRelations()) {
+      reads.recordIndirectRead();
       addRead(name, body.schemas());
     }
     if (collectsWrites) {
@@ -149,6 +157,10 @@ final class IndirectAccess {
     SqlEffects effects = SqlEffects.findStaticEffects(body, resolver.dialect().getSyntax());
     if (effects == null) {
       addUnknownAccess(owner, collectsWrites);
+      if (writeBodyDepth == 0) {
+        reads.addSessionEffects(
+            SessionEffects.createEffects(SessionEffects.Kind.CALLS_UNKNOWN_CODE));
+      }
     }
     return effects;
   }

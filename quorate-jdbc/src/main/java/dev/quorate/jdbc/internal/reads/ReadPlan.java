@@ -9,6 +9,7 @@ import dev.quorate.jdbc.internal.reads.ValueSource.ResultColumn;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -127,6 +128,15 @@ public final class ReadPlan {
     }
     keys.addKey(ReadKey.EVERY_WRITER);
     return keys;
+  }
+
+  /** Returns the effects of the views, routines and triggers that the statement reaches. */
+  public SessionEffects getSessionEffects() {
+    return reads.others.getSessionEffects();
+  }
+
+  public boolean readsThroughStoredCode() {
+    return reads.others.hasIndirectRead();
   }
 
   /** Starts an execution, without computing anything. */

@@ -69,6 +69,11 @@ public final class Diagnostics {
     }
   }
 
+  /** Returns the count of the last query if that has SQL_CALC_FOUND_ROWS. */
+  public @Nullable Long getFoundRowCount() {
+    return foundRowCount;
+  }
+
   public void recordGeneratedKey() {
     hasGeneratedKey = true;
   }

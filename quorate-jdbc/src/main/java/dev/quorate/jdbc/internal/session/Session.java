@@ -6,6 +6,7 @@ import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SingleWriter;
 import dev.quorate.jdbc.internal.dialect.SqlExecutor;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
+import dev.quorate.jdbc.internal.sql.Subqueries;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -62,6 +63,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private List<String> beginStatements = List.of();
 
   private @Nullable SqlBuilder deferredWrite;
+  private boolean hasApplicationSnapshot;
+  private boolean hasEarlySnapshot;
   private SessionSupplier owner = () -> this;
 
   Session(
@@ -153,6 +156,16 @@ public final class Session implements SqlExecutor, AutoCloseable {
 
   public boolean isInTransaction() {
     return state != State.IDLE;
+  }
+
+  /** Returns whether a query of the wrapper has taken InnoDB's snapshot before the application. */
+  public boolean hasEarlySnapshot() {
+    return hasEarlySnapshot;
+  }
+
+  /** Precedes a query of the application that takes the snapshot, unless there is one. */
+  public void recordApplicationSnapshot() {
+    hasApplicationSnapshot = true;
   }
 
   public boolean isWriting() {
@@ -359,6 +372,15 @@ public final class Session implements SqlExecutor, AutoCloseable {
 
   /** Like {@link #executeQuery}, for a SELECT, which can carry more kinds of definition check. */
   public <T> T executeSelect(SqlBuilder sql, ResultReader<T> reader) throws SQLException {
+    if (dialect.locksBeyondSnapshot()
+        && isInTransaction()
+        && !hasApplicationSnapshot
+        && !hasEarlySnapshot) {
+      String text = sql.getText();
+      hasEarlySnapshot =
+          !text.endsWith(dialect.getLockingClause(null))
+              && !Subqueries.addLocks(text, dialect).equals(text);
+    }
     return definitionLocks.canPrecedeQuery()
         ? definitionLocks.runCheckedQuery(sql, reader)
         : executeQuery(sql, reader);
@@ -432,6 +454,8 @@ public final class Session implements SqlExecutor, AutoCloseable {
     }
     state = State.IDLE;
     hasBegunWithSql = false;
+    hasApplicationSnapshot = false;
+    hasEarlySnapshot = false;
     sender.discardLeadingStatements();
     try {
       idleTimeout.endTransaction();

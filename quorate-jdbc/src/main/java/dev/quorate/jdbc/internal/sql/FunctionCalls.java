@@ -3,8 +3,6 @@ package dev.quorate.jdbc.internal.sql;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +21,6 @@ public record FunctionCalls(
     List<Call> calls,
     List<RelationName> relations,
     boolean mentionsDefault,
-    SessionUse sessionUse,
     SessionEffects sessionEffects) {
   /** A call {@code isPlain} without quotes, a schema, or a space before its parenthesis. */
   public record Call(
@@ -42,26 +39,10 @@ public record FunctionCalls(
       "ALL AND AS BETWEEN CASE DISTINCT ELSE EXCEPT EXISTS FROM HAVING IN NOT ON OR SELECT THEN UNION USING VALUES WHEN WHERE"
           .split(" ", -1);
 
-  private static final Set<String> GENERATED_KEY_FUNCTIONS =
-      Set.of("last_insert_id", "last_insert_rowid", "lastval", "currval");
-  private static final Set<String> STATE_FUNCTIONS =
-      Set.of(
-          "set_config",
-          "get_lock",
-          "pg_advisory_lock",
-          "pg_advisory_lock_shared",
-          "pg_try_advisory_lock",
-          "pg_try_advisory_lock_shared");
-
   public static FunctionCalls findCalls(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
-    List<String> names = new ArrayList<>();
     Set<Call> calls = new LinkedHashSet<>();
-    boolean assignsVariable = false;
     for (int index = 0; index < tokens.size(); index++) {
-      assignsVariable |=
-          tokens.isSymbol(index, "@")
-              && (tokens.isKeyword(index - 1, "INTO") || tokens.isSymbol(index + 2, ":"));
       int nameStart = tokens.isSymbol(index - 1, ".") ? index - 2 : index;
       if (tokens.isIdentifier(index)
           && (tokens.isSymbol(index + 1, "(")
@@ -69,28 +50,29 @@ public record FunctionCalls(
                   && (index + 1 == tokens.size() || tokens.isSymbol(index + 1, ";}"))))
           && !tokens.isKeyword(nameStart - 1, "INTO")
           && !isSyntaxWord(tokens, index)) {
-        names.add(tokens.getToken(index).text().toLowerCase(Locale.ROOT));
         calls.add(createCall(tokens, index));
       }
     }
-    SessionUse sessionUse = SessionUse.NONE;
-    if (assignsVariable || !Collections.disjoint(STATE_FUNCTIONS, names)) {
-      sessionUse = SessionUse.CHANGES_STATE;
-    } else if (!Collections.disjoint(GENERATED_KEY_FUNCTIONS, names)
-        || tokens.containsMatch(index -> isGeneratedKeyVariable(tokens, index))) {
-      sessionUse = SessionUse.READS_GENERATED_KEY;
-    }
+
     return new FunctionCalls(
         List.copyOf(calls),
         new RelationScanner(tokens, Set.of()).getReadNames(),
         tokens.containsMatch(index -> tokens.isKeyword(index, "DEFAULT")),
-        sessionUse,
-        SessionEffects.findEffects(tokens, names));
+        SessionEffects.findEffects(tokens, syntax, false));
   }
 
-  /** Returns whether the statement takes an advisory lock that lasts as long as its transaction. */
-  public boolean takesTransactionLock() {
-    return hasCall(name -> name.contains("advisory_xact_lock"));
+  public SessionUse sessionUse() {
+    if (sessionEffects.hasKind(SessionEffects.Kind.CHANGES_STATE)) {
+      return SessionUse.CHANGES_STATE;
+    }
+    return sessionEffects.hasKind(SessionEffects.Kind.READS_GENERATED_KEY)
+        ? SessionUse.READS_GENERATED_KEY
+        : SessionUse.NONE;
+  }
+
+  /** Returns these calls with the {@code effects} of the stored code that they reach. */
+  public FunctionCalls addEffects(SessionEffects effects) {
+    return new FunctionCalls(calls, relations, mentionsDefault, sessionEffects.addEffects(effects));
   }
 
   /** Returns whether the statement changes what {@code currval} returns. */
@@ -101,12 +83,6 @@ public record FunctionCalls(
   private boolean hasCall(Predicate<String> test) {
     return !calls.isEmpty()
         && calls.stream().anyMatch(call -> test.test(call.name.text().toLowerCase(Locale.ROOT)));
-  }
-
-  /** Matches MySQL's {@code @@identity} and {@code @@session.last_insert_id}. */
-  private static boolean isGeneratedKeyVariable(Tokens tokens, int index) {
-    return tokens.isKeyword(index, "IDENTITY", "LAST_INSERT_ID")
-        && tokens.isSymbol(tokens.isSymbol(index - 1, ".") ? index - 3 : index - 1, "@");
   }
 
   /** Returns whether the word before a parenthesis belongs to the grammar. */

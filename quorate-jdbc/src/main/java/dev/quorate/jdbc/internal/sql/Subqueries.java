@@ -32,6 +32,10 @@ public final class Subqueries {
     return new SqlFragment(text.toString(), fragment.parameterIndexes());
   }
 
+  public static String addLocks(String query, Dialect dialect) throws SQLException {
+    return addLocks(new SqlFragment(query, List.of()), dialect).text();
+  }
+
   /** Returns the clauses of a write for a query that must select the same rows. */
   public static RowSelection addLocks(RowSelection selection, Dialect dialect) throws SQLException {
     List<SqlFragment> sources = new ArrayList<>();

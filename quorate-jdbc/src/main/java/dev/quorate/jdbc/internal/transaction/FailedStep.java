@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,9 @@ record FailedStep(Step step, SQLException failure) implements Step {
     } catch (SQLException repeated) {
       if (!hasSameError(repeated)) {
         throw repeated;
+      }
+      if (!(repeated instanceof SQLFeatureNotSupportedException)) {
+        capture.getSession().getWriteCounter().stopCounting();
       }
       recordRead(capture, this);
       return true;

@@ -310,6 +310,7 @@ public final class LocalTransaction {
     if (locks instanceof BranchLocks branch) {
       branch.getUndoRecord().truncateStatements(0);
     }
+    log.restoreSession(holder);
     runStep(log.removeLastStep(), true);
   }
 

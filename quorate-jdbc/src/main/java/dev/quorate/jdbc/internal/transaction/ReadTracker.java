@@ -251,16 +251,24 @@ public final class ReadTracker {
     }
   }
 
-  /** Precedes a replay, whose writes the reads of ended local transactions did not see. */
+  /**
+   * Precedes a replay, whose writes the reads of ended local transactions did not see. They get a
+   * transaction of their own, because they would take the replay's snapshot ahead of its locks.
+   */
   void repeatEndedReads() throws SQLException {
-    if (contextReads != null) {
-      for (RecordedRead read : contextReads.getEndedReads().listReads()) {
-        if (!read.repeatIfStale(holder)) {
-          throw SqlErrors.createSerializationFailure(
-              "one of its earlier local transactions may have read a write that was undone", null);
-        }
+    List<RecordedRead> reads =
+        contextReads == null ? List.of() : contextReads.getEndedReads().listReads();
+    if (reads.stream().noneMatch(RecordedRead::isStale)) {
+      return;
+    }
+    holder.prepareSnapshot().beginRead();
+    for (RecordedRead read : reads) {
+      if (!read.repeatIfStale(holder)) {
+        throw SqlErrors.createSerializationFailure(
+            "one of its earlier local transactions may have read a write that was undone", null);
       }
     }
+    holder.rollBackForRetry();
   }
 
   /** Leaves the remaining reads to the context, if there is one. */

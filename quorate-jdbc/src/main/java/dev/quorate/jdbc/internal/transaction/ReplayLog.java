@@ -4,10 +4,7 @@ import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a local transaction, kept so that it can release its database locks and resume. */
@@ -16,15 +13,18 @@ public final class ReplayLog {
   private static final int MAX_ENTRY_COUNT = 200_000;
 
   private final List<Step> steps = new ArrayList<>();
-  private final Set<String> assignedVariables = new HashSet<>();
+
+  /** The user variables whose values from before the transaction are saved, by index. */
+  private final List<String> savedVariables = new ArrayList<>(0);
+
   private boolean hasSavepoint;
 
   boolean hasSavepoint() {
     return hasSavepoint;
   }
 
-  /** The user variables whose values from before the transaction a step has used. */
-  private final Set<String> inputVariables = new HashSet<>();
+  /** Whether a step has run under settings that a later one could change. */
+  private boolean dependsOnSettings;
 
   private int entryCount;
   private @Nullable String discardReason;
@@ -43,17 +43,37 @@ public final class ReplayLog {
   }
 
   /** Precedes a statement. A replay would repeat its {@code effects}, or start from them. */
-  public void recordSessionEffects(SessionEffects effects) {
-    for (String variable : effects.readVariables()) {
-      if (!assignedVariables.contains(variable)) {
-        inputVariables.add(variable);
+  public void recordSessionEffects(
+      SessionEffects effects, boolean isSessionStatement, SessionHolder holder)
+      throws SQLException {
+    boolean changesSetting =
+        effects.hasKind(SessionEffects.Kind.CHANGES_SETTING)
+            && !holder.getSession().getDialect().hasTransactionalSettings();
+    dependsOnSettings |= !isSessionStatement || !effects.assignedVariables().isEmpty();
+    if (effects.hasKind(SessionEffects.Kind.CHANGES_SESSION_LOCK)) {
+      discardSteps("it takes or releases a lock of its session");
+    } else if ((changesSetting && dependsOnSettings)
+        || effects.hasKind(SessionEffects.Kind.CHANGES_STATE_IRREVERSIBLY)) {
+      discardSteps("it changes a setting of its session, which a rollback does not revert");
+    }
+    for (String variable : effects.assignedVariables()) {
+      if (isRecording() && !savedVariables.contains(variable)) {
+        holder
+            .getSession()
+            .executeSql("SET @quorate_saved_%d = @%s".formatted(savedVariables.size(), variable));
+        savedVariables.add(variable);
+        holder.markSessionModified();
       }
     }
-    assignedVariables.addAll(effects.assignedVariables());
-    if (effects.changesSessionLock()) {
-      discardSteps("it takes or releases a lock of its session");
-    } else if (!Collections.disjoint(inputVariables, effects.assignedVariables())) {
-      discardSteps("it changes a user variable that it has read");
+  }
+
+  /** Follows a rollback for a replay. */
+  void restoreSession(SessionHolder holder) throws SQLException {
+    holder.recordReplayRollback();
+    for (int index = 0; index < savedVariables.size(); index++) {
+      holder
+          .getSession()
+          .executeSql("SET @%s = @quorate_saved_%d".formatted(savedVariables.get(index), index));
     }
   }
 

@@ -1,17 +1,19 @@
 package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
-import dev.quorate.jdbc.internal.sql.SessionUse;
-import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.sql.SessionEffects;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientConnectionException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private final Participant participant;
   private final Map<String, Setting> settings = new LinkedHashMap<>();
   private final List<Cursor> cursors = new ArrayList<>(0);
+  private final LastGeneratedKey lastKey = new LastGeneratedKey();
   private volatile @Nullable Session session;
   private String namespace;
   private int isolationLevel;
@@ -51,10 +54,17 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private boolean hasSetReadUncommitted;
   private boolean readsGeneratedKey;
   private boolean hasRunStatement;
-  private boolean hasLostGeneratedKey;
+  private boolean hasLostState;
+  private boolean hasChangedOpenIsolation;
 
-  /** Whether the last insert belongs to the open transaction, so that a replay repeats it. */
-  private boolean isKeyReplayable;
+  /** Whether a statement of the open transaction may have set the last generated key. */
+  private boolean mayHaveGeneratedKey;
+
+  /** The namespace of the first physical connection, which the pool may choose by tenant. */
+  private @Nullable String initialNamespace;
+
+  /** The namespace in which the current physical connection was borrowed. */
+  private String borrowedNamespace = "";
 
   /** Whether the open transaction has an insert that a replay repeats with an explicit key. */
   private boolean hasReturnedKey;
@@ -70,18 +80,83 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   public Session getSession() throws SQLException {
     Session current = session;
     if (current == null) {
+      if (hasLostState) {
+        throw new SQLNonTransientConnectionException(
+            "The physical connection has failed, and with it the session's settings and variables",
+            "08003");
+      }
       TransactionContext context = TransactionContext.getCurrent();
       current = participant.poolQueue().borrowSession(context);
       session = current;
       current.setOwner(this);
-      for (Setting setting : settings.values()) {
-        setting.applyTo(current.getConnectionForSettings());
-      }
+      initializeSession(current);
       if (context != null) {
         PoolQueue.checkDeadline(context);
       }
     }
+    lastKey.eraseIfLost(current);
     return current;
+  }
+
+  /** Gives {@code borrowed} the state of the logical connection, or returns it to the pool. */
+  private void initializeSession(Session borrowed) throws SQLException {
+    Dialect dialect = borrowed.getDialect();
+    borrowedNamespace = namespace;
+    try {
+      // MySQL's query begins no transaction, whereas a change of its mode takes a round trip.
+      Connection connection =
+          dialect.locksBeyondSnapshot()
+              ? borrowed.getConnectionForSettings()
+              : borrowed.getConnection();
+      borrowedNamespace = dialect.inspectBorrowedConnection(connection);
+      if (initialNamespace == null) {
+        initialNamespace = borrowedNamespace;
+        namespace = borrowedNamespace;
+      } else if (!namespace.equals(borrowedNamespace)) {
+        dialect.restoreNamespace(connection, namespace);
+      }
+      for (Setting setting : settings.values()) {
+        setting.applyTo(connection);
+      }
+    } catch (SQLException failure) {
+      participant.sessions().recordFailure(failure);
+      discardSession(failure);
+      throw failure;
+    }
+  }
+
+  /**
+   * Precedes the planning of a statement. With {@code releasesSession}, a connection that is
+   * borrowed for it is not kept for the request of global locks.
+   */
+  public void resolveNamespace(boolean releasesSession) throws SQLException {
+    if (!needsNamespace()) {
+      return;
+    }
+    TransactionContext context = TransactionContext.getCurrent();
+    if (releasesSession && context != null) {
+      PoolQueue.checkDeadline(context);
+      participant.sessions().checkAvailable();
+    }
+    getSession();
+    if (releasesSession) {
+      releaseSession();
+    }
+  }
+
+  /** Returns whether {@link #getNamespace} is still a guess. SQLite has only one. */
+  public boolean needsNamespace() {
+    return initialNamespace == null
+        && participant.sessions().getDialect().getSingleWriter().isEmpty();
+  }
+
+  public LastGeneratedKey getLastKey() {
+    return lastKey;
+  }
+
+  /** Returns whether the current statement depends on the last generated key. */
+  public boolean readsGeneratedKey() {
+    return readsGeneratedKey;
   }
 
   /** Returns the session if one is borrowed. Any thread may call it. */
@@ -113,7 +188,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   @Override
   public boolean isIsolationUncertain() {
-    return isSessionModified && participant.hasSqlSetIsolation().get();
+    return hasChangedOpenIsolation || (isSessionModified && participant.hasSqlSetIsolation().get());
   }
 
   /** Returns whether a query can see a write whose marks have not been granted. */
@@ -146,7 +221,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return hasStatementSnapshots() ? createSnapshot() : snapshot;
   }
 
-  boolean hasStatementSnapshots() {
+  public boolean hasStatementSnapshots() {
     return isolationLevel <= Connection.TRANSACTION_READ_COMMITTED
         && !isSessionModified
         && !participant.hasSqlSetIsolation().get()
@@ -157,8 +232,16 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return new Snapshot(participant.resource().getReadPosition(), System.nanoTime());
   }
 
-  public void recordIsolationLevel(int level) {
+  /** Returns whether a transaction is open, which may have either level. */
+  public boolean recordIsolationLevel(int level) throws SQLException {
+    boolean isAmbiguous = level != isolationLevel && isInTransaction();
+    if (isAmbiguous) {
+      hasSetReadUncommitted |= isolationLevel == Connection.TRANSACTION_READ_UNCOMMITTED;
+      hasChangedOpenIsolation = true;
+      markSessionModified();
+    }
     isolationLevel = level;
+    return isAmbiguous;
   }
 
   @Override
@@ -197,7 +280,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
 
   /** Follows the end of a transaction, which can revert a change of the namespace. */
   void recordTransactionEnd() throws SQLException {
-    isKeyReplayable = false;
+    mayHaveGeneratedKey = false;
     hasReturnedKey = false;
     refreshNamespace();
   }
@@ -211,13 +294,12 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   }
 
   /** Precedes every statement of the application. */
-  public void prepareStatementUse(SessionUse use) throws SQLException {
-    readsGeneratedKey = use == SessionUse.READS_GENERATED_KEY;
-    if (readsGeneratedKey && hasLostGeneratedKey) {
-      throw SqlErrors.createSerializationFailure(
-          "the session's last generated key was lost in a wait for a global lock; use getGeneratedKeys",
-          null);
-    }
+  public void prepareStatementUse(SessionEffects effects) throws SQLException {
+    readsGeneratedKey = effects.hasKind(SessionEffects.Kind.READS_GENERATED_KEY);
+    lastKey.checkRead(effects, this);
+    mayHaveGeneratedKey =
+        (mayHaveGeneratedKey && isInTransaction())
+            || effects.hasKind(SessionEffects.Kind.GENERATES_KEY);
   }
 
   /** Returns whether a replay would give the current statement another last generated key. */
@@ -227,20 +309,29 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     return readsGeneratedKey && (hasReturnedKey || (isWrite && !hasGeneratedKey));
   }
 
-  /** Follows a replay. An insert with an explicit key does not set the last generated key. */
+  /** Follows a rollback for a replay, after which the last generated key may have no row. */
+  void recordReplayRollback() {
+    if (mayHaveGeneratedKey) {
+      lastKey.recordLoss();
+    }
+  }
+
+  /** Follows a replay. PostgreSQL's sequences have not given the returned values again. */
   void recordReplay() {
-    hasLostGeneratedKey |= hasReturnedKey;
+    if (hasReturnedKey && participant.sessions().getDialect().getGeneratedKeyQuery() == null) {
+      lastKey.recordLoss();
+    }
   }
 
   /** Follows every successful statement of the application. */
-  public void recordStatementUse(SessionUse use, boolean isInsert, boolean hasReturnedRows)
+  public void recordStatementUse(SessionEffects effects, boolean hasReturnedRows)
       throws SQLException {
     hasRunStatement = true;
-    hasLostGeneratedKey &= !isInsert;
-    Session current = session;
-    isKeyReplayable = current != null && current.isInTransaction() && (isKeyReplayable || isInsert);
-    hasReturnedKey |= isKeyReplayable && isInsert && hasReturnedRows;
-    if (use == SessionUse.CHANGES_STATE) {
+    lastKey.recordStatement(effects);
+    hasReturnedKey |=
+        hasReturnedRows && effects.hasKind(SessionEffects.Kind.GENERATES_KEY) && isInTransaction();
+    if (effects.hasKind(SessionEffects.Kind.CHANGES_STATE)
+        || effects.hasKind(SessionEffects.Kind.CALLS_UNKNOWN_CODE)) {
       markSessionModified();
     }
   }
@@ -326,7 +417,6 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     if (current == null) {
       return;
     }
-    String defaultNamespace = participant.poolDefaults().namespace();
     participant.poolQueue().recordReturn();
     try (current) {
       while (!cursors.isEmpty()) {
@@ -340,16 +430,18 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
             .getConnection()
             .setTransactionIsolation(participant.poolDefaults().isolationLevel());
       }
-      // Plans assume that every pooled connection resolves table names alike.
-      if (!namespace.equals(defaultNamespace)) {
-        current.getDialect().restoreNamespace(current.getConnection(), defaultNamespace);
+      if (!namespace.equals(borrowedNamespace)) {
+        current.getDialect().restoreNamespace(current.getConnection(), borrowedNamespace);
       }
     } finally {
       cursors.clear();
       session = null;
-      hasLostGeneratedKey |= hasRunStatement && !isKeyReplayable;
+      if (hasRunStatement || lastKey.wasLost()) {
+        lastKey.recordLoss();
+      }
+      hasLostState |= isSessionModified;
       hasRunStatement = false;
-      namespace = defaultNamespace;
+      namespace = Objects.requireNonNullElse(initialNamespace, namespace);
       isSessionModified = false;
       hasSetReadUncommitted = false;
     }

@@ -186,6 +186,10 @@ final class StepRunner {
 
   /** Returns false if the database transaction was rolled back and another attempt is due. */
   private boolean attemptStep() throws SQLException {
+    if (isReplayPending) {
+      reads.checkComparable(step.getRead());
+      reads.repeatEndedReads();
+    }
     Schema schema = beginTransaction();
     if (schema == null) {
       rollBackForReplay(null);
@@ -193,6 +197,7 @@ final class StepRunner {
     }
     if (isReplayPending) {
       replayEarlierSteps(schema);
+      holder.recordReplay();
       isReplayPending = false;
     }
     capture = new Capture(holder, schema, branch);
@@ -264,9 +269,7 @@ final class StepRunner {
   }
 
   private void replayEarlierSteps(Schema schema) throws SQLException {
-    reads.checkComparable(step.getRead());
-    holder.recordReplay();
-    reads.repeatEndedReads();
+
     List<Step> steps = log.getSteps();
     for (int index = 0; index < steps.size(); index++) {
       Step earlier = steps.get(index);
@@ -277,7 +280,7 @@ final class StepRunner {
         isSame = earlier.replay(capture);
       } catch (SQLException failure) {
         if (!FailedStep.dependsOnRows(failure, dialect)) {
-          throw failure;
+          throw holder.getLastKey().translateFailure(failure);
         }
         violation = failure;
       }
@@ -375,6 +378,7 @@ final class StepRunner {
     }
     if (wasInTransaction) {
       log.checkReplayable(cause);
+      log.restoreSession(holder);
     }
   }
 

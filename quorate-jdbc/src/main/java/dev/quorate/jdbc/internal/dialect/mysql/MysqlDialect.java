@@ -99,6 +99,28 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public String inspectBorrowedConnection(Connection connection) throws SQLException {
+    return Queries.queryRows(
+            connection,
+            "SELECT COALESCE(DATABASE(), ''), @@sql_mode",
+            row -> {
+              settings.checkSqlMode(row.getString(2));
+              return row.getString(1);
+            })
+        .get(0);
+  }
+
+  @Override
+  public void eraseGeneratedKeys(Connection connection) throws SQLException {
+    Queries.executeSql(connection, "DO LAST_INSERT_ID(0)");
+  }
+
+  @Override
+  public String getGeneratedKeyQuery() {
+    return "SELECT LAST_INSERT_ID()";
+  }
+
+  @Override
   public void restoreNamespace(Connection connection, String namespace) throws SQLException {
     // The drivers track the current database, so USE alone would leave them inconsistent.
     connection.setCatalog(namespace);

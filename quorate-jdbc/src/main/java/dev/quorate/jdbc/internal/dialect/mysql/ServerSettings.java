@@ -11,6 +11,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The settings that the dialect reads once and assumes for every connection of a data source. */
 record ServerSettings(
@@ -34,6 +35,13 @@ record ServerSettings(
   /** The session's time zone, with one spelling for UTC. */
   static final String TIME_ZONE_SQL =
       "IF(IF(@@time_zone = 'SYSTEM', @@system_time_zone, @@time_zone) = 'UTC', '+00:00', @@time_zone)";
+
+  private static final Map<String, Feature> FEATURES_BY_DISABLING_MODE =
+      Map.of(
+          "NO_BACKSLASH_ESCAPES", Feature.BACKSLASH_ESCAPES,
+          "ANSI_QUOTES", Feature.DOUBLE_QUOTED_STRINGS,
+          "PIPES_AS_CONCAT", Feature.PIPES_AS_OR,
+          "NO_AUTO_VALUE_ON_ZERO", Feature.ZERO_GENERATES_KEY);
 
   static ServerSettings readSettings(ServerProduct product, Connection connection)
       throws SQLException {
@@ -71,6 +79,18 @@ record ServerSettings(
       }
     }
     return settings;
+  }
+
+  /** Refuses a connection whose {@code sqlMode} gives statements another meaning. */
+  void checkSqlMode(String sqlMode) throws SQLException {
+    Set<String> modes = Set.of(sqlMode.split(",", -1));
+    if (Stream.concat(UNSUPPORTED_SQL_MODES.stream(), FEATURES_BY_DISABLING_MODE.keySet().stream())
+        .anyMatch(mode -> modes.contains(mode) != sqlModes.contains(mode))) {
+      throw new SQLFeatureNotSupportedException(
+          "Quorate refuses a connection with sql_mode %s, because the pool's first had %s"
+              .formatted(modes, sqlModes),
+          "0A000");
+    }
   }
 
   boolean isMariadb() {
@@ -115,17 +135,12 @@ record ServerSettings(
             Feature.BACKTICK_IDENTIFIERS,
             Feature.MYSQL_COMMENTS,
             Feature.LEADING_DIGIT_IDENTIFIERS);
-    Map.of(
-            "NO_BACKSLASH_ESCAPES", Feature.BACKSLASH_ESCAPES,
-            "ANSI_QUOTES", Feature.DOUBLE_QUOTED_STRINGS,
-            "PIPES_AS_CONCAT", Feature.PIPES_AS_OR,
-            "NO_AUTO_VALUE_ON_ZERO", Feature.ZERO_GENERATES_KEY)
-        .forEach(
-            (disablingMode, feature) -> {
-              if (!sqlModes.contains(disablingMode)) {
-                features.add(feature);
-              }
-            });
+    FEATURES_BY_DISABLING_MODE.forEach(
+        (disablingMode, feature) -> {
+          if (!sqlModes.contains(disablingMode)) {
+            features.add(feature);
+          }
+        });
     return new SqlSyntax(features);
   }
 }

@@ -108,6 +108,16 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
+  public void eraseGeneratedKeys(Connection connection) throws SQLException {
+    Queries.executeSql(connection, "DISCARD SEQUENCES");
+  }
+
+  @Override
+  public boolean hasTransactionalSettings() {
+    return true;
+  }
+
+  @Override
   public void restoreNamespace(Connection connection, String namespace) throws SQLException {
     int separatorIndex = namespace.indexOf(NAMESPACE_SEPARATOR);
     writeSetting(connection, "role", namespace.substring(0, separatorIndex));

@@ -107,6 +107,18 @@ final class SqliteDialect implements Dialect {
   }
 
   @Override
+  public void eraseGeneratedKeys(Connection connection) throws SQLException {
+    Queries.executeSql(
+        connection, "CREATE TEMP TABLE IF NOT EXISTS quorate_rowid (id INTEGER PRIMARY KEY)");
+    Queries.executeSql(connection, "REPLACE INTO temp.quorate_rowid VALUES (0)");
+  }
+
+  @Override
+  public String getGeneratedKeyQuery() {
+    return "SELECT last_insert_rowid()";
+  }
+
+  @Override
   public void restoreNamespace(Connection connection, String namespace) {
     // The search order of schemas is fixed.
   }
