@@ -1,5 +1,6 @@
 package dev.quorate.server.security;
 
+import dev.quorate.protocol.KeyPairs;
 import dev.quorate.server.config.TlsConfig;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -201,7 +202,7 @@ public final class CertificateAuthority {
 
   private static X509Certificate signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
       throws GeneralSecurityException, OperatorCreationException {
-    String algorithm = TlsCredentials.selectSignatureAlgorithm(key);
+    String algorithm = KeyPairs.selectSignatureAlgorithm(key);
     return new JcaX509CertificateConverter()
         .getCertificate(builder.build(new JcaContentSignerBuilder(algorithm).build(key)));
   }

@@ -1,5 +1,6 @@
 package dev.quorate.server.security;
 
+import dev.quorate.protocol.KeyPairs;
 import dev.quorate.server.config.TlsConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -8,7 +9,6 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -35,7 +35,7 @@ public final class TlsCredentials {
     authorities = PemFiles.readCertificates(config.caCertificateFile());
     chain = PemFiles.readCertificates(config.certificateFile());
     PrivateKey key = PemFiles.readPrivateKey(config.privateKeyFile());
-    if (!isKeyOf(chain.getFirst(), key)) {
+    if (!KeyPairs.isKeyOf(chain.getFirst(), key)) {
       throw new IOException(
           config.privateKeyFile() + " is not the key of " + config.certificateFile());
     }
@@ -124,25 +124,5 @@ public final class TlsCredentials {
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
     return store;
-  }
-
-  private static boolean isKeyOf(X509Certificate certificate, PrivateKey key)
-      throws GeneralSecurityException {
-    if (!certificate.getPublicKey().getAlgorithm().equals(key.getAlgorithm())) {
-      return false;
-    }
-    Signature signature = Signature.getInstance(selectSignatureAlgorithm(key));
-    signature.initSign(key);
-    byte[] signed = signature.sign();
-    signature.initVerify(certificate.getPublicKey());
-    return signature.verify(signed);
-  }
-
-  static String selectSignatureAlgorithm(PrivateKey key) {
-    return switch (key.getAlgorithm()) {
-      case "EC" -> "SHA256withECDSA";
-      case "RSA" -> "SHA256withRSA";
-      default -> key.getAlgorithm();
-    };
   }
 }

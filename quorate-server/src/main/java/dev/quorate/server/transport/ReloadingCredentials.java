@@ -16,11 +16,19 @@ final class ReloadingCredentials {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingCredentials.class);
 
   private record Contexts(TlsCredentials credentials, SslContext incoming, SslContext outgoing) {
-    static Contexts create(TlsCredentials credentials) throws IOException {
-      return new Contexts(
-          credentials,
-          credentials.createChannelContext(/* isOutgoing= */ false),
-          credentials.createChannelContext(/* isOutgoing= */ true));
+    static Contexts create(TlsCredentials credentials, TlsConfig files) throws IOException {
+      try {
+        SslContext incoming = credentials.createChannelContext(/* isOutgoing= */ false);
+        SslContext outgoing = credentials.createChannelContext(/* isOutgoing= */ true);
+        TlsWarmUp.runHandshake(incoming, outgoing);
+        return new Contexts(credentials, incoming, outgoing);
+      } catch (IOException | RuntimeException e) {
+        throw new IOException(
+            files.certificateFile()
+                + " fails a handshake with itself. It needs an RSA, P-256 or P-384 key, client and server usage, and an authority in "
+                + files.caCertificateFile(),
+            e);
+      }
     }
   }
 
@@ -32,7 +40,7 @@ final class ReloadingCredentials {
   ReloadingCredentials(TlsConfig files, int nodeId) throws IOException {
     this.files = files;
     this.nodeId = nodeId;
-    current = Contexts.create(loadCredentials(files, nodeId));
+    current = Contexts.create(loadCredentials(files, nodeId), files);
     if (!OpenSsl.isAvailable()) {
       LOGGER.warn(
           "BoringSSL did not load, so clients reconnect more slowly after a restart: {}",
@@ -54,7 +62,7 @@ final class ReloadingCredentials {
       TlsCredentials loaded = loadCredentials(files, nodeId);
       lastFailure = null;
       if (!loaded.hasSameCertificates(current.credentials())) {
-        current = Contexts.create(loaded);
+        current = Contexts.create(loaded, files);
         LOGGER.info("New connections use the changed TLS files");
       }
     } catch (IOException e) {

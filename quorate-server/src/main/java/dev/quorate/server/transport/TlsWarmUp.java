@@ -22,16 +22,18 @@ final class TlsWarmUp {
   static void runHandshakes(ReloadingCredentials credentials, BooleanSupplier isStarting) {
     try {
       for (int count = 0; count < MAX_HANDSHAKE_COUNT && isStarting.getAsBoolean(); count++) {
-        runHandshake(credentials);
+        runHandshake(
+            credentials.getChannelContext(/* isOutgoing= */ false),
+            credentials.getChannelContext(/* isOutgoing= */ true));
       }
     } catch (IOException | RuntimeException e) {
       LOGGER.debug("The node's handshake with itself failed", e);
     }
   }
 
-  private static void runHandshake(ReloadingCredentials credentials) throws IOException {
-    EmbeddedChannel server = createChannel(credentials.getChannelContext(/* isOutgoing= */ false));
-    EmbeddedChannel client = createChannel(credentials.getChannelContext(/* isOutgoing= */ true));
+  static void runHandshake(SslContext incoming, SslContext outgoing) throws IOException {
+    EmbeddedChannel server = createChannel(incoming);
+    EmbeddedChannel client = createChannel(outgoing);
     try {
       while (!client.outboundMessages().isEmpty()) {
         transferOutput(client, server);

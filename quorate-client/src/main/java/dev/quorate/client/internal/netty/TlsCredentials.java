@@ -28,6 +28,7 @@ final class TlsCredentials {
   private final ClientConfig.Tls files;
   private final Executor handshakeExecutor;
   private List<Long> modificationTimesMs;
+  private List<Long> rejectedTimesMs = List.of();
   private SslContext context;
 
   /** Throws {@link IllegalArgumentException} if a file is unreadable or invalid. */
@@ -41,11 +42,16 @@ final class TlsCredentials {
   SslHandler createHandler(ByteBufAllocator allocator, ServerAddress address) {
     List<Long> currentTimesMs = readModificationTimes(files);
     if (!currentTimesMs.equals(modificationTimesMs)) {
-      modificationTimesMs = currentTimesMs;
       try {
-        context = createContext(files);
+        SslContext changed = createContext(files);
+        KeyPairCheck.verifyKeyPair(files);
+        context = changed;
+        modificationTimesMs = currentTimesMs;
       } catch (IllegalArgumentException e) {
-        LOGGER.warn("The previous TLS credentials stay in use: {}", e.getMessage());
+        if (!currentTimesMs.equals(rejectedTimesMs)) {
+          rejectedTimesMs = currentTimesMs;
+          LOGGER.warn("The previous TLS credentials stay in use: {}", e.getMessage());
+        }
       }
     }
     return context.newHandler(allocator, address.host(), address.port(), handshakeExecutor);

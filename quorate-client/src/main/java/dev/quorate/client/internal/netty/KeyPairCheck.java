@@ -1,0 +1,29 @@
+package dev.quorate.client.internal.netty;
+
+import dev.quorate.client.ClientConfig;
+import dev.quorate.protocol.KeyPairs;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+
+/** Extends {@link SslContext} only for its protected PEM readers. */
+abstract class KeyPairCheck extends SslContext {
+  private KeyPairCheck() {}
+
+  /**
+   * Throws {@link IllegalArgumentException} unless the key fits a certificate that is valid now.
+   */
+  static void verifyKeyPair(ClientConfig.Tls files) {
+    try {
+      X509Certificate certificate = toX509Certificates(files.certificateFile().toFile())[0];
+      certificate.checkValidity();
+      if (!KeyPairs.isKeyOf(certificate, toPrivateKey(files.privateKeyFile().toFile(), null))) {
+        throw new IllegalArgumentException(
+            files.privateKeyFile() + " is not the key of " + files.certificateFile());
+      }
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalArgumentException("The TLS files " + files + " are not usable: " + e, e);
+    }
+  }
+}
