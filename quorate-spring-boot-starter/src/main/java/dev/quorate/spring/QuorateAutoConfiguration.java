@@ -5,6 +5,7 @@ import dev.quorate.client.tcc.BranchAction;
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.client.tcc.TccStore;
 import dev.quorate.spring.executor.ExecutorPostProcessor;
+import dev.quorate.spring.internal.context.DeferredPhaseTwo;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import dev.quorate.spring.internal.jdbc.ManagedDataSource;
 import dev.quorate.spring.internal.local.GlobalEventListenerFactory;
@@ -177,6 +178,11 @@ public final class QuorateAutoConfiguration {
     return dataSource.unwrap(ManagedDataSource.class).openTccStore(properties.tcc().resourceName());
   }
 
+  @Bean
+  DeferredPhaseTwo quorateDeferredPhaseTwo() {
+    return new DeferredPhaseTwo();
+  }
+
   /** It is never lazy, because orders for this service may be pending. */
   @Bean
   @Lazy(false)
@@ -184,11 +190,12 @@ public final class QuorateAutoConfiguration {
   @ConditionalOnMissingBean
   TccParticipant quorateTccParticipant(
       ObservedClient client,
+      DeferredPhaseTwo phaseTwo,
       TccStore store,
       List<BranchAction> actions,
       QuorateProperties properties) {
     return TccParticipant.start(
-        client.getProxy(),
+        phaseTwo.wrapClient(client.getProxy()),
         store,
         actions,
         properties.tcc().createOptions(),

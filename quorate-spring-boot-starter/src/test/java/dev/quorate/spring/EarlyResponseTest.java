@@ -13,10 +13,14 @@ import dev.quorate.client.TransactionContext;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -58,6 +62,12 @@ class EarlyResponseTest {
   private static final String LARGE_BODY =
       IntStream.range(0, 500_000).mapToObj(Integer::toString).collect(Collectors.joining("é"));
 
+  private static final MethodDescriptor<StringValue, StringValue> STREAMING_METHOD =
+      METHOD.toBuilder()
+          .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+          .setFullMethodName("Entries/CloseAtFirstMessage")
+          .build();
+
   private static ConfigurableApplicationContext application;
   private static Transactions transactions;
   private static DataSource database;
@@ -79,6 +89,9 @@ class EarlyResponseTest {
       return () ->
           ServerServiceDefinition.builder("Entries")
               .addMethod(
+                  STREAMING_METHOD,
+                  ServerCalls.asyncBidiStreamingCall(Service::closeAtFirstMessage))
+              .addMethod(
                   METHOD,
                   ServerCalls.asyncUnaryCall(
                       (request, response) ->
@@ -96,6 +109,8 @@ class EarlyResponseTest {
       return switch (style) {
         case "grpc-local" -> handler -> transactions.runLocal(handler::run);
         case "grpc-global" -> handler -> transactions.runGlobal(handler::run);
+        case "grpc-global-task" ->
+            handler -> transactions.runGlobal(() -> executor.execute(handler));
         case "grpc-task" -> executor::execute;
         case "grpc-thread" ->
             handler ->
@@ -126,6 +141,33 @@ class EarlyResponseTest {
         }
       }
       afterResponse.run();
+    }
+
+    private static StreamObserver<StringValue> closeAtFirstMessage(
+        StreamObserver<StringValue> response) {
+      return new StreamObserver<>() {
+        private boolean isClosed;
+
+        @Override
+        public void onNext(StringValue message) {
+          if (!isClosed) {
+            isClosed = true;
+            response.onCompleted();
+          }
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+      };
+    }
+
+    @RequestMapping("/initiator/{style}")
+    void writeResponseAsInitiator(@PathVariable String style, HttpServletResponse response)
+        throws Exception {
+      transactions.runGlobal(() -> writeResponse(style, response));
     }
 
     @RequestMapping("/late-length")
@@ -267,14 +309,54 @@ class EarlyResponseTest {
     assertThat(body).isEqualTo(style.equals("large") ? LARGE_BODY : BODY);
   }
 
-  @Test
-  void grpcInitiatorReportsSuccessOnlyAfterItsCommit() throws Exception {
-    afterResponse = () -> insertEntryAfterDelay(database, "initiator");
-    sendRequest("grpc-global");
-    assertThat(readSettledEntries(database)).contains("initiator");
+  @ParameterizedTest
+  @ValueSource(strings = {"grpc-global", "grpc-global-task"})
+  void grpcInitiatorReportsSuccessOnlyAfterItsCommit(String style) throws Exception {
+    afterResponse = () -> insertEntryAfterDelay(database, style);
+    sendRequest(style);
+    assertThat(readSettledEntries(database)).contains(style);
 
     afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
-    assertThatThrownBy(() -> sendRequest("grpc-global")).isInstanceOf(StatusRuntimeException.class);
+    assertThatThrownBy(() -> sendRequest(style)).isInstanceOf(StatusRuntimeException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"close", "flush", "content-length", "large", "redirect"})
+  void httpInitiatorReportsSuccessOnlyAfterItsCommit(String style) throws Exception {
+    HttpClient client = application.getBean(HttpClient.class);
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(Applications.getBaseUrl(application) + "/initiator/" + style))
+            .build();
+
+    afterResponse = () -> {};
+    HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+    if (style.equals("redirect")) {
+      assertThat(response.statusCode()).isEqualTo(302);
+    } else {
+      assertThat(response.body()).isEqualTo(style.equals("large") ? LARGE_BODY : BODY);
+    }
+
+    afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
+    assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(500);
+  }
+
+  @Test
+  void messageAfterTheEndOfGrpcStreamRollsBack() throws Exception {
+    transactions.runGlobal(() -> sendMessages(1));
+    transactions.assertRollback(() -> sendMessages(2));
+  }
+
+  private static void sendMessages(int messageCount) {
+    ClientCall<StringValue, StringValue> call =
+        channel.newCall(STREAMING_METHOD, CallOptions.DEFAULT);
+    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    call.request(1);
+    for (int index = 0; index < messageCount; index++) {
+      call.sendMessage(StringValue.of(BODY));
+    }
+    call.halfClose();
   }
 
   @Test

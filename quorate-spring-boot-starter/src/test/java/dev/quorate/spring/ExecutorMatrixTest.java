@@ -209,7 +209,7 @@ class ExecutorMatrixTest {
     return submitters.build();
   }
 
-  @ParameterizedTest
+  @ParameterizedTest(autoCloseArguments = false)
   @MethodSource("listSubmitters")
   void writeOfTaskFollowsTheOutcome(Executor submitter) throws Exception {
     transactions.runGlobal(() -> submitter.execute(() -> insertEntry(database, name)));
@@ -222,7 +222,7 @@ class ExecutorMatrixTest {
     waitForEntryCount(database, name + "-undone", 0);
   }
 
-  @ParameterizedTest
+  @ParameterizedTest(autoCloseArguments = false)
   @MethodSource("listSubmitters")
   void taskOutsideTransactionWritesLocally(Executor submitter) {
     CompletableFuture<Void> source = new CompletableFuture<>();

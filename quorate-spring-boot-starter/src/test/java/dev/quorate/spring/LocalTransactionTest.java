@@ -248,7 +248,7 @@ class LocalTransactionTest {
   }
 
   @Test
-  void callbacksOfLocalRollbackRunAtOnceOutsideTheTransaction() {
+  void callbacksOfLocalRollbackFollowTheDecisionOutsideTheTransaction() {
     transactions.assertRollback(
         () -> {
           transactions.runLocal(
@@ -256,9 +256,50 @@ class LocalTransactionTest {
                 registerSynchronization(new RecordingSynchronization());
                 currentTransactionStatus().setRollbackOnly();
               });
-          assertThat(CALLS).containsExactly("rolled back");
+          assertThat(CALLS).isEmpty();
           assertThat(TransactionContext.getCurrent()).isNotNull();
         });
+
+    assertThat(CALLS).containsExactly("rolled back");
+  }
+
+  @Test
+  void callbackOfLocalRollbackSavesInItsOwnTransaction() {
+    transactions.assertRollback(
+        () ->
+            transactions.runLocal(
+                () -> {
+                  registerSynchronization(
+                      new TransactionSynchronization() {
+                        @Override
+                        public void afterCompletion(int status) {
+                          orders.savePurchase("notice");
+                        }
+                      });
+                  currentTransactionStatus().setRollbackOnly();
+                }));
+
+    assertThat(readSettledEntries(database)).containsExactly("notice");
+  }
+
+  @Test
+  void callbacksOfRollbackWithoutWritesFollowTheGlobalCommit() throws Exception {
+    TransactionTemplate template =
+        new TransactionTemplate(application.getBean(JpaTransactionManager.class));
+    template.setReadOnly(true);
+    Transactions.Work work =
+        () ->
+            template.executeWithoutResult(
+                status -> {
+                  registerSynchronization(new RecordingSynchronization());
+                  status.setRollbackOnly();
+                });
+
+    transactions.runGlobal(work);
+    template.setPropagationBehavior(TransactionDefinition.PROPAGATION_SUPPORTS);
+    transactions.runGlobal(work);
+
+    assertThat(CALLS).containsExactly("afterCommit", "committed", "afterCommit", "committed");
   }
 
   @Test

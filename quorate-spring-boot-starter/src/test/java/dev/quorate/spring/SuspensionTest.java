@@ -172,6 +172,24 @@ class SuspensionTest {
   }
 
   @Test
+  void changeAfterMergeIsRefused() {
+    AtomicReference<Account> account = new AtomicReference<>();
+
+    assertThatThrownBy(
+            () ->
+                transactions.runGlobalAndLocal(
+                    () -> {
+                      transactions.runOutside(() -> account.set(findAccount()));
+                      account.get().balance -= 10;
+                      entities.merge(account.get());
+                      account.get().balance -= 5;
+                    }))
+        .hasMessageContaining("Account would be lost");
+
+    assertThat(readSettledBalance()).isEqualTo(100);
+  }
+
+  @Test
   void changeOfReturnedCollectionIsRefused() throws Exception {
     transactions.runGlobalAndLocal(() -> entities.persist(new Price()));
     AtomicReference<Price> price = new AtomicReference<>();

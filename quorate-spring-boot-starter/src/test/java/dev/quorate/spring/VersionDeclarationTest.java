@@ -63,6 +63,31 @@ class VersionDeclarationTest {
         .hasStackTraceContaining("[document.version]");
   }
 
+  record Wallet(@Id long id, @Version int updateCount) {}
+
+  @Test
+  void versionOfEntityThatIsFirstUsedAfterTheStartupIsDeclared() {
+    try (ConfigurableApplicationContext service =
+        Applications.startWithEntryTable(
+            SpringDataService.class,
+            directory,
+            "late-entity",
+            "quorate.data-source.unversioned-tables=document")) {
+      JdbcTemplate jdbc = service.getBean(JdbcTemplate.class);
+      jdbc.execute("CREATE TABLE wallet (id INTEGER PRIMARY KEY, update_count INT)");
+      jdbc.update("INSERT INTO wallet VALUES (1, 1)");
+      service.getBean(RelationalMappingContext.class).getRequiredPersistentEntity(Wallet.class);
+
+      service
+          .getBean(Transactions.class)
+          .runAndRollBack(() -> jdbc.update("UPDATE wallet SET update_count = 2 WHERE id = 1"));
+
+      Applications.waitForPhaseTwo(service.getBean(DataSource.class));
+      assertThat(jdbc.queryForObject("SELECT update_count FROM wallet", Integer.class))
+          .isGreaterThan(2);
+    }
+  }
+
   @Test
   void undoAdvancesVersionOfEveryTableButUnversionedOnes() throws Exception {
     try (ConfigurableApplicationContext service =

@@ -1,8 +1,10 @@
 package dev.quorate.spring.executor;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.CallbackTasks;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ final class PropagatedTask implements Runnable {
   private final @Nullable PendingWork work =
       context == null ? null : PendingWork.beginWork(context);
   private final Supplier<TransactionContext.Scope> binding = TransactionContext.captureBinding();
+  private final CompletableFuture<Boolean> completion = CallbackTasks.registerTask();
   private final Runnable delegate;
 
   PropagatedTask(Runnable delegate) {
@@ -30,9 +33,7 @@ final class PropagatedTask implements Runnable {
 
   /** Stops the transaction from waiting for this task. */
   void recordRejection() {
-    if (work != null) {
-      work.endWork();
-    }
+    endTask();
   }
 
   /** Rolls the transaction back, because nothing tells its code that this task never runs. */
@@ -48,9 +49,14 @@ final class PropagatedTask implements Runnable {
     try (TransactionScope ignored = TransactionScope.restoreBinding(binding)) {
       delegate.run();
     } finally {
-      if (work != null) {
-        work.endWork();
-      }
+      endTask();
     }
+  }
+
+  private void endTask() {
+    if (work != null) {
+      work.endWork();
+    }
+    completion.complete(true);
   }
 }

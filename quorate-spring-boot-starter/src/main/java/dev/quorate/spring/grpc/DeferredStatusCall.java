@@ -1,6 +1,7 @@
 package dev.quorate.spring.grpc;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.DecisionListeners;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -25,6 +26,10 @@ class DeferredStatusCall<RequestT, ResponseT>
 
   @Override
   public void close(Status status, Metadata trailers) {
+    if (status.isOk()
+        && DecisionListeners.tryAddListener(isCommitted -> handleDecision(isCommitted, trailers))) {
+      return;
+    }
     if (isInCallback() && TransactionContext.getCurrent() != null) {
       deferStatus(status, trailers);
     } else {
@@ -32,6 +37,28 @@ class DeferredStatusCall<RequestT, ResponseT>
       deferredStatus = null;
       super.close(status, trailers);
     }
+  }
+
+  private void handleDecision(boolean isCommitted, Metadata trailers) {
+    Status status =
+        isCommitted
+            ? Status.OK
+            : Status.UNKNOWN.withDescription(
+                "The global transaction rolled back, or its outcome is unknown");
+    if (isInCallback()) {
+      deferStatus(status, trailers);
+    } else {
+      super.close(status, trailers);
+    }
+  }
+
+  /** Like {@link #runCallback}, for the callback that gets a request message. */
+  void deliverMessage(Runnable callback) {
+    runCallback(callback);
+  }
+
+  final boolean hasStatus() {
+    return deferredStatus != null;
   }
 
   /** Runs a callback of the handler, and then sends the status that it has set. */

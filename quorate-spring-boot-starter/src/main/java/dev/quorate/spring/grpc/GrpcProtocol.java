@@ -16,6 +16,10 @@ final class GrpcProtocol {
   static final Metadata.Key<String> RECEIPT_KEY =
       Metadata.Key.of(TransactionContext.RECEIPT_HEADER, Metadata.ASCII_STRING_MARSHALLER);
 
+  /** A trailer with the number of request messages that the handler got before its status. */
+  static final Metadata.Key<String> MESSAGE_COUNT_KEY =
+      Metadata.Key.of("Quorate-Message-Count", Metadata.ASCII_STRING_MARSHALLER);
+
   private GrpcProtocol() {}
 
   /** Returns the rollback reason for {@code status}, or nothing if it permits the commit. */

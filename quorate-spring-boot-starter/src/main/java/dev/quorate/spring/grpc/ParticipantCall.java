@@ -8,6 +8,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.net.HttpURLConnection;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A call in its caller's transaction. The status permits the caller to commit, so it follows the
@@ -15,6 +16,7 @@ import java.net.HttpURLConnection;
  */
 final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<RequestT, ResponseT> {
   private final IncomingCall incoming;
+  private final AtomicLong messageCount = new AtomicLong();
 
   ParticipantCall(ServerCall<RequestT, ResponseT> delegate, IncomingCall incoming) {
     super(delegate);
@@ -40,8 +42,23 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
   }
 
   @Override
+  void deliverMessage(Runnable callback) {
+    runCallback(
+        () -> {
+          messageCount.incrementAndGet();
+          callback.run();
+        });
+  }
+
+  /** After the status, the handler gets no callback: its writes would race the commit. */
+  @Override
   void invokeHandler(Runnable callback) {
+    // In this order, a status from another thread either is seen or waits for the work.
     PendingWork work = incoming.beginWork();
+    if (hasStatus()) {
+      work.endWork();
+      return;
+    }
     try (TransactionScope ignored = incoming.joinTransaction(false)) {
       super.invokeHandler(callback);
     } catch (Throwable failure) {
@@ -69,6 +86,7 @@ final class ParticipantCall<RequestT, ResponseT> extends DeferredStatusCall<Requ
     String receipt = incoming.createReceipt();
     if (receipt != null) {
       trailers.put(GrpcProtocol.RECEIPT_KEY, receipt);
+      trailers.put(GrpcProtocol.MESSAGE_COUNT_KEY, messageCount.toString());
     }
   }
 

@@ -16,6 +16,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Propagates the calling thread's global transaction through a gRPC channel. */
 public final class TransactionClientInterceptor implements ClientInterceptor {
@@ -45,16 +46,53 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
     }
     return new SimpleForwardingClientCall<>(
         next.newCall(method, options.withOption(IS_INTERCEPTED, true))) {
+      private final MessageCounts messageCounts = new MessageCounts(context);
+
+      @Override
+      public void sendMessage(RequestT message) {
+        if (!method.getType().clientSendsOneMessage()) {
+          messageCounts.recordSentMessage();
+        }
+        super.sendMessage(message);
+      }
+
       @Override
       public void start(Listener<ResponseT> listener, Metadata headers) {
         RemoteCall call = new RemoteCall(context);
         headers.put(GrpcProtocol.TRANSACTION_KEY, call.getHeaderValue());
         super.start(
             new ResponseListener<>(
-                listener, context, call, method.getType().serverSendsOneMessage()),
+                listener, context, call, messageCounts, method.getType().serverSendsOneMessage()),
             headers);
       }
     };
+  }
+
+  /** Rolls back if a participant has closed a request stream without handling all its messages. */
+  private static final class MessageCounts {
+    private final TransactionContext context;
+    private long sentCount;
+    private @Nullable String handledCount;
+
+    MessageCounts(TransactionContext context) {
+      this.context = context;
+    }
+
+    synchronized void recordSentMessage() {
+      sentCount++;
+      verifyCounts();
+    }
+
+    synchronized void recordTrailers(Metadata trailers) {
+      handledCount = trailers.get(GrpcProtocol.MESSAGE_COUNT_KEY);
+      verifyCounts();
+    }
+
+    private void verifyCounts() {
+      if (sentCount > 0 && handledCount != null && !handledCount.equals(Long.toString(sentCount))) {
+        context.markRollbackOnly("a participant closed a gRPC stream before its last message");
+      }
+    }
   }
 
   /**
@@ -64,6 +102,7 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
   private static final class ResponseListener<T> extends SimpleForwardingClientCallListener<T> {
     private final TransactionContext context;
     private final RemoteCall call;
+    private final MessageCounts messageCounts;
     private final boolean isSingleResponse;
     private final List<T> undeliveredMessages = new ArrayList<>(1);
 
@@ -71,10 +110,12 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
         ClientCall.Listener<T> delegate,
         TransactionContext context,
         RemoteCall call,
+        MessageCounts messageCounts,
         boolean isSingleResponse) {
       super(delegate);
       this.context = context;
       this.call = call;
+      this.messageCounts = messageCounts;
       this.isSingleResponse = isSingleResponse;
     }
 
@@ -94,6 +135,7 @@ public final class TransactionClientInterceptor implements ClientInterceptor {
       GrpcProtocol.describeFailure(status)
           .ifPresent(
               reason -> context.markRollbackOnly("a call to a participant failed with " + reason));
+      messageCounts.recordTrailers(trailers);
       PendingWork callbacks = PendingWork.beginWork(context);
       call.recordResponse(
           GrpcProtocol.convertToHttpStatus(status),

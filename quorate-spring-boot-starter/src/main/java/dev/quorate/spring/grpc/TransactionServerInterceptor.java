@@ -70,7 +70,7 @@ public final class TransactionServerInterceptor implements ServerInterceptor {
 
     @Override
     public void onMessage(T message) {
-      call.runCallback(() -> delegate.onMessage(message));
+      call.deliverMessage(() -> delegate.onMessage(message));
     }
 
     @Override

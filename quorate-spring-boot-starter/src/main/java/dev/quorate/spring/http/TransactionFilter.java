@@ -78,6 +78,8 @@ final class TransactionFilter extends HttpFilter {
     try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
       if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
         dispatchCall(request, response, deferred, chain);
+      } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
+        chain.doFilter(request, new InitiatorResponse(response));
       } else {
         chain.doFilter(request, response);
       }

@@ -59,8 +59,13 @@ public final class CallReceipts {
     preparedBranchCount++;
   }
 
-  public synchronized boolean hasPreparedBranches() {
-    return preparedBranchCount + calleeBranchCount > 0;
+  public boolean hasPreparedBranches() {
+    return countPreparedBranches() > 0;
+  }
+
+  /** Includes those of the callees. */
+  public synchronized int countPreparedBranches() {
+    return preparedBranchCount + calleeBranchCount;
   }
 
   public synchronized void recordCallStart() {
@@ -99,9 +104,7 @@ public final class CallReceipts {
   public synchronized String formatReceipt() {
     return hasOpenCalls()
         ? FAILURE_RECEIPT
-        : HexFormat.of().toHexDigits(incomingCallId)
-            + '-'
-            + (preparedBranchCount + calleeBranchCount);
+        : HexFormat.of().toHexDigits(incomingCallId) + '-' + countPreparedBranches();
   }
 
   /** Returns the sum of the callees' receipts, or nothing if this context has made no call. */

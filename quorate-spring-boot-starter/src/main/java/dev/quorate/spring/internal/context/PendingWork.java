@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
@@ -21,14 +22,20 @@ public final class PendingWork {
   private final CountDownLatch completion = new CountDownLatch(1);
 
   /** The work of one context that nobody has waited for yet. */
-  private record Registry(Queue<PendingWork> queue) {}
+  private record Registry(Queue<PendingWork> queue, AtomicInteger begunCount) {}
 
   private PendingWork() {}
 
   public static PendingWork beginWork(TransactionContext context) {
     PendingWork work = new PendingWork();
+    getRegistry(context).begunCount().incrementAndGet();
     getQueue(context).add(work);
     return work;
+  }
+
+  /** Includes the work that has ended. */
+  public static int countBegunWork(TransactionContext context) {
+    return getRegistry(context).begunCount().get();
   }
 
   /**
@@ -78,8 +85,11 @@ public final class PendingWork {
   }
 
   private static Queue<PendingWork> getQueue(TransactionContext context) {
-    return context
-        .getAttachment(Registry.class, () -> new Registry(new ConcurrentLinkedQueue<>()))
-        .queue();
+    return getRegistry(context).queue();
+  }
+
+  private static Registry getRegistry(TransactionContext context) {
+    return context.getAttachment(
+        Registry.class, () -> new Registry(new ConcurrentLinkedQueue<>(), new AtomicInteger()));
   }
 }

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.IllegalTransactionStateException;
 
@@ -27,12 +28,14 @@ public final class UnmanagedEntities {
     return context.getAttachment(UnmanagedEntities.class, () -> new UnmanagedEntities(context));
   }
 
-  public static void recordMerge(Object entity) {
+  /** {@code checkFactory} creates a dirty check against the state that the merge has saved. */
+  public static void recordMerge(Object entity, Supplier<BooleanSupplier> checkFactory) {
     TransactionContext current = TransactionContext.getCurrent();
     if (current != null) {
-      forContext(current).removeEntity(entity);
+      forContext(current).replaceCheck(entity, checkFactory);
     }
-    TransactionContext.listSuspended().forEach(outer -> forContext(outer).removeEntity(entity));
+    TransactionContext.listSuspended()
+        .forEach(outer -> forContext(outer).replaceCheck(entity, checkFactory));
   }
 
   /** Notes a read-write local transaction, which its code expects to flush every change. */
@@ -97,8 +100,8 @@ public final class UnmanagedEntities {
     }
   }
 
-  private synchronized void removeEntity(Object entity) {
-    dirtyChecks.remove(entity);
+  private synchronized void replaceCheck(Object entity, Supplier<BooleanSupplier> checkFactory) {
+    dirtyChecks.computeIfPresent(entity, (key, check) -> checkFactory.get());
   }
 
   private synchronized void countTransaction() {

@@ -1,16 +1,24 @@
 package dev.quorate.spring.internal.hibernate;
 
 import jakarta.persistence.EntityManager;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.hibernate.Hibernate;
 import org.hibernate.bytecode.enhance.spi.LazyPropertyInitializer;
 import org.hibernate.collection.spi.PersistentCollection;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
 import org.hibernate.type.CollectionType;
 import org.hibernate.type.Type;
+import org.jspecify.annotations.Nullable;
+import org.springframework.util.ObjectUtils;
 
 /** Dirty checks that also work after their session has closed. */
 public final class ManagedEntities {
@@ -30,6 +38,40 @@ public final class ManagedEntities {
       }
     }
     return Collections.unmodifiableMap(checks);
+  }
+
+  /** Returns a check of whether the detached {@code entity} has changed since this call. */
+  static BooleanSupplier createCheckOfLaterChanges(Object entity, SessionImplementor session) {
+    EntityPersister persister = session.getEntityPersister(null, entity);
+    List<BooleanSupplier> checks = new ArrayList<>();
+    Type[] types = persister.getPropertyTypes();
+    for (int index = 0; index < types.length; index++) {
+      int propertyIndex = index;
+      Type type = types[index];
+      if (!Hibernate.isPropertyInitialized(entity, persister.getPropertyNames()[index])) {
+        continue;
+      }
+      if (type instanceof CollectionType) {
+        Object saved = copyElements(persister.getValue(entity, index));
+        checks.add(() -> !saved.equals(copyElements(persister.getValue(entity, propertyIndex))));
+      } else if (persister.getPropertyUpdateability()[index]) {
+        Object saved = type.deepCopy(persister.getValue(entity, index), session.getFactory());
+        checks.add(() -> !type.isSame(saved, persister.getValue(entity, propertyIndex)));
+      }
+    }
+    return () -> checks.stream().anyMatch(BooleanSupplier::getAsBoolean);
+  }
+
+  private static Object copyElements(@Nullable Object collection) {
+    if (collection == null || !Hibernate.isInitialized(collection)) {
+      return List.of();
+    } else if (collection instanceof Map<?, ?> map) {
+      return new HashMap<>(map);
+    }
+    return Arrays.asList(
+        collection instanceof Collection<?> elements
+            ? elements.toArray()
+            : ObjectUtils.toObjectArray(collection).clone());
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -12,7 +12,9 @@ final class MergeObserver implements MergeEventListener {
   public void onMerge(MergeEvent event) {
     Object original = event.getOriginal();
     if (Hibernate.isInitialized(original)) {
-      UnmanagedEntities.recordMerge(Hibernate.unproxy(original));
+      Object entity = Hibernate.unproxy(original);
+      UnmanagedEntities.recordMerge(
+          entity, () -> ManagedEntities.createCheckOfLaterChanges(entity, event.getSession()));
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanInitializationException;
@@ -49,7 +50,12 @@ public final class DataSourcePostProcessor
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     pendingInitializerNames.remove(beanName);
-    return bean instanceof DataSource pool && !isWrapped(pool) ? wrapPool(pool, beanName) : bean;
+    if (bean instanceof DataSource pool && !isWrapped(pool)) {
+      return wrapPool(pool, beanName);
+    }
+    return bean instanceof DataSource source && !isDisabled(findSettings(beanName))
+        ? RouterGuards.addGuard(source, beanName)
+        : bean;
   }
 
   /** Starts phase two for every database, also if beans are lazy: orders may be pending. */
@@ -205,12 +211,14 @@ public final class DataSourcePostProcessor
         .formatted(beanName, isDefaultBean(beanName) ? "quorate" : prefix, prefix);
   }
 
-  private static boolean isWrapped(@Nullable DataSource source) {
+  static boolean isWrapped(@Nullable DataSource source) {
     if (source instanceof ManagedDataSource || source instanceof QuorateDataSource) {
       return true;
     }
     if (source instanceof AbstractRoutingDataSource router) {
-      return router.getResolvedDataSources().values().stream()
+      return Stream.concat(
+              router.getResolvedDataSources().values().stream(),
+              Stream.ofNullable(router.getResolvedDefaultDataSource()))
           .allMatch(DataSourcePostProcessor::isWrapped);
     }
     return source instanceof DelegatingDataSource proxy && isWrapped(proxy.getTargetDataSource());

@@ -191,7 +191,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
             ? null
             : MigrationConnection.findResourceDialect(source);
     if (dialect == null) {
-      return factory.openConnection(source);
+      return openSourceConnection(factory, source);
     } else if (!isMigrationRunning.getAsBoolean()) {
       return factory.openConnection(obtainWrapper()); // Another bean precedes the migration.
     }
@@ -199,7 +199,15 @@ public final class ManagedDataSource extends DelegatingDataSource {
       obtainWrapper(); // No other instance may be running their phase two.
     }
     return MigrationConnection.wrapConnection(
-        source, factory.openConnection(source), dialect, options.lockWaitTimeout());
+        source, openSourceConnection(factory, source), dialect, options.lockWaitTimeout());
+  }
+
+  private Connection openSourceConnection(ConnectionFactory factory, DataSource source)
+      throws SQLException {
+    Connection connection = factory.openConnection(source);
+    return !(source instanceof QuorateDataSource) && isMigrationPending.getAsBoolean()
+        ? ConnectionEviction.wrapForEviction(connection, source)
+        : connection;
   }
 
   private DataSource getPool() {

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
-/** The synchronizations of a committed branch, which complete with the global outcome. */
+/** The synchronizations of an ended local transaction, which complete with the global outcome. */
 final class DeferredSynchronizations implements IntConsumer {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeferredSynchronizations.class);
 

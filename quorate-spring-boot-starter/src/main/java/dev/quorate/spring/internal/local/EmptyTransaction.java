@@ -15,7 +15,7 @@ final class EmptyTransaction implements LocalSynchronization {
   private final OutcomeCallbacks callbacks;
   private final Set<Object> outerResourceKeys =
       Set.copyOf(TransactionSynchronizationManager.getResourceMap().keySet());
-  private boolean isCommitting;
+
   private @Nullable DeferredSynchronizations deferred;
 
   EmptyTransaction(TransactionContext context, OutcomeCallbacks callbacks) {
@@ -24,27 +24,15 @@ final class EmptyTransaction implements LocalSynchronization {
   }
 
   @Override
-  public void beforeCommit(boolean isReadOnly) {
-    isCommitting = true;
-  }
-
-  @Override
   public void beforeCompletion() {
-    if (isCommitting) {
-      deferred = DeferredSynchronizations.removeFromThread();
-    }
+    deferred = DeferredSynchronizations.removeFromThread();
   }
 
   @Override
   public void afterCompletion(int status) {
-    if (deferred == null) {
-      return;
-    }
-    if (status == STATUS_COMMITTED) {
+    if (deferred != null) {
       deferred.unbindResources(outerResourceKeys);
       callbacks.addCallback(context, deferred);
-    } else {
-      deferred.accept(status);
     }
   }
 }

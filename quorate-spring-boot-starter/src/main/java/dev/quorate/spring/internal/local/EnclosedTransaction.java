@@ -7,6 +7,7 @@ import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** One of Spring's local transactions that began inside a global one. Used by one thread. */
@@ -18,6 +19,7 @@ final class EnclosedTransaction {
   private @Nullable TransactionScope suspension;
   private @Nullable LocalSuspension outerResources;
   private @Nullable PendingWork work;
+  private boolean hasLostWrites;
   private @Nullable DeferredSynchronizations deferred;
 
   EnclosedTransaction(TransactionContext context, boolean isReadOnly) {
@@ -49,18 +51,18 @@ final class EnclosedTransaction {
       isCommitted = !isRollbackOnly;
     } finally {
       if (!isCommitted) {
-        recordFailure();
+        recordFailure(status);
       } else if (suspension == null && status.isNewSynchronization()) {
         deferred = DeferredSynchronizations.removeFromThread();
       }
     }
   }
 
-  void rollback(Invocation original) throws Throwable {
+  void rollback(DefaultTransactionStatus status, Invocation original) throws Throwable {
     try {
       original.proceed();
     } finally {
-      recordFailure();
+      recordFailure(status);
     }
   }
 
@@ -74,7 +76,12 @@ final class EnclosedTransaction {
       resumeGlobalTransaction();
       if (deferred != null) {
         deferred.unbindResources(outerResourceKeys);
-        callbacks.addCallback(context, deferred);
+        DeferredSynchronizations synchronizations = deferred;
+        callbacks.addCallback(
+            context,
+            outcome ->
+                synchronizations.accept(
+                    hasLostWrites ? TransactionSynchronization.STATUS_ROLLED_BACK : outcome));
       }
       if (work != null) {
         work.endWork();
@@ -92,13 +99,17 @@ final class EnclosedTransaction {
   }
 
   /**
-   * An ORM sends its writes at the flush, so the data source may not know of the lost ones. The
-   * after-rollback callbacks follow at once, outside the global transaction.
+   * An ORM sends its writes at the flush, so the data source may not know of the lost ones. Only
+   * the local synchronizations follow at once, outside the global transaction.
    */
-  private void recordFailure() {
+  private void recordFailure(DefaultTransactionStatus status) {
     if (suspension == null) {
       if (!isReadOnly) {
+        hasLostWrites = true;
         context.markRollbackOnly();
+      }
+      if (status.isNewSynchronization()) {
+        deferred = DeferredSynchronizations.removeFromThread();
       }
       suspension = TransactionScope.suspendContext();
     }

@@ -51,7 +51,7 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
     }
     if (method.getName().equals("prepareSynchronization")) {
       original.proceed();
-      observeEmptyTransaction((DefaultTransactionStatus) arguments[0]);
+      registerObserver((DefaultTransactionStatus) arguments[0]);
       return null;
     }
     Object key =
@@ -64,7 +64,7 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
     }
     switch (method.getName()) {
       case "doCommit" -> transaction.commit((DefaultTransactionStatus) arguments[0], original);
-      case "doRollback" -> transaction.rollback(original);
+      case "doRollback" -> transaction.rollback((DefaultTransactionStatus) arguments[0], original);
       default -> {
         transactions.remove(key);
         transaction.cleanUp(original, callbacks);
@@ -73,11 +73,13 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
     return null;
   }
 
-  private void observeEmptyTransaction(DefaultTransactionStatus status) {
+  private void registerObserver(DefaultTransactionStatus status) {
     TransactionContext context = TransactionContext.getCurrent();
-    if (context != null && status.isNewSynchronization() && !status.hasTransaction()) {
+    if (context != null && status.isNewSynchronization()) {
       TransactionSynchronizationManager.registerSynchronization(
-          new EmptyTransaction(context, callbacks));
+          status.hasTransaction()
+              ? new SavepointObserver(context)
+              : new EmptyTransaction(context, callbacks));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.spring.internal.context.CallbackTasks;
 import dev.quorate.spring.internal.context.TransactionScope;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,15 +176,21 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
     if (registration == null || registration.callbacks.isEmpty()) {
       return;
     }
+    List<CompletableFuture<?>> tasks = new ArrayList<>();
     for (IntConsumer callback : registration.callbacks) {
       try (TransactionScope ignored = TransactionScope.suspendContext()) {
-        callback.accept(status);
+        CallbackTasks.runCallback(() -> callback.accept(status), tasks);
       } catch (RuntimeException | Error failure) {
         LOGGER.error(
             "A callback of transaction {} failed", TransactionIds.format(transactionId), failure);
       }
     }
-    unfinishedRegistrations.remove(registration);
-    registration.completion.complete(null);
+    var unused =
+        CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new))
+            .thenRun(
+                () -> {
+                  unfinishedRegistrations.remove(registration);
+                  registration.completion.complete(null);
+                });
   }
 }

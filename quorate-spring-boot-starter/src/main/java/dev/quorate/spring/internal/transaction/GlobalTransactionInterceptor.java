@@ -55,10 +55,18 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
 
   private GlobalTransactional getAnnotation(MethodInvocation call) {
     Class<?> targetClass = getTargetClass(call);
+    // The target of a repository's proxy does not implement the annotated interface.
+    Class<?> proxyClass = ((ProxyMethodInvocation) call).getProxy().getClass();
     return annotations.computeIfAbsent(
-        new MethodClassKey(call.getMethod(), targetClass),
-        key ->
-            requireNonNull(GlobalTransactionAdvisor.findAnnotation(call.getMethod(), targetClass)));
+        new MethodClassKey(call.getMethod(), requireNonNull(call.getThis()).getClass()),
+        key -> {
+          GlobalTransactional annotation =
+              GlobalTransactionAdvisor.findAnnotation(call.getMethod(), targetClass);
+          return annotation != null
+              ? annotation
+              : requireNonNull(
+                  GlobalTransactionAdvisor.findAnnotation(call.getMethod(), proxyClass));
+        });
   }
 
   private @Nullable Object runInNew(MethodInvocation call, GlobalTransactional annotation)

@@ -6,8 +6,10 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import static org.springframework.transaction.support.TransactionSynchronization.STATUS_UNKNOWN;
 
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.spring.internal.context.DecisionListeners;
 import dev.quorate.spring.internal.context.PendingWork;
 import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
@@ -82,10 +84,13 @@ public final class Initiator {
     hosts.attachToContext(attempt.transaction.getContext());
     call.setUserAttribute(ATTEMPT_ATTRIBUTE, attempt);
     callbacks.registerInitiator(attempt.transaction.getId());
+    DecisionListeners responses =
+        DecisionListeners.attachToInitiator(attempt.transaction.getContext());
     try {
       attempt.runMethod(call);
       return attempt;
     } finally {
+      responses.notifyListeners(attempt.status == STATUS_COMMITTED);
       observation.lowCardinalityKeyValue(Observations.OUTCOME_KEY, attempt.getOutcomeName());
       if (attempt.status != STATUS_COMMITTED) {
         PersistenceContexts.clearEntityManagers();
@@ -110,6 +115,7 @@ public final class Initiator {
       try (transaction;
           TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
         result = invokeMethod(call);
+        MethodResults.refuseDeferredWork(call, result);
         if (!MethodResults.isFailedResult(call, result)) {
           PendingWork.waitUntilFinished(transaction.getContext());
           UnmanagedEntities.forContext(transaction.getContext()).verifyInnerEntities();
@@ -148,6 +154,15 @@ public final class Initiator {
         return call.proceed();
       } catch (Throwable failure) {
         transaction.getContext().markRollbackOnly(failure.getClass().getName());
+        if (failure instanceof OutcomeUnknownException unknown
+            && unknown.getTransactionId() != transaction.getId()) {
+          // The caller would query the other transaction's id, and take its outcome for this one's.
+          throw new TransactionRolledBackException(
+              transaction.getId(),
+              TransactionRolledBackException.Reason.REQUESTED,
+              "the outcome of an inner transaction is unknown",
+              unknown);
+        }
         throw failure;
       }
     }

@@ -1,0 +1,12 @@
+# The transaction header reaches a third party
+
+**Found** by a model, testing the real system (spring/12). A redirect sent it to an external host. Manually wrapped clients sent it to every host (K40).
+
+**Cause.** Clients follow redirects below the interceptor, and manual interceptors had no host lists.
+
+**Fix.** A participant fails a redirect to any host but its own and its participants. The starter attaches its lists to each context that it creates, where manual interceptors find them.
+
+**Left open.** A proxy's redirect still discloses the header; without a receipt the transaction then rolls back. A manual interceptor in a transaction of `QuorateClient.begin` has no lists.
+The remaining time stays unsigned, since the header's holder may roll back anyway.
+
+**Test.** `CallFaultTest.redirectDoesNotSendTheHeaderToExternalHost` and `manuallyWrappedClientSendsNoHeaderToExternalHost`

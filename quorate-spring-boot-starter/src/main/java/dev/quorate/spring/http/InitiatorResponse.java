@@ -1,0 +1,231 @@
+package dev.quorate.spring.http;
+
+import dev.quorate.spring.internal.context.DecisionListeners;
+import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpServletResponseWrapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The response to a request without a transaction. Output that begins inside a global transaction
+ * reaches the container after its commit, and is discarded after any other outcome.
+ */
+@SuppressWarnings("MissingOverride") // Servlet 6.1 added overloads of sendRedirect.
+final class InitiatorResponse extends HttpServletResponseWrapper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InitiatorResponse.class);
+
+  private final Lock lock = new ReentrantLock();
+  private final DeferredBody body = new DeferredBody();
+
+  /** They follow {@link #body}. Null unless the output waits for a decision. */
+  private @Nullable List<Output> deferredOutputs;
+
+  private interface Output {
+    void sendOutput() throws IOException;
+  }
+
+  InitiatorResponse(HttpServletResponse response) {
+    super(response);
+  }
+
+  @Override
+  public ServletOutputStream getOutputStream() throws IOException {
+    return new BodyStream(super.getOutputStream());
+  }
+
+  @Override
+  public PrintWriter getWriter() throws IOException {
+    PrintWriter target = super.getWriter();
+    return new PrintWriter(new BodyWriter(target)) {
+      @Override
+      public boolean checkError() {
+        // The container's checkError flushes.
+        return super.checkError() || (isCommitted() && target.checkError());
+      }
+    };
+  }
+
+  @Override
+  public void flushBuffer() throws IOException {
+    sendOrDefer(super::flushBuffer);
+  }
+
+  @Override
+  public void resetBuffer() {
+    discardOutput();
+    super.resetBuffer();
+  }
+
+  @Override
+  public void reset() {
+    discardOutput();
+    super.reset();
+  }
+
+  @Override
+  public void sendRedirect(String location) throws IOException {
+    sendOrDefer(() -> super.sendRedirect(location));
+  }
+
+  public void sendRedirect(String location, int status) throws IOException {
+    sendRedirect(location, status, true);
+  }
+
+  public void sendRedirect(String location, boolean clearsBuffer) throws IOException {
+    sendRedirect(location, SC_FOUND, clearsBuffer);
+  }
+
+  public void sendRedirect(String location, int status, boolean clearsBuffer) throws IOException {
+    sendOrDefer(
+        () -> {
+          if (clearsBuffer) {
+            super.resetBuffer();
+          }
+          setStatus(status);
+          setHeader("Location", location);
+          super.flushBuffer();
+        });
+  }
+
+  private void sendOrDefer(Output output) throws IOException {
+    lock.lock();
+    try {
+      List<Output> outputs = findDeferredOutputs();
+      if (outputs != null) {
+        outputs.add(output);
+        return;
+      }
+    } finally {
+      lock.unlock();
+    }
+    output.sendOutput();
+  }
+
+  /** A stream that has already started, as for server-sent events, is not deferred. */
+  private @Nullable List<Output> findDeferredOutputs() {
+    if (deferredOutputs == null && !isCommitted()) {
+      deferredOutputs = new ArrayList<>();
+      if (!DecisionListeners.tryAddListener(this::handleDecision)) {
+        deferredOutputs = null;
+      }
+    }
+    return deferredOutputs;
+  }
+
+  private void handleDecision(boolean isTransactionCommitted) {
+    lock.lock();
+    try {
+      if (!isTransactionCommitted) {
+        setContentLengthLong(-1);
+      } else if (deferredOutputs != null) {
+        if (body.getByteCount() > 0) {
+          body.writeTo(super.getOutputStream());
+        }
+        for (Output output : deferredOutputs) {
+          output.sendOutput();
+        }
+      }
+    } catch (IOException disconnection) {
+      LOGGER.debug("Sending the response of a committed transaction failed", disconnection);
+    } finally {
+      discardOutput();
+      deferredOutputs = null;
+      lock.unlock();
+    }
+  }
+
+  private void discardOutput() {
+    lock.lock();
+    try {
+      if (deferredOutputs != null) {
+        deferredOutputs.clear();
+      }
+      body.discardBytes();
+    } catch (IOException failure) {
+      LOGGER.warn("Deleting the temporary file of a response failed", failure);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private final class BodyWriter extends Writer {
+    private final Writer target;
+
+    BodyWriter(Writer target) {
+      this.target = target;
+    }
+
+    @Override
+    public void write(char[] characters, int offset, int length) throws IOException {
+      String text = new String(characters, offset, length);
+      sendOrDefer(() -> target.write(text));
+    }
+
+    @Override
+    public void flush() throws IOException {
+      sendOrDefer(target::flush);
+    }
+
+    @Override
+    public void close() throws IOException {
+      sendOrDefer(target::close);
+    }
+  }
+
+  private final class BodyStream extends ServletOutputStream {
+    private final ServletOutputStream target;
+
+    BodyStream(ServletOutputStream target) {
+      this.target = target;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      lock.lock();
+      try {
+        if (findDeferredOutputs() != null) {
+          body.appendBytes(bytes, offset, length);
+          return;
+        }
+      } finally {
+        lock.unlock();
+      }
+      target.write(bytes, offset, length);
+    }
+
+    @Override
+    public void flush() throws IOException {
+      sendOrDefer(target::flush);
+    }
+
+    @Override
+    public void close() throws IOException {
+      sendOrDefer(target::close);
+    }
+
+    @Override
+    public boolean isReady() {
+      return target.isReady();
+    }
+
+    @Override
+    public void setWriteListener(WriteListener listener) {
+      target.setWriteListener(listener);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.quorate.spring;
+
+import static dev.quorate.spring.Applications.insertEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.client.tcc.ConfirmOnlyAction;
+import dev.quorate.client.tcc.TccParticipant;
+import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.beans.factory.InitializingBean;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ApplicationEventPublisher;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Import;
+import org.springframework.context.event.EventListener;
+import org.springframework.core.task.SimpleAsyncTaskExecutor;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.EnableAsync;
+import org.springframework.transaction.event.TransactionalEventListener;
+
+/** The startup, later changes and the shutdown of an application. */
+class LifecycleTest {
+  @TempDir private Path directory;
+
+  record LabelRequested() {}
+
+  record OrderCommitted() {}
+
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Service {}
+
+  static class LabelAction implements ConfirmOnlyAction<String> {
+    final CompletableFuture<Boolean> confirmation = new CompletableFuture<>();
+    final CompletableFuture<Boolean> label = new CompletableFuture<>();
+    @Autowired private ApplicationEventPublisher events;
+
+    @Override
+    public String getName() {
+      return "label";
+    }
+
+    @Override
+    public void confirm(String idempotencyKey, String request) {
+      events.publishEvent(new LabelRequested());
+      confirmation.complete(true);
+    }
+
+    @EventListener(LabelRequested.class)
+    public void printLabel() {
+      label.complete(true);
+    }
+  }
+
+  @Import({Service.class, LabelAction.class})
+  static class SlowlyStartingService {
+    @Bean
+    InitializingBean pendingConfirm(
+        QuorateClient client, TccParticipant participant, LabelAction action) {
+      return () -> {
+        try (GlobalTransaction transaction = client.begin(Applications.TIMEOUT)) {
+          participant.confirmAfterCommit(action, "request");
+          transaction.commit();
+        }
+        action.confirmation.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
+      };
+    }
+  }
+
+  static class Receipts {
+    static final CompletableFuture<Boolean> RECEIPT = new CompletableFuture<>();
+
+    @Async
+    @TransactionalEventListener(OrderCommitted.class)
+    public void storeReceipt() {
+      RECEIPT.completeOnTimeout(true, 1, TimeUnit.SECONDS).join();
+    }
+  }
+
+  @EnableAsync
+  @Import({Service.class, Receipts.class})
+  static class NotifyingService {
+    @Bean
+    SimpleAsyncTaskExecutor taskExecutor() {
+      return new SimpleAsyncTaskExecutor();
+    }
+  }
+
+  static class Router extends AbstractRoutingDataSource {
+    @Override
+    protected Object determineCurrentLookupKey() {
+      return "tenant";
+    }
+  }
+
+  @Test
+  void confirmFollowsTheRegistrationOfEventListeners() {
+    try (var service =
+        Applications.startWithEntryTable(SlowlyStartingService.class, directory, "slow-start")) {
+      assertThat(service.getBean(LabelAction.class).label).succeedsWithin(Applications.TIMEOUT);
+    }
+  }
+
+  @Test
+  void shutdownWaitsForAsynchronousListener() throws Exception {
+    try (var service =
+        Applications.startWithEntryTable(NotifyingService.class, directory, "notifying")) {
+      service
+          .getBean(Transactions.class)
+          .runGlobal(() -> service.publishEvent(new OrderCommitted()));
+    }
+
+    assertThat(Receipts.RECEIPT).isCompleted();
+  }
+
+  @Test
+  void sessionOfMigrationIsNotLentAgain() throws Exception {
+    Path script = Files.writeString(directory.resolve("schema.sql"), "PRAGMA cache_size = 123;");
+
+    try (var service =
+        Applications.startWithEntryTable(
+            Service.class,
+            directory,
+            "migration-session",
+            "spring.flyway.enabled=false",
+            "spring.sql.init.mode=always",
+            "spring.sql.init.schema-locations=" + script.toUri(),
+            "spring.datasource.hikari.minimum-idle=0")) {
+      DataSource pool = service.getBean(DataSource.class).unwrap(HikariDataSource.class);
+
+      assertThat(new JdbcTemplate(pool).queryForObject("PRAGMA cache_size", Integer.class))
+          .isNotEqualTo(123);
+    }
+  }
+
+  @Test
+  void unwrappedTargetOfRouterIsRefused() throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "router")) {
+      DataSourcePostProcessor postProcessor = service.getBean(DataSourcePostProcessor.class);
+      Transactions transactions = service.getBean(Transactions.class);
+      DataSource unwrapped =
+          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("router.db")));
+      Router router = new Router();
+      router.setTargetDataSources(Map.of("tenant", service.getBean(DataSource.class)));
+      router.afterPropertiesSet();
+      DataSource bean = (DataSource) postProcessor.postProcessAfterInitialization(router, "router");
+      transactions.runGlobal(() -> insertEntry(bean, "wrapped"));
+
+      router.setTargetDataSources(Map.of());
+      router.setDefaultTargetDataSource(unwrapped);
+      router.afterPropertiesSet();
+
+      transactions.assertRollback(
+          () ->
+              assertThatThrownBy(() -> insertEntry(bean, "unwrapped"))
+                  .hasStackTraceContaining("cannot be undone"));
+      assertThatThrownBy(() -> postProcessor.postProcessAfterInitialization(router, "router"))
+          .hasMessageContaining("declare each target as a bean");
+    }
+  }
+}
