@@ -4,14 +4,14 @@ import static dev.quorate.spring.Applications.insertEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.tcc.ConfirmOnlyAction;
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,17 +21,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.springframework.beans.factory.InitializingBean;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.jdbc.init.DataSourceScriptDatabaseInitializer;
+import org.springframework.boot.sql.init.DatabaseInitializationSettings;
 import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.context.event.EventListener;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
-import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.transaction.event.TransactionalEventListener;
+import org.sqlite.SQLiteConnection;
 
 /** The startup, later changes and the shutdown of an application. */
 class LifecycleTest {
@@ -101,6 +103,24 @@ class LifecycleTest {
     }
   }
 
+  static class Migration extends DataSourceScriptDatabaseInitializer {
+    Connection session;
+
+    Migration(DataSource source) {
+      super(source, new DatabaseInitializationSettings());
+    }
+
+    @Override
+    public void afterPropertiesSet() throws SQLException {
+      try (Connection connection = getDataSource().getConnection()) {
+        session = connection.unwrap(SQLiteConnection.class);
+      }
+    }
+  }
+
+  @Import({Service.class, Migration.class})
+  static class MigratingService {}
+
   static class Router extends AbstractRoutingDataSource {
     @Override
     protected Object determineCurrentLookupKey() {
@@ -129,22 +149,12 @@ class LifecycleTest {
   }
 
   @Test
-  void sessionOfMigrationIsNotLentAgain() throws Exception {
-    Path script = Files.writeString(directory.resolve("schema.sql"), "PRAGMA cache_size = 123;");
-
+  void sessionOfMigrationIsNotLentAgain() {
     try (var service =
-        Applications.startWithEntryTable(
-            Service.class,
-            directory,
-            "migration-session",
-            "spring.flyway.enabled=false",
-            "spring.sql.init.mode=always",
-            "spring.sql.init.schema-locations=" + script.toUri(),
-            "spring.datasource.hikari.minimum-idle=0")) {
-      DataSource pool = service.getBean(DataSource.class).unwrap(HikariDataSource.class);
+        Applications.startWithEntryTable(MigratingService.class, directory, "migration-session")) {
+      Connection session = service.getBean(Migration.class).session;
 
-      assertThat(new JdbcTemplate(pool).queryForObject("PRAGMA cache_size", Integer.class))
-          .isNotEqualTo(123);
+      Applications.waitUntilAsserted(() -> assertThat(session.isClosed()).isTrue());
     }
   }
 

@@ -115,8 +115,8 @@ public final class Initiator {
       try (transaction;
           TransactionScope ignored = TransactionScope.bindContext(transaction.getContext())) {
         result = invokeMethod(call);
-        MethodResults.refuseDeferredWork(call, result);
         if (!MethodResults.isFailedResult(call, result)) {
+          MethodResults.refuseDeferredWork(call, result);
           PendingWork.waitUntilFinished(transaction.getContext());
           UnmanagedEntities.forContext(transaction.getContext()).verifyInnerEntities();
           commit();
