@@ -5,7 +5,10 @@ import dev.quorate.protocol.KeyPairs;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 
 /** Extends {@link SslContext} only for its protected PEM readers. */
 abstract class KeyPairCheck extends SslContext {
@@ -18,7 +21,12 @@ abstract class KeyPairCheck extends SslContext {
     try {
       X509Certificate certificate = toX509Certificates(files.certificateFile().toFile())[0];
       certificate.checkValidity();
-      if (!KeyPairs.isKeyOf(certificate, toPrivateKey(files.privateKeyFile().toFile(), null))) {
+      // The JDK cannot sign with a key that Bouncy Castle has parsed for Netty.
+      byte[] encodedKey = toPrivateKey(files.privateKeyFile().toFile(), null).getEncoded();
+      PrivateKey key =
+          KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+              .generatePrivate(new PKCS8EncodedKeySpec(encodedKey));
+      if (!KeyPairs.isKeyOf(certificate, key)) {
         throw new IllegalArgumentException(
             files.privateKeyFile() + " is not the key of " + files.certificateFile());
       }
