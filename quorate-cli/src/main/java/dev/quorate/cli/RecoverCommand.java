@@ -1,6 +1,7 @@
 package dev.quorate.cli;
 
 import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.client.ClientConfig;
@@ -8,15 +9,17 @@ import dev.quorate.server.NodeEnvironment;
 import dev.quorate.server.OfflineRecovery;
 import dev.quorate.server.OfflineRecovery.StoredReplica;
 import dev.quorate.server.admin.AdminClient;
-import dev.quorate.server.admin.AdminException;
-import dev.quorate.server.admin.GroupStatus;
+import dev.quorate.server.admin.RecoveryEvidence;
+import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
-import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.TlsConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +59,17 @@ final class RecoverCommand {
         names = {"-c", "--config"},
         paramLabel = "FILE",
         defaultValue = "${env:QUORATE_CONFIG}",
-        description = "With TLS: the operator.toml, to ask the other nodes which groups they lead.")
+        description =
+            "The operator.toml, with seeds and TLS files, to ask the other nodes which groups they lead.")
     private @Nullable Path operatorFile;
+
+    @Option(
+        names = "--down",
+        paramLabel = "HOST:PORT",
+        split = ",",
+        description =
+            "Addresses that do not answer, and at which you have verified that no node runs.")
+    private List<String> downAddresses = new ArrayList<>();
 
     @Option(names = "--accept-data-loss", description = "Carry out the recovery.")
     private boolean acceptsDataLoss;
@@ -66,10 +78,14 @@ final class RecoverCommand {
     public Integer call() throws IOException, InterruptedException {
       NodeConfig config = NodeConfigFile.read(nodeFile);
       OfflineRecovery recovery = new OfflineRecovery(config, NodeEnvironment.SYSTEM.disk());
-      List<StoredReplica> replicas =
-          selectReplicas(recovery.listReplicas(), listLedGroupIds(config));
+      List<StoredReplica> stored = recovery.listReplicas();
+      RecoveryEvidence evidence = collectEvidence(config, recovery.listPeerAddresses());
+      List<StoredReplica> replicas = selectReplicas(stored, evidence);
+      checkUnansweredNodes(config, evidence);
       if (acceptsDataLoss) {
-        recovery.recoverGroups(replicas.stream().map(StoredReplica::groupId).toList());
+        requireDirectoryOwner(config.dataDirectory());
+        recovery.recoverGroups(
+            replicas.stream().map(StoredReplica::groupId).toList(), evidence.getTermsByGroupId());
       }
       printResult(
           Map.of("is_recovered", acceptsDataLoss, "replicas", replicas),
@@ -78,17 +94,18 @@ final class RecoverCommand {
     }
 
     private List<StoredReplica> selectReplicas(
-        List<StoredReplica> stored, List<Integer> ledGroupIds) throws IOException {
+        List<StoredReplica> stored, RecoveryEvidence evidence) throws IOException {
       for (int groupId : namedGroupIds) {
-        if (ledGroupIds.contains(groupId)) {
-          throw new IOException("group " + groupId + " has a leader, so it needs no recovery");
+        if (evidence.hasLeaderOrQuorum(groupId)) {
+          throw new IOException(
+              "group " + groupId + " has a leader or a running majority, so it needs no recovery");
         }
       }
       Map<Integer, StoredReplica> storedById =
           stored.stream().collect(toMap(StoredReplica::groupId, identity()));
       List<StoredReplica> selected =
           namedGroupIds.isEmpty()
-              ? stored.stream().filter(each -> !ledGroupIds.contains(each.groupId())).toList()
+              ? stored.stream().filter(each -> !evidence.hasLeaderOrQuorum(each.groupId())).toList()
               : namedGroupIds.stream()
                   .map(id -> storedById.getOrDefault(id, new StoredReplica(id, 0, 0)))
                   .toList();
@@ -99,29 +116,52 @@ final class RecoverCommand {
     }
 
     /** Recovering a group that still has its majority would discard entries for no reason. */
-    private List<Integer> listLedGroupIds(NodeConfig config) throws IOException {
+    private RecoveryEvidence collectEvidence(NodeConfig config, List<Address> peerAddresses)
+        throws IOException {
+      List<Address> seeds = new ArrayList<>(peerAddresses);
+      seeds.add(config.getAdvertisedAddress());
       TlsConfig operatorTls = null;
-      if (config.tls() != null) {
-        if (operatorFile == null) {
-          throw new IllegalArgumentException("a cluster with TLS needs --config operator.toml");
-        }
-        operatorTls = ClusterFiles.findTlsConfig(ClientConfig.load(operatorFile));
+      if (operatorFile != null) {
+        ClientConfig operator = ClientConfig.load(operatorFile);
+        operator.seeds().forEach(seed -> seeds.add(new Address(seed.host(), seed.port())));
+        operatorTls = config.tls() == null ? null : ClusterFiles.findTlsConfig(operator);
+      } else if (config.tls() != null) {
+        throw new IllegalArgumentException("a cluster with TLS needs --config operator.toml");
       }
-      AdminClient client =
-          AdminClient.create(
-              config.cluster().nodes().stream().map(NodeEndpoint::address).toList(),
-              operatorTls,
-              AdminClient.DEFAULT_TIMEOUT);
-      try {
-        return client.getClusterStatus().groups().stream()
-            .filter(GroupStatus::hasLeader)
-            .map(GroupStatus::groupId)
-            .toList();
-      } catch (AdminException refusal) {
-        throw refusal;
-      } catch (IOException noAnswer) {
-        printProgress(String.valueOf(noAnswer.getMessage()));
-        return List.of();
+      return AdminClient.create(seeds, operatorTls, AdminClient.DEFAULT_TIMEOUT)
+          .collectRecoveryEvidence(config.cluster().id());
+    }
+
+    private void checkUnansweredNodes(NodeConfig config, RecoveryEvidence evidence)
+        throws IOException {
+      Map<Address, IOException> failures = new LinkedHashMap<>(evidence.getInconclusiveFailures());
+      failures.remove(config.getAdvertisedAddress());
+      downAddresses.stream().map(Address::parse).forEach(failures::remove);
+      if (failures.isEmpty()) {
+        return;
+      }
+      String message =
+          ("nodes that did not answer may still lead these groups: %s. Repair the connection, or"
+                  + " verify that they are stopped and add --down %s")
+              .formatted(
+                  failures,
+                  failures.keySet().stream().map(Address::toString).collect(joining(",")));
+      if (acceptsDataLoss) {
+        throw new IOException(message);
+      }
+      printProgress(message);
+    }
+
+    /** A recovery creates files, which the node could not open if they had another owner. */
+    private static void requireDirectoryOwner(Path dataDirectory) throws IOException {
+      UserPrincipal owner = Files.getOwner(dataDirectory.resolve("log"));
+      Path probeFile = Files.createTempFile(dataDirectory, "owner", ".tmp");
+      UserPrincipal user = Files.getOwner(probeFile);
+      Files.delete(probeFile);
+      if (!user.equals(owner)) {
+        throw new IOException(
+            "the files in %s belong to %s; run the command as that user, not as %s"
+                .formatted(dataDirectory, owner.getName(), user.getName()));
       }
     }
 

@@ -287,6 +287,36 @@ class OperatorCommandsTest {
         .contains(TransactionIds.format(lostId));
   }
 
+  @Test
+  void recoveryNeedsEvidenceThatGroupHasNoLeader() throws Exception {
+    Path survivorFile = files.getNodeFile(1);
+    Object[] recovery = {"recover", "groups", survivorFile, "--groups", 0, "--accept-data-loss"};
+    nodes.remove(1).close();
+    Path otherDirectory = directory.resolve("other");
+    runCommand(0, "init", "--nodes", getAddress(1), "--directory", otherDirectory);
+    Path untrustedFile = new ClusterFiles(otherDirectory).getOperatorFile();
+    assertThat(runCommand(1, appendArguments(recovery, "--config", untrustedFile)))
+        .contains("--down");
+
+    // Only the data directory and the operator's seeds now name the running nodes.
+    List<Address> unusedAddresses = EmbeddedCluster.findFreeAddresses(2);
+    Files.writeString(
+        survivorFile,
+        Files.readString(survivorFile)
+            .replace(getAddress(2), unusedAddresses.get(0).toString())
+            .replace(getAddress(3), unusedAddresses.get(1).toString()));
+    assertThat(runOnCluster(1, recovery)).contains("has a leader");
+
+    runCommand(
+        0,
+        appendArguments(
+            recovery, "--config", untrustedFile, "--down", getAddress(2) + "," + getAddress(3)));
+  }
+
+  private String getAddress(int nodeId) throws IOException {
+    return NodeConfigFile.read(files.getNodeFile(nodeId)).getAdvertisedAddress().toString();
+  }
+
   private CompletionStage<PhaseTwoReport> reportConflicts(PhaseTwoBatch batch) {
     List<PhaseTwoReport.Conflict> conflicts = new ArrayList<>();
     for (PhaseTwoBatch.Undo undo : batch.undos()) {

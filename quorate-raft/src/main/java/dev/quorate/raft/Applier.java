@@ -100,17 +100,28 @@ final class Applier {
     }
     bytesSinceSnapshot = 0;
     peakStateBytes = stateMachine.estimateSizeBytes();
-    SnapshotDescriptor snapshot =
-        new SnapshotDescriptor(
-            appliedIndex,
-            log.getTerm(appliedIndex),
-            log.getTimeMs(appliedIndex),
-            log.getMembershipAt(appliedIndex).encode());
     storage.saveSnapshot(
-        snapshot,
+        describeAppliedState(),
         stateMachine.captureSnapshot(),
         log.getEntries(appliedIndex + 1, Long.MAX_VALUE),
         () -> {});
+  }
+
+  /** Moves the applied state and the later entries to an archive. No snapshot may be loading. */
+  void archiveGroup(Runnable onDropped) {
+    storage.archiveGroup(
+        describeAppliedState(),
+        stateMachine.captureSnapshot(),
+        log.getEntries(appliedIndex + 1, Long.MAX_VALUE),
+        onDropped);
+  }
+
+  private SnapshotDescriptor describeAppliedState() {
+    return new SnapshotDescriptor(
+        appliedIndex,
+        log.getTerm(appliedIndex),
+        log.getTimeMs(appliedIndex),
+        log.getMembershipAt(appliedIndex).encode());
   }
 
   /** Replaces the state with storage's current {@code snapshot}. Nothing is applied meanwhile. */

@@ -21,6 +21,7 @@ final class HardState {
   private final AcknowledgementTable acknowledgements = new AcknowledgementTable();
   private long incarnation;
   private long epoch;
+  private long confirmedEpoch;
   private long term;
   private int votedNodeId;
   private String haltReason;
@@ -35,6 +36,7 @@ final class HardState {
     StoredHardState stored = decodeState(savedBytes);
     incarnation = stored.getIncarnation();
     epoch = stored.getEpoch();
+    confirmedEpoch = stored.getConfirmedEpoch();
     // After damage, the hard state and the log may be from different times.
     term = Math.max(stored.getTerm(), log.getLastPosition().term());
     votedNodeId = term == stored.getTerm() ? stored.getVotedNodeId() : 0;
@@ -60,6 +62,10 @@ final class HardState {
 
   long getEpoch() {
     return epoch;
+  }
+
+  long getConfirmedEpoch() {
+    return confirmedEpoch;
   }
 
   long getTerm() {
@@ -101,11 +107,22 @@ final class HardState {
     storage.clearRecovering();
   }
 
-  void startEpoch(long newEpoch) {
+  void startEpoch(long newEpoch, long newConfirmedEpoch) {
+    confirmedEpoch = newConfirmedEpoch;
     epoch = newEpoch;
     haltReason = "";
     acknowledgements.clear();
     saveState();
+  }
+
+  /** Confirms the epoch once its log has a second voter. Its first entry is a membership. */
+  void confirmEpochIfReplicated() {
+    if (confirmedEpoch < epoch
+        && log.getMembership().getQuorumSize() > 1
+        && log.getLastPosition().term() >= epoch) {
+      confirmedEpoch = epoch;
+      saveState();
+    }
   }
 
   void advanceTerm(long newTerm) {
@@ -156,6 +173,7 @@ final class HardState {
             .setVersion(FORMAT_VERSION)
             .setIncarnation(incarnation)
             .setEpoch(epoch)
+            .setConfirmedEpoch(confirmedEpoch)
             .setTerm(term)
             .setVotedNodeId(votedNodeId)
             .setCommitIndex(log.getCommitIndex())

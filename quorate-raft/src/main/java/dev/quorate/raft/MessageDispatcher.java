@@ -61,7 +61,7 @@ final class MessageDispatcher {
       case TimeoutNow timeout -> handleTimeoutNow(message, timeout);
       case MembershipQuery() -> notifyIfRemoved(message.senderNodeId());
       case RemovalNotice notice -> handleRemovalNotice(notice);
-      case HaltNotice notice -> roles.haltGroup(notice.reason());
+      case HaltNotice notice -> roles.haltGroup(message.term(), notice.reason());
     }
   }
 
@@ -76,16 +76,61 @@ final class MessageDispatcher {
 
   /** Returns whether the sender and this replica share the last forced recovery. */
   private boolean checkEpoch(Message message) {
-    if (message.epoch() < hardState.getEpoch()) {
+    if (message.epoch() == hardState.getEpoch()) {
+      return true;
+    }
+    if (isFromConflictingEpoch(message)) {
+      haltForConflict(message);
+    } else if (message.epoch() < hardState.getEpoch()) {
       // Any message tells the sender of the newer epoch.
       context.sendMessage(message.senderNodeId(), new MembershipQuery());
-    } else if (message.epoch() > hardState.getEpoch() && log.getLastIndex() > 0) {
-      roles.markObsolete("a forced recovery has superseded its log");
-    } else if (message.epoch() > hardState.getEpoch()) {
+      if (roles.getLeader() != null) {
+        notifyIfRemoved(message.senderNodeId());
+      }
+    } else if (log.getLastIndex() == 0) {
       roles.leaveRole("a forced recovery has begun an epoch");
-      hardState.startEpoch(message.epoch());
+      hardState.startEpoch(message.epoch(), message.confirmedEpoch());
+    } else if (isSupersededBy(message)) {
+      roles.markSuperseded("a forced recovery has superseded its log");
     }
     return message.epoch() == hardState.getEpoch();
+  }
+
+  /**
+   * Returns whether the higher epoch has only its survivor as a voter, and lacks an epoch that had
+   * several. Only wall clocks say which recovery was the later one, so neither log may yield.
+   */
+  private boolean isFromConflictingEpoch(Message message) {
+    return message.epoch() > hardState.getEpoch()
+        ? message.confirmedEpoch() < hardState.getConfirmedEpoch()
+        : message.confirmedEpoch() > hardState.getConfirmedEpoch();
+  }
+
+  private void haltForConflict(Message message) {
+    if (!hardState.isHalted()) {
+      roles.haltGroup(
+          message.term(),
+          "node %d in epoch %d and node %d in epoch %d continue different forced recoveries"
+              .formatted(
+                  context.getNodeId(),
+                  hardState.getEpoch(),
+                  message.senderNodeId(),
+                  message.epoch()));
+    }
+    if (!(message.body() instanceof HaltNotice)) {
+      context.sendMessage(message.senderNodeId(), new HaltNotice(hardState.getHaltReason()));
+    }
+  }
+
+  /**
+   * Two confirmed epochs may be unrelated too. The higher one then needs a leader, and so a quorum:
+   * the remaining minority of an abandoned epoch must not supersede a majority.
+   */
+  private boolean isSupersededBy(Message message) {
+    return hardState.getConfirmedEpoch() == 0
+        || hardState.getConfirmedEpoch() == message.confirmedEpoch()
+        || message.body() instanceof AppendRequest
+        || message.body() instanceof RemovalNotice;
   }
 
   private void handleAppendRequest(Message message, AppendRequest request) {
@@ -121,6 +166,7 @@ final class MessageDispatcher {
     }
     if (roles.hasOtherLeader(message.senderNodeId())) {
       roles.haltGroup(
+          message.term(),
           "node %d is a second leader of term %d"
               .formatted(message.senderNodeId(), message.term()));
       return null;
@@ -130,10 +176,11 @@ final class MessageDispatcher {
 
   private void handleContradiction(Message message) {
     if (log.getLastPosition().term() < hardState.getEpoch()) {
-      roles.markObsolete("its salvaged log predates a forced recovery");
+      roles.markSuperseded("its salvaged log predates a forced recovery");
     } else if (context.isVoter()) {
       // Not a new incarnation: that may have lost its term, and be hearing a replaced leader.
       roles.haltGroup(
+          message.term(),
           "the log of node %d in term %d contradicts the entries up to index %d that node %d has seen committed"
               .formatted(
                   message.senderNodeId(),

@@ -3,6 +3,7 @@ package dev.quorate.raft;
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.message.MessageBody.HaltNotice;
+import dev.quorate.raft.message.MessageBody.MembershipQuery;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,7 @@ final class RaftReplica implements Replica {
       follower.sendResponses();
       applier.releaseEntries(follower.getReleasableIndex(), Long.MAX_VALUE);
     }
+    hardState.confirmEpochIfReplicated();
     log.flushWrites(context.clock().getNowMs());
     reportStatusChange();
     return !roles.isObsolete()
@@ -173,6 +175,16 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public void queryMembership(int nodeId) {
+    context.sendMessage(nodeId, new MembershipQuery());
+  }
+
+  @Override
+  public void handleNodeRemoved() {
+    roles.markSuperseded("its node was removed from the cluster");
+  }
+
+  @Override
   public boolean transferLeadership(int nodeId) {
     Leader leader = roles.getLeader();
     return leader != null && leader.getTransfer().startTransfer(nodeId);
@@ -236,7 +248,11 @@ final class RaftReplica implements Replica {
   public void delete(Runnable onDeleted) {
     roles.markObsolete("its host deletes it");
     isDeleted = true;
-    context.storage().dropGroup(onDeleted);
+    if (roles.isSuperseded()) {
+      applier.archiveGroup(onDeleted);
+    } else {
+      context.storage().dropGroup(onDeleted);
+    }
   }
 
   private static ReplicaStatus.Follower describeFollower(Replicator replicator) {
@@ -258,6 +274,7 @@ final class RaftReplica implements Replica {
 
   private void haltForWitness(long term, long index) {
     roles.haltGroup(
+        context.getTerm(),
         "a client or database has seen term %d and index %d, which the leader of term %d lacks"
             .formatted(term, index, context.getTerm()));
   }

@@ -101,6 +101,12 @@ public interface Replica {
   /** Reports that the connection from {@code nodeId} was closed, to elect sooner if it led. */
   void handlePeerDisconnected(int nodeId);
 
+  /** Asks {@code nodeId}, which need not be a member, whether this replica is obsolete. */
+  void queryMembership(int nodeId);
+
+  /** Reports that this node has left the cluster. Repeat it until {@link Role#OBSOLETE}. */
+  void handleNodeRemoved();
+
   /**
    * Starts to transfer leadership to the voter {@code nodeId}, or to the most up-to-date voter if
    * it is 0. The attempt is abandoned if the target does not catch up within about a second.
@@ -128,8 +134,8 @@ public interface Replica {
   ReplicaStatus getStatus();
 
   /**
-   * Ends this replica and deletes its storage. The group can be opened again once {@code onDeleted}
-   * has run.
+   * Ends this replica and deletes its storage, after archiving a superseded log. The group can be
+   * opened again once {@code onDeleted} has run.
    */
   void delete(Runnable onDeleted);
 }

@@ -94,6 +94,7 @@ record ReplicaContext(
         recipientNodeId,
         hardState.getIncarnation(),
         hardState.getEpoch(),
+        hardState.getConfirmedEpoch(),
         getTerm(),
         hardState.getAcknowledgements().getAcknowledgement(recipientNodeId),
         body);

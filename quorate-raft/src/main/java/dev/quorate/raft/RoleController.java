@@ -17,6 +17,7 @@ final class RoleController {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private boolean isObsolete;
+  private boolean isSuperseded;
 
   RoleController(ReplicaContext context, Applier applier, StateMachine stateMachine) {
     this.context = context;
@@ -46,6 +47,10 @@ final class RoleController {
 
   boolean isObsolete() {
     return isObsolete;
+  }
+
+  boolean isSuperseded() {
+    return isSuperseded;
   }
 
   Role getRole() {
@@ -135,13 +140,28 @@ final class RoleController {
     hardState.startNewIncarnation(context.random());
   }
 
-  void haltGroup(String reason) {
+  /** Halts in at least {@code evidenceTerm}, so that the next forced recovery exceeds it. */
+  void haltGroup(long evidenceTerm, String reason) {
     LOGGER.error(
         "Group {} has lost committed entries and is halted until a forced recovery: {}",
         context.getGroupId(),
         reason);
     leaveRole("the group is halted");
+    if (evidenceTerm > context.getTerm()) {
+      hardState.advanceTerm(evidenceTerm);
+    }
     hardState.recordHalt(reason);
+  }
+
+  /**
+   * Like {@link #markObsolete}, for a log whose entries may exist nowhere else. It has no effect
+   * while a snapshot is loading, because the state cannot be archived then.
+   */
+  void markSuperseded(String cause) {
+    if (!isObsolete && !applier.isLoadingSnapshot()) {
+      isSuperseded = context.log().getLastIndex() > 0;
+      markObsolete(cause);
+    }
   }
 
   void markObsolete(String cause) {

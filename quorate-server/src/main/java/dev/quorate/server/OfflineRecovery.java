@@ -4,16 +4,20 @@ import com.google.protobuf.ByteString;
 import dev.quorate.raft.ForcedRecovery;
 import dev.quorate.raft.storage.GroupStorage;
 import dev.quorate.raft.storage.LogChannel;
-import dev.quorate.raft.storage.RecoveredState;
 import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.node.NodeStorage;
+import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.DataDirectory;
+import dev.quorate.server.wire.NodeMetadata;
+import dev.quorate.server.wire.NodeRecord;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
@@ -39,29 +43,51 @@ public final class OfflineRecovery {
     this.disk = disk;
   }
 
-  /** Returns the replicas in the node's data directory that have at least one entry. */
+  /** Returns the replicas that have at least one entry. It changes no file. */
   public List<StoredReplica> listReplicas() throws IOException {
     List<StoredReplica> replicas = new ArrayList<>();
-    try (DataDirectory directory = openDirectory(new CompletableFuture<>())) {
-      LogChannel channel = directory.getStorage().createChannel(task -> {});
-      for (int groupId : List.copyOf(directory.getStorage().getGroupIds())) {
-        RecoveredState state = channel.openGroup(groupId).takeRecoveredState();
-        long lastIndex = state.snapshot().index() + state.entries().size();
-        long lastTerm =
-            state.entries().isEmpty() ? state.snapshot().term() : state.entries().getLast().term();
-        if (lastIndex > 0) {
-          replicas.add(new StoredReplica(groupId, lastTerm, lastIndex));
-        }
+    readContent()
+        .statesByGroupId()
+        .forEach(
+            (groupId, state) -> {
+              long lastIndex = state.snapshot().index() + state.entries().size();
+              long lastTerm =
+                  state.entries().isEmpty()
+                      ? state.snapshot().term()
+                      : state.entries().getLast().term();
+              if (lastIndex > 0) {
+                replicas.add(new StoredReplica(groupId, lastTerm, lastIndex));
+              }
+            });
+    return replicas;
+  }
+
+  /** Returns the configured and the stored addresses of the other nodes that are not removed. */
+  public List<Address> listPeerAddresses() throws IOException {
+    List<NodeEndpoint> nodes = new ArrayList<>(config.cluster().nodes());
+    for (NodeRecord stored : NodeMetadata.parseFrom(readContent().metadata()).getNodesList()) {
+      if (stored.getIsRemoved()) {
+        nodes.removeIf(node -> node.id() == stored.getNodeId());
+      } else {
+        nodes.add(
+            new NodeEndpoint(stored.getNodeId(), new Address(stored.getHost(), stored.getPort())));
       }
     }
-    return replicas;
+    return nodes.stream()
+        .filter(node -> node.id() != config.nodeId())
+        .map(NodeEndpoint::address)
+        .distinct()
+        .toList();
   }
 
   /**
    * Makes this node the only voter of each of {@code groupIds}. Whatever its replicas lack is lost,
-   * even if other nodes have it: they discard their logs when they rejoin.
+   * even if other nodes have it: they archive their logs when they rejoin.
+   *
+   * @param peerTerms by group id, the highest term that a running node knows
    */
-  public void recoverGroups(Collection<Integer> groupIds) throws IOException, InterruptedException {
+  public void recoverGroups(Collection<Integer> groupIds, Map<Integer, Long> peerTerms)
+      throws IOException, InterruptedException {
     Set<Integer> remainingIds = new TreeSet<>(groupIds);
     for (int groupId : remainingIds) {
       if (groupId < 0 || groupId >= config.cluster().groupCount()) {
@@ -76,7 +102,14 @@ public final class OfflineRecovery {
       LogChannel channel = directory.getStorage().createChannel(callbacks::add);
       for (int groupId : remainingIds) {
         GroupStorage storage = channel.openGroup(groupId);
-        var _ = ForcedRecovery.makeOnlyVoter(storage, config.nodeId(), ByteString.EMPTY);
+        var _ =
+            ForcedRecovery.makeOnlyVoter(
+                storage,
+                config.nodeId(),
+                ByteString.EMPTY,
+                peerTerms.getOrDefault(groupId, 0L),
+                System.currentTimeMillis(),
+                new SecureRandom());
         storage.runWhenDurable(() -> remainingIds.remove(groupId));
       }
       while (!remainingIds.isEmpty()) {
@@ -89,10 +122,20 @@ public final class OfflineRecovery {
     }
   }
 
-  private DataDirectory openDirectory(CompletableFuture<IOException> failure) throws IOException {
+  private NodeStorage.Content readContent() throws IOException {
+    requireDataDirectory();
+    return NodeStorage.readContent(
+        disk, config.dataDirectory(), config.cluster().id(), config.nodeId(), config.storage());
+  }
+
+  private void requireDataDirectory() throws IOException {
     if (!NodeStorage.isFormatted(disk, config.dataDirectory())) {
       throw new IOException(config.dataDirectory() + " is not a node's data directory");
     }
+  }
+
+  private DataDirectory openDirectory(CompletableFuture<IOException> failure) throws IOException {
+    requireDataDirectory();
     return DataDirectory.open(config, disk, new SecureRandom(), BACKGROUND, failure::complete);
   }
 }

@@ -20,11 +20,17 @@ public final class TransactionTable {
   /** How long a commit request waits for votes. It covers a failover of a resource group (R2). */
   private static final long VOTE_TIMEOUT_MS = 3_000;
 
-  /**
-   * Sequence numbers skipped per term. Forced recovery raises the term by 2^16, so the ids that it
-   * lost with the log are never issued again.
-   */
+  /** Sequence numbers skipped per term, below {@link #MIN_RECOVERY_TERM}. */
   private static final long SEQUENCE_GAP_PER_TERM = 1L << 24;
+
+  /**
+   * A forced recovery sets the term to the Unix time in milliseconds. No log of release 0.1 or 0.2
+   * has a transaction in such a term: its sequence would have overflowed.
+   */
+  private static final long MIN_RECOVERY_TERM = 1L << 28;
+
+  /** Exceeds a group's begins per millisecond, so a recovery starts above every id that it lost. */
+  private static final long SEQUENCES_PER_RECOVERY_TERM = 1L << 10;
 
   /** A step of group time this large means that no replica knew the time, not that it passed. */
   private static final long MIN_TIME_JUMP_MS = 1L << 31;
@@ -67,7 +73,10 @@ public final class TransactionTable {
     }
     timeMs = Math.max(timeMs, entryTimeMs);
     if (entryTerm > term) {
-      nextSequence += (entryTerm - term) * SEQUENCE_GAP_PER_TERM;
+      nextSequence =
+          entryTerm < MIN_RECOVERY_TERM
+              ? nextSequence + (entryTerm - term) * SEQUENCE_GAP_PER_TERM
+              : Math.max(nextSequence, entryTerm * SEQUENCES_PER_RECOVERY_TERM);
       term = entryTerm;
     }
   }
@@ -245,10 +254,13 @@ public final class TransactionTable {
 
   /**
    * Returns whether an id without an outcome can have been issued. A sequence number is the count
-   * of begins so far plus one gap per term, and outcomes expire in that order.
+   * of begins so far plus one gap per term, until a forced recovery. Outcomes expire in that order.
    */
   public boolean mayHaveExpired(long transactionId) {
     long sequence = TransactionIds.getSequence(transactionId);
+    if (term >= MIN_RECOVERY_TERM) {
+      return sequence < nextSequence && !outcomes.hasSegmentBefore(sequence);
+    }
     long beginCount = nextSequence - 1 - term * SEQUENCE_GAP_PER_TERM;
     long maxTerm = Math.min(term, (sequence - 1) / SEQUENCE_GAP_PER_TERM);
     return maxTerm > 0

@@ -14,7 +14,7 @@ public final class MessageCodec {
   /** An upper bound of {@link #getEncodedSize} for the messages that a replica sends. */
   public static final int MAX_MESSAGE_BYTES = 34 << 20;
 
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private MessageCodec() {}
 

@@ -48,6 +48,7 @@ final class MessageReader {
         input.getLong(),
         readCounter(),
         readCounter(),
+        readCounter(),
         readAcknowledgement(),
         readBody());
   }

@@ -33,6 +33,7 @@ final class MessageWriter {
     writeInt(message.recipientNodeId());
     writeLong(message.senderIncarnation());
     writeLong(message.epoch());
+    writeLong(message.confirmedEpoch());
     writeLong(message.term());
     writeAcknowledgement(message.recipientAcknowledgement());
     writeBody(message.body());

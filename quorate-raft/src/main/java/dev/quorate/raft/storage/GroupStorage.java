@@ -88,6 +88,16 @@ public interface GroupStorage {
    */
   void dropGroup(Runnable onDropped);
 
+  /**
+   * Like {@link #dropGroup}, but first writes the group to a data directory of its own under {@code
+   * superseded}. The other parameters are those of {@link #saveSnapshot}.
+   */
+  void archiveGroup(
+      SnapshotDescriptor snapshot,
+      SnapshotContent content,
+      List<LogEntry> laterEntries,
+      Runnable onDropped);
+
   /** A point-in-time view of a state machine. */
   @FunctionalInterface
   interface SnapshotContent {

@@ -63,7 +63,8 @@ class MessageCodecTest {
 
   @Provide
   Arbitrary<Message> messages() {
-    return Arbitraries.of(BODIES).map(body -> new Message(1, 2, 3, 4, 5, 6, ACKNOWLEDGEMENT, body));
+    return Arbitraries.of(BODIES)
+        .map(body -> new Message(1, 2, 3, 4, 5, 6, 7, ACKNOWLEDGEMENT, body));
   }
 
   @Example

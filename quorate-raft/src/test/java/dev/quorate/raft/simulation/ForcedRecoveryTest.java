@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.Role;
 import dev.quorate.raft.message.LogPosition;
+import dev.quorate.raft.storage.RecoveredState;
+import dev.quorate.raft.storage.StorageException;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -113,6 +115,65 @@ class ForcedRecoveryTest {
     getFounders(cluster).forEach(SimulatedNode::start);
 
     assertThat(cluster.waitForConvergence().membership().getVoters()).hasSize(3);
+  }
+
+  @Property(seed = "7")
+  void abandonedRecoveryYieldsToLaterOne(@ForAll long seed) {
+    SimulatedCluster cluster = recoverAfterAbandonedRecovery(seed, 0);
+    LogPosition committed = cluster.commitEntries(10);
+
+    cluster.getNode(3).start();
+    cluster.runFor(2_000);
+
+    assertThat(cluster.waitForConvergence().lastIndex()).isGreaterThanOrEqualTo(committed.index());
+  }
+
+  @Property(seed = "8")
+  void abandonedRecoveryWithFastClockHaltsUntilOperatorChooses(@ForAll long seed) {
+    SimulatedCluster cluster = recoverAfterAbandonedRecovery(seed, 3_600_000);
+    LogPosition committed = cluster.commitEntries(10);
+
+    cluster.getNode(3).start();
+    waitUntilAllHalt(cluster);
+    cluster.getNode(2).kill();
+    cluster.getNode(2).forceRecovery();
+    cluster.getNode(2).start();
+
+    assertThat(cluster.waitForConvergence().lastIndex()).isGreaterThan(committed.index());
+  }
+
+  @Property(seed = "9")
+  void supersededLogIsArchived(@ForAll long seed) throws StorageException {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    cluster.getNode(3).kill();
+    LogPosition committed = cluster.commitEntries(100);
+    cluster.getInvariants().expectLoss();
+
+    cluster.getNode(3).forceRecovery();
+    cluster.getNode(3).start();
+    cluster.runFor(1_000);
+    cluster.waitForConvergence();
+
+    for (SimulatedNode node : getFounders(cluster).subList(0, 2)) {
+      node.losePower();
+      RecoveredState archived = node.readArchive();
+      assertThat(archived.snapshot().index() + archived.entries().size())
+          .isEqualTo(committed.index());
+    }
+  }
+
+  /** Recovers on node 3, which stays down, and then on node 1, which node 2 joins as a voter. */
+  private static SimulatedCluster recoverAfterAbandonedRecovery(long seed, long clockErrorMs) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    getFounders(cluster).forEach(SimulatedNode::kill);
+    cluster.getInvariants().expectLoss();
+    cluster.getNode(3).forceRecovery(clockErrorMs);
+    cluster.getNode(1).forceRecovery();
+    cluster.getNode(1).start();
+    cluster.getNode(2).start();
+    cluster.runFor(3_000);
+    assertThat(cluster.waitForLeader().getStatus().membership().getVoters()).hasSize(2);
+    return cluster;
   }
 
   private static SimulatedCluster startGroupWithBackups(long seed) {

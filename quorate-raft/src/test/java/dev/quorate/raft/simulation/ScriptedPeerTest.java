@@ -163,6 +163,6 @@ class ScriptedPeerTest {
 
   private void sendMessage(int senderNodeId, long incarnation, long term, MessageBody body) {
     node.receiveMessage(
-        new Message(0, senderNodeId, 1, incarnation, 0, term, Acknowledgement.NONE, body));
+        new Message(0, senderNodeId, 1, incarnation, 0, 0, term, Acknowledgement.NONE, body));
   }
 }

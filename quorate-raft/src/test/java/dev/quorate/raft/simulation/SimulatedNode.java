@@ -8,6 +8,7 @@ import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.Role;
 import dev.quorate.raft.message.Message;
 import dev.quorate.raft.storage.NodeIdentity;
+import dev.quorate.raft.storage.RecoveredState;
 import dev.quorate.raft.storage.StorageException;
 import dev.quorate.raft.storage.StorageSettings;
 import dev.quorate.raft.storage.disk.Disk;
@@ -24,6 +25,7 @@ import java.util.random.RandomGenerator;
 /** A machine: a disk, at most one process, and the faults that can happen to them. */
 final class SimulatedNode {
   private static final Path DIRECTORY = Path.of("/data");
+  private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
   private static final String CLUSTER_ID = "simulation";
 
   private final SimulatedCluster cluster;
@@ -185,13 +187,28 @@ final class SimulatedNode {
 
   /** Runs the offline recovery on this stopped node. */
   void forceRecovery() {
+    forceRecovery(0);
+  }
+
+  /** The same with a wall clock that is wrong by {@code clockErrorMs}. */
+  void forceRecovery(long clockErrorMs) {
+    cluster.runFor(1);
+    long wallTimeMs = WALL_CLOCK_ORIGIN_MS + cluster.getScheduler().getNowMs() + clockErrorMs;
     recordStateLoss();
     process = new SimulatedProcess(cluster, this, options);
     process.runOffline(
         storage ->
             ForcedRecovery.makeOnlyVoter(
-                storage, getId(), SimulatedCluster.getAddress(getId()), random));
+                storage, getId(), SimulatedCluster.getAddress(getId()), 0, wallTimeMs, random));
     losePower();
+  }
+
+  /** Returns the first replica that this node has archived. */
+  RecoveredState readArchive() throws StorageException {
+    Path path = DIRECTORY.resolve("superseded/group-0-1");
+    return NodeStorage.readContent(disk, path, CLUSTER_ID, getId(), StorageSettings.SMALL)
+        .statesByGroupId()
+        .get(0);
   }
 
   void recordStateLoss() {

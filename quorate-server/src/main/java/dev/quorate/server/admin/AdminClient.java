@@ -97,6 +97,30 @@ public final class AdminClient {
         });
   }
 
+  /** Asks the seeds and every node that an answer names. Unlike a status, it needs no answer. */
+  public RecoveryEvidence collectRecoveryEvidence(String clusterId) throws IOException {
+    Map<Address, Answer> answers = new LinkedHashMap<>();
+    queryNodes(seeds, answers);
+    for (int answerCount = 0; answerCount < answers.size(); ) {
+      answerCount = answers.size();
+      queryNodes(List.copyOf(collectAddresses(answers).values()), answers);
+    }
+    RecoveryEvidence evidence = new RecoveryEvidence();
+    for (Map.Entry<Address, Answer> answer : answers.entrySet()) {
+      Address address = answer.getKey();
+      switch (answer.getValue()) {
+        case Answer.Success success when !success.welcome().getClusterId().equals(clusterId) ->
+            evidence.addFailure(address, new AdminException("The node belongs to another cluster"));
+        case Answer.Success success ->
+            evidence.addAnswer(
+                success.status(),
+                sendRequest(address, new AdminRequest.DescribeCluster(), ClusterDescription.class));
+        case Answer.Failure failure -> evidence.addFailure(address, failure.cause());
+      }
+    }
+    return evidence;
+  }
+
   /** Sends {@code request} to the node at {@code address}, once. */
   <R> R sendRequest(Address address, AdminRequest request, Class<R> resultType) throws IOException {
     try (AdminConnection connection = AdminConnection.open(address, tls, timeout)) {

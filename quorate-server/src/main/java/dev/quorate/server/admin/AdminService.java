@@ -96,7 +96,8 @@ public final class AdminService {
         cluster.groupCount(),
         cluster.replicasPerGroup(),
         core.listNodes(),
-        core.listGroupLoads());
+        core.listGroupLoads(),
+        core.listGroupTerms());
   }
 
   private CompletableFuture<Boolean> revokeCertificate(String serialNumber) {

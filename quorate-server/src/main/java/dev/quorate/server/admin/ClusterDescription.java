@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's constants, its nodes and the relative loads of its groups, as one node knows them.
+ *
+ * @param groupTerms by group id, the highest term that a leader has announced
  */
 public record ClusterDescription(
     String clusterId,
@@ -13,7 +15,8 @@ public record ClusterDescription(
     int groupCount,
     int replicasPerGroup,
     List<NodeEndpoint> nodes,
-    List<Long> groupLoads) {
+    List<Long> groupLoads,
+    List<Long> groupTerms) {
   public List<Integer> listNodeIds() {
     return nodes.stream().map(NodeEndpoint::id).toList();
   }

@@ -31,7 +31,7 @@ public record TransactionReport(
       case UNDECIDED -> null;
       case COMMITTED -> "It took under 1 s, or the nodes no longer have its details.";
       case ROLLED_BACK -> "The nodes no longer have its details.";
-      case EXPIRED -> "It is older than the outcome retention.";
+      case EXPIRED -> "It is older than the outcome retention, or a forced recovery has lost it.";
       case NOT_ISSUED -> "This cluster never issued the id, unless a forced recovery has lost it.";
     };
   }

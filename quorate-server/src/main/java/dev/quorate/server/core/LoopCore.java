@@ -252,6 +252,11 @@ public final class LoopCore {
     return directory.listRoutes().stream().map(GroupLoad::getLoad).toList();
   }
 
+  /** Returns the highest term that a leader of each group has announced, by group id. */
+  public List<Long> listGroupTerms() {
+    return directory.listRoutes().stream().map(RouteRecord::getTerm).toList();
+  }
+
   public boolean isNodeKnown(int nodeId) {
     return directory.findEndpoint(nodeId) != null;
   }
@@ -368,8 +373,21 @@ public final class LoopCore {
       dataDirectory.saveRecords(directory.listAllRecords());
     }
     groups.forEach(group -> group.runMaintenance(nowMs));
+    groups.forEach(this::checkMembership);
     balanceLeaders(nowMs);
     listGroups().stream().filter(this::isAbandoned).forEach(this::deleteGroup);
+  }
+
+  /** No leader contacts a replica that a forced recovery has left out, and it may have a quorum. */
+  private void checkMembership(HostedGroup group) {
+    Replica replica = group.getReplica();
+    RouteRecord route = directory.getRoute(group.getGroupId());
+    if (directory.isRemoved(config.nodeId())) {
+      replica.handleNodeRemoved();
+    } else if (route.getTerm() > replica.getTerm()
+        && !route.getMemberNodeIdsList().contains(config.nodeId())) {
+      replica.queryMembership(route.getLeaderNodeId());
+    }
   }
 
   /**

@@ -33,6 +33,13 @@ import javax.net.ssl.SSLPeerUnverifiedException;
  * of its own, so that neither a burst of TLS handshakes nor an operator's request delays a group.
  */
 final class Acceptor extends ChannelInboundHandlerAdapter {
+  /** It is retryable, so that the client waits for its other seeds. */
+  private static final Welcome REMOVED_NODE_REFUSAL =
+      Welcome.newBuilder()
+          .setRefusal("The node was removed from the cluster")
+          .setIsRetryable(true)
+          .build();
+
   private static final int MAX_HELLO_BYTES = 4 << 10;
   private static final long HELLO_TIMEOUT_MS = 10_000;
   private static final long ACCEPT_RETRY_DELAY_MS = 100;
@@ -215,7 +222,10 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         GroupLoop source = groupLoops.getFirst();
         source.execute(
             () -> {
-              Welcome welcome = source.getCore().createWelcome();
+              boolean isRefused =
+                  hello.getPurpose() == Hello.Purpose.DISCOVERY
+                      && source.getCore().isNodeRemoved(context.config().nodeId());
+              Welcome welcome = isRefused ? REMOVED_NODE_REFUSAL : source.getCore().createWelcome();
               loop.execute(() -> admitOnLoop(channel, loop, hello, welcome));
             });
       }
@@ -239,7 +249,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                 refuseConnection(
                     channel,
                     Welcome.newBuilder()
-                        .setRefusal("Node " + nodeId + " was removed from the cluster"))
+                        .setRefusal("Node " + nodeId + " was removed from the cluster")
+                        .setIsNodeRemoved(true))
             : () -> {
               channel.setListener(target.getPeers().acceptPeer(channel, nodeId));
               channel.sendFrame(welcome);

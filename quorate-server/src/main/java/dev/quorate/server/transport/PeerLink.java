@@ -9,6 +9,8 @@ import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.PeerMessage;
 import dev.quorate.server.core.PeerMessageCodec;
 import dev.quorate.server.security.Identity;
+import dev.quorate.server.wire.Directory;
+import dev.quorate.server.wire.NodeRecord;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import java.io.IOException;
@@ -222,6 +224,12 @@ final class PeerLink implements FrameListener {
   private void verifyWelcome(Welcome welcome, Optional<Identity> identity) throws IOException {
     if (identity.isPresent() && !identity.get().equals(new Identity.Node(peer.id()))) {
       throw new IOException("Its certificate is for " + identity.get().toUris());
+    }
+    if (welcome.getIsNodeRemoved()) {
+      NodeRecord removal =
+          NodeRecord.newBuilder().setNodeId(context.config().nodeId()).setIsRemoved(true).build();
+      listener.handleMessage(
+          new PeerMessage.Gossip(peer.id(), Directory.newBuilder().addNodes(removal).build()));
     }
     if (!welcome.getRefusal().isEmpty()) {
       throw new IOException(welcome.getRefusal());

@@ -23,6 +23,7 @@ public record DataDirectory(Disk disk, Path root) {
   private static final int ENVELOPE_BYTES = 3 * Integer.BYTES;
   private static final int MAX_CONTENT_BYTES = 1 << 20;
   private static final String IDENTITY_FILE = "identity";
+  private static final String LOCK_FILE = "lock";
   private static final String METADATA_FILE = "metadata";
   private static final String TEMPORARY_SUFFIX = ".tmp";
 
@@ -59,8 +60,13 @@ public record DataDirectory(Disk disk, Path root) {
   }
 
   public Closeable acquireLock() throws IOException {
-    return disk.tryLockFile(root.resolve("lock"))
+    return disk.tryLockFile(root.resolve(LOCK_FILE))
         .orElseThrow(() -> new StorageException(Kind.IN_USE, root, "is in use by a running node"));
+  }
+
+  /** Like {@link #acquireLock}, but creates no file. Without the lock file no node is running. */
+  public Closeable acquireExistingLock() throws IOException {
+    return disk.listFiles(root).contains(LOCK_FILE) ? acquireLock() : () -> {};
   }
 
   /** Starts a format. The directory is unformatted until {@link #commitIdentity}. */

@@ -87,6 +87,14 @@ public final class LogRecovery {
         : recovery.continueLog(tail);
   }
 
+  /** Returns the groups that {@link #recoverLog} would return, without changing any file. */
+  public static NavigableMap<Integer, ReplayedGroup> readGroups(
+      DataDirectory directory, long logId, int chunkBytes) throws IOException {
+    LogRecovery recovery = new LogRecovery(directory, logId, chunkBytes);
+    recovery.verifySnapshots();
+    return recovery.groups;
+  }
+
   private static void createSubdirectories(DataDirectory directory) throws IOException {
     directory.disk().createDirectories(directory.getSegmentFiles().directory());
     directory.disk().createDirectories(directory.getSnapshotFiles().directory());

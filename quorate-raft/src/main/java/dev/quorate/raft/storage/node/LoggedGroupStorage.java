@@ -173,9 +173,33 @@ final class LoggedGroupStorage implements GroupStorage {
   }
 
   @Override
+  public void archiveGroup(
+      SnapshotDescriptor descriptor,
+      SnapshotContent content,
+      List<LogEntry> laterEntries,
+      Runnable onDropped) {
+    dropped = true;
+    ByteString archivedHardState = hardState;
+    storage
+        .archive()
+        .writeGroup(
+            groupId,
+            copy -> {
+              copy.saveHardState(archivedHardState);
+              if (descriptor.index() > 0) {
+                copy.storage
+                    .snapshots()
+                    .writeSnapshot(groupId, descriptor, content, copy::installSnapshot);
+              }
+              laterEntries.forEach(entry -> copy.writeRecord(new LogRecord.Append(groupId, entry)));
+            },
+            () -> channel.runOnLoop(() -> dropGroup(onDropped)));
+  }
+
+  @Override
   public void dropGroup(Runnable onDropped) {
     storage.writer().setUnknownGroupReason(RecoveryReason.DROPPED_GROUP);
-    writeRecord(new LogRecord.Drop(groupId));
+    channel.addRecord(new LogRecord.Drop(groupId));
     dropped = true;
     channel.removeGroup(groupId);
     channel.runWhenDurable(

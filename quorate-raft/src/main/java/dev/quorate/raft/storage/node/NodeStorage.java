@@ -3,6 +3,7 @@ package dev.quorate.raft.storage.node;
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.storage.LogChannel;
 import dev.quorate.raft.storage.NodeIdentity;
+import dev.quorate.raft.storage.RecoveredState;
 import dev.quorate.raft.storage.StorageException;
 import dev.quorate.raft.storage.StorageException.Kind;
 import dev.quorate.raft.storage.StorageSettings;
@@ -18,6 +19,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -122,6 +125,26 @@ public final class NodeStorage implements AutoCloseable {
       }
     } catch (IOException exception) {
       throw StorageException.wrapFailure(path, "open it", exception);
+    }
+  }
+
+  /** What a data directory stores. {@code metadata} is empty if none was written. */
+  public record Content(ByteString metadata, SortedMap<Integer, RecoveredState> statesByGroupId) {}
+
+  /** Reads the directory of a stopped node without changing any file. */
+  public static Content readContent(
+      Disk disk, Path path, String expectedClusterId, int expectedNodeId, StorageSettings settings)
+      throws StorageException {
+    DataDirectory directory = new DataDirectory(disk, path);
+    try (Closeable _ = directory.acquireExistingLock()) {
+      StoredIdentity identity = readStoredIdentity(directory);
+      requireOwner(path, identity.node(), expectedClusterId, expectedNodeId);
+      SortedMap<Integer, RecoveredState> states = new TreeMap<>();
+      LogRecovery.readGroups(directory, identity.logId(), settings.snapshotChunkBytes())
+          .forEach((groupId, group) -> states.put(groupId, group.createRecoveredState()));
+      return new Content(directory.readMetadata().orElse(ByteString.EMPTY), states);
+    } catch (IOException exception) {
+      throw StorageException.wrapFailure(path, "read it", exception);
     }
   }
 

@@ -29,6 +29,7 @@ record OpenStorage(
     LogWriter writer,
     LogRetention retention,
     SnapshotStore snapshots,
+    GroupArchive archive,
     Map<Integer, ReplayedGroup> unopenedGroups,
     Set<Integer> openGroupIds) {
 
@@ -72,6 +73,7 @@ record OpenStorage(
         writer,
         retention,
         snapshots,
+        new GroupArchive(directory, new TaskQueue(background, lifecycle)),
         new ConcurrentHashMap<>(log.groups()),
         ConcurrentHashMap.newKeySet());
   }
