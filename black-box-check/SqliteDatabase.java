@@ -55,6 +55,7 @@ record SqliteDatabase(String name, Path file, String synchronousMode) implements
   public DataSourceOptions getOptions() {
     return DataSourceOptions.builder()
         .addReservableColumn("item", "quantity", 0)
+        .requireVersionDeclarations(List.of("item"))
         .declareTriggersSafe("item")
         .setLockWaitTimeout(Duration.ofSeconds(1))
         .skipDurabilityCheck()

@@ -64,7 +64,7 @@ public record DataSourceOptions(
   public static final class Builder {
     private final List<ReservableColumn> reservableColumns = new ArrayList<>();
     private final List<VersionColumn> versionColumns = new ArrayList<>();
-    private @Nullable List<String> unversionedTables;
+    private List<String> unversionedTables = List.of();
     private final List<String> excludedTables = new ArrayList<>();
     private final List<String> tablesWithSafeTriggers = new ArrayList<>();
     private final List<String> safeFunctions = new ArrayList<>();
@@ -107,11 +107,9 @@ public record DataSourceOptions(
     }
 
     /**
-     * Refuses a global transaction's update of an undeclared numeric column with a name such as
-     * {@code version}, unless its table is one of {@code unversionedTables}. That exposes a missing
-     * {@link #addVersionColumn}, which can lose an update. It is off because an undo that restores
-     * every column is what a caller who declares nothing expects. Turn it on with any framework
-     * that has optimistic locking, as the Spring starter does. See journal/version-columns.md.
+     * Lists the tables without optimistic locking. In any other, a global transaction cannot update
+     * an undeclared numeric column with a name such as {@code version}, because a missing {@link
+     * #addVersionColumn} can lose an update. See journal/version-columns.md.
      */
     public Builder requireVersionDeclarations(List<String> unversionedTables) {
       this.unversionedTables = unversionedTables;

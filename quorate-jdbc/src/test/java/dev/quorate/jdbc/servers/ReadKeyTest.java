@@ -273,8 +273,11 @@ class ReadKeyTest {
         .addDebitMarks(product.createKeyImage(new Tuple(new Object[] {1L})), debit);
     for (String predicate : List.of("id = 1", "sku = 'a-1'", "amount > 0", "id = 2")) {
       ReadKeys keys = observeCall("select * from product where " + predicate).keys();
-      assertThat(KeyMatcher.matchesWriter(keys.getKeys(), debit)).isFalse();
-      assertThat(KeyMatcher.matchesWriter(keys.getDebitKeys().get(product.getName()), debit))
+      assertThat(
+              KeyMatcher.matchesWriter(
+                  observeCall("select id from product where " + predicate).keys().getKeys(), debit))
+          .isEqualTo(predicate.contains("amount"));
+      assertThat(KeyMatcher.matchesWriter(keys.getKeys(), debit))
           .as(predicate)
           .isEqualTo(!predicate.equals("id = 2"));
     }

@@ -7,6 +7,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.server.EmbeddedCluster;
 import dev.quorate.testdatabases.DatabaseProduct;
@@ -64,7 +65,13 @@ class FrameworkCheckoutTest {
       HikariDataSource pool = new HikariDataSource();
       pool.setJdbcUrl(server.createDatabase(name));
       List.of(statements).forEach(new JdbcTemplate(pool)::execute);
-      return new Service(pool, QuorateDataSource.wrap(client, name + "-" + server.getPort(), pool));
+      return new Service(
+          pool,
+          QuorateDataSource.wrap(
+              client,
+              name + "-" + server.getPort(),
+              pool,
+              DataSourceOptions.builder().requireVersionDeclarations(List.of("stock")).build()));
     }
 
     List<String> queryColumn(String sql) {

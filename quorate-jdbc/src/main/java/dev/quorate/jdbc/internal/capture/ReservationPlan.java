@@ -55,7 +55,6 @@ final class ReservationPlan implements Plan.Write {
     statement = shape.addsToReservableColumn() ? addVersionIncrement(original, table) : original;
     boolean needsExactCounters =
         (shape.selectsByCounter() && !shape.namesUniqueKey())
-            || !shape.hasOnlyLowerBoundGuards()
             || !original.returningList().isEmpty();
     selectsOneRow =
         table.hasKey() && shape.namesUniqueKey() && WriteExecutor.returnsFinalRows(table);

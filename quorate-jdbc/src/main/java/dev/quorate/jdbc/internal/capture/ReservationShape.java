@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,6 +65,8 @@ final class ReservationShape {
     }
     if (statement.selection().isJoin() || !statement.selection().limitClause().isEmpty()) {
       exclusionReason = "it has a join or a limit";
+    } else if (!hasOnlyLowerBoundGuards() || mayReturnCounter()) {
+      exclusionReason = "it returns that column, or compares it other than with a minimum";
     }
   }
 
@@ -115,6 +118,18 @@ final class ReservationShape {
     return new Tuple(values);
   }
 
+  /** The value would include the other undecided debits. */
+  private boolean mayReturnCounter() {
+    String list = statement.returningList().text().toLowerCase(Locale.ROOT);
+    return list.contains("*")
+        || IntStream.range(0, table.getColumnCount())
+            .filter(
+                index ->
+                    mayChangeColumn(index) || table.getPolicy().lowerBounds().containsKey(index))
+            .anyMatch(
+                index -> list.contains(table.getColumn(index).name().toLowerCase(Locale.ROOT)));
+  }
+
   private boolean mayChangeColumn(int index) {
     return assignedColumns.contains(index)
         || table.getPolicy().triggerColumns().contains(index)
@@ -125,7 +140,7 @@ final class ReservationShape {
   /**
    * Returns whether a row that matches also matches with a higher counter, as with {@code n >= ?}.
    */
-  boolean hasOnlyLowerBoundGuards() {
+  private boolean hasOnlyLowerBoundGuards() {
     String predicate = statement.selection().predicate().text();
     return streamPredicateCounters()
         .mapToObj(index -> Pattern.quote(table.getColumn(index).name()))

@@ -1,9 +1,12 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.sql.SessionEffects;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,16 @@ final class Dependencies {
   private @Nullable String unknownCause;
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasIndirectRead;
+  private final Set<TableName> counterTables = new HashSet<>();
+
+  /** Returns the tables whose reservable columns may be read. */
+  Set<TableName> getCounterTables() {
+    return counterTables;
+  }
+
+  void addCounterRead(Table table) {
+    counterTables.add(table.getName());
+  }
 
   SessionEffects getSessionEffects() {
     return sessionEffects;

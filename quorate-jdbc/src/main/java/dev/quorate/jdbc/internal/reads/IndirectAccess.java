@@ -47,6 +47,7 @@ final class IndirectAccess {
     for (Table table : resolver.resolveTables(name, schemas)) {
       addSources(table);
       reads.addRead(TableRead.readAllRows(table));
+      reads.addCounterRead(table);
     }
   }
 

@@ -184,7 +184,12 @@ public final class ReadPlan {
     if (Math.max(updateCount, 0) < reads.skippableRowCount) {
       computation.addReads(reads.constraints);
     }
-    return computation.getKeys();
+    ReadKeys keys = computation.getKeys();
+    for (TableName table : reads.others.getCounterTables()) {
+      keys.getDebitKeys().getOrDefault(table, Set.of()).forEach(keys::addKey);
+      keys.getDebitKeys().remove(table);
+    }
+    return keys;
   }
 
   private static Stream<ResultColumn> streamResultColumns(ValueSource source) {

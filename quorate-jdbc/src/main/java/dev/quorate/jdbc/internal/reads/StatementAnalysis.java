@@ -3,11 +3,13 @@ package dev.quorate.jdbc.internal.reads;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.reads.QueryBinder.SourceRead;
 import dev.quorate.jdbc.internal.reads.ReadPlan.Reads;
+import dev.quorate.jdbc.internal.sql.ColumnUses;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.ParsedStatement;
@@ -143,22 +145,27 @@ final class StatementAnalysis {
         }
       }
     }
-    addSourceReads(binder.getReads(), lockedSources, statement instanceof Modification);
+    addSourceReads(binder.getReads(), lockedSources, statement);
+    findCounterReads(binder.getReads(), lockedSources, statement);
   }
 
   private void addSourceReads(
-      List<SourceRead> sources, List<SourceRead> lockedSources, boolean isWrite) {
+      List<SourceRead> sources, List<SourceRead> lockedSources, ParsedStatement statement)
+      throws SQLException {
     List<SourceRead> remaining = new ArrayList<>(sources);
-    // SKIP LOCKED asks for any rows that are free. Its subquery chooses those of a write.
     for (SourceRead source : sources) {
-      if (!source.scope().getBlock().skipsLockedRows()) {
+      if (!source.scope().getBlock().skipsLockedRows() || !SkippedRows.locksAllUsedRows(source)) {
         continue;
       }
       if (lockedSources.contains(source)) {
         remaining.remove(source);
-      } else if (isWrite
+      } else if (statement instanceof Modification write
           && lockedSources.size() == 1
-          && lockedSources.get(0).read().table().equals(source.read().table())) {
+          && lockedSources.get(0).read().table().equals(source.read().table())
+          && SkippedRows.selectsWrittenRows(
+              source,
+              findColumnUses(write.selection().predicate().text()),
+              write.targets().get(0).getLabel().text())) {
         remaining.remove(source);
         remaining.removeAll(lockedSources);
       }
@@ -174,6 +181,55 @@ final class StatementAnalysis {
     }
   }
 
+  /** A read depends on the undecided debits of a table if it may use a value that they change. */
+  private void findCounterReads(
+      List<SourceRead> sources, List<SourceRead> lockedSources, ParsedStatement statement)
+      throws SQLException {
+    for (SourceRead source : sources) {
+      Table table = source.read().table();
+      Set<Integer> counters = new HashSet<>(table.getPolicy().lowerBounds().keySet());
+      if (counters.isEmpty()) {
+        continue;
+      }
+      // The buyers of a sold-out row would deadlock if their guards waited for each other.
+      boolean isAddition = false;
+      if (statement instanceof Modification write && lockedSources.contains(source)) {
+        for (Assignment assignment : write.assignments()) {
+          isAddition |=
+              assignment.value() instanceof Operand.Delta
+                  && counters.remove(table.findColumn(assignment.column().name()));
+        }
+      }
+      for (int index = 0; !isAddition && index < table.getColumnCount(); index++) {
+        if (table.getColumn(index).hasTrait(Column.Trait.GENERATED)) {
+          counters.add(index);
+        }
+      }
+      ColumnUses uses = findColumnUses(sql);
+      String label = getLabel(source);
+      boolean usesWholeRow =
+          uses.hasWildcard()
+              || uses.countBareLabels(label)
+                  > sources.stream()
+                      .filter(other -> getLabel(other).equalsIgnoreCase(label))
+                      .count();
+      if ((usesWholeRow && !isAddition)
+          || counters.stream()
+              .anyMatch(index -> uses.containsName(table.getColumn(index).name()))) {
+        others.addCounterRead(table);
+      }
+    }
+  }
+
+  private static String getLabel(SourceRead source) {
+    Identifier label = source.scope().getBlock().sources().get(source.sourceIndex()).label();
+    return label == null ? source.read().table().getName().name() : label.text();
+  }
+
+  private ColumnUses findColumnUses(String text) throws SQLException {
+    return new ColumnUses(text, resolver.dialect().getSyntax());
+  }
+
   private void analyzeInsert(Insert insert) throws SQLException {
     Table table = resolveTarget(insert.table());
     if (table == null) {
@@ -181,9 +237,12 @@ final class StatementAnalysis {
     }
     ConstraintReads constraintReads = new ConstraintReads(resolver, table, constraints);
     constraintReads.addInsert(insert);
-    if (insert.conflictAction() == ConflictAction.SKIP) {
+    // The condition of DO UPDATE skips a row too.
+    if (insert.conflictAction() == ConflictAction.SKIP
+        || findColumnUses(insert.conflictClause().text()).containsName("WHERE")) {
       skippableRowCount = insert.rows().isEmpty() ? Long.MAX_VALUE : insert.rows().size();
-    } else if (insert.conflictAction() == ConflictAction.UPDATE) {
+    }
+    if (insert.conflictAction() == ConflictAction.UPDATE) {
       constraintReads.addUpdate(insert.conflictAssignments(), index -> null, constraintAccess);
       findAssignedCounters(table, insert.conflictAssignments());
     } else if (insert.conflictAction() == ConflictAction.REPLACE) {

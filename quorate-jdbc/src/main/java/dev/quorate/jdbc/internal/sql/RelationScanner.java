@@ -18,7 +18,8 @@ final class RelationScanner {
   /** A name that starts with one of {@code ignoredReads} does not count as read. */
   RelationScanner(Tokens tokens, Set<Token> ignoredReads) throws SQLException {
     this.ignoredReads = ignoredReads;
-    scanGroup(tokens, false, false);
+    // PL/pgSQL omits SELECT in PERFORM, RETURN, conditions and assignments.
+    scanGroup(tokens, false, false, tokens.findKeyword(0, "BEGIN") < tokens.size());
   }
 
   List<RelationName> getReadNames() {
@@ -33,15 +34,17 @@ final class RelationScanner {
    * Scans statements or the content of brackets, which {@code isSource} if a table may stand, and
    * {@code isTarget} if that table may be written.
    */
-  private void scanGroup(Tokens tokens, boolean isSource, boolean isTarget) throws SQLException {
+  private void scanGroup(Tokens tokens, boolean isSource, boolean isTarget, boolean mayOmitSelect)
+      throws SQLException {
     for (int start = 0; start < tokens.size(); ) {
       int end = tokens.findSymbol(start, ";");
-      scanStatement(tokens.slice(start, end), isSource, isTarget);
+      scanStatement(tokens.slice(start, end), isSource, isTarget, mayOmitSelect);
       start = end + 1;
     }
   }
 
-  private void scanStatement(Tokens tokens, boolean isSource, boolean isTarget)
+  private void scanStatement(
+      Tokens tokens, boolean isSource, boolean isTarget, boolean mayOmitSelect)
       throws SQLException {
     boolean isInTargetList = isTarget;
     boolean isInSourceList = isSource;
@@ -79,13 +82,16 @@ final class RelationScanner {
           || isJoin
           || tokens.isKeyword(index, "TABLE")
           || (isStatement && !hasJoin && tokens.isKeyword(index, "USING"))
-          || (isStatement && tokens.isKeyword(index, "FROM") && !isDistinctFrom(tokens, index))) {
+          || ((isStatement || mayOmitSelect)
+              && tokens.isKeyword(index, "FROM")
+              && !isDistinctFrom(tokens, index))) {
         isInSourceList = true;
         expectsSource = true;
       } else if (endsSourceList) {
         isInSourceList = false;
       } else if (tokens.isSymbol(index, "([{")) {
-        scanGroup(tokens.getGroup(index), isSourcePosition, isSourcePosition && isInTargetList);
+        scanGroup(
+            tokens.getGroup(index), isSourcePosition, isSourcePosition && isInTargetList, false);
       } else if (tokens.isSymbol(index, ",")) {
         expectsSource = isInSourceList;
       } else if (isSourcePosition && tokens.isIdentifier(index)) {
