@@ -24,6 +24,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -53,6 +54,7 @@ import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
+import org.springframework.web.client.RestTemplate;
 import org.springframework.web.context.request.async.WebAsyncTask;
 import org.springframework.web.reactive.function.client.WebClient;
 import org.springframework.web.servlet.ModelAndView;
@@ -411,6 +413,22 @@ class CallFaultTest {
         () ->
             assertThatThrownBy(() -> client.get().uri(baseUrl).retrieve().toBodilessEntity())
                 .hasMessageContaining("Intended failure"));
+  }
+
+  @Test
+  @SuppressWarnings("removal") // Spring Boot 4.2 deprecates RestTemplate.
+  void templateWhoseInterceptorsWereReplacedIsRefused() {
+    RestTemplate template = new RestTemplate();
+    TransactionRequestInterceptor.addTo(template);
+    template.setInterceptors(List.of());
+
+    transactions.assertRollback(
+        () ->
+            assertThatThrownBy(
+                    () -> template.getForObject(baseUrl + "/debit/" + orderId, String.class))
+                .hasMessageContaining("setInterceptors"));
+
+    assertDebitCount(0);
   }
 
   @Test

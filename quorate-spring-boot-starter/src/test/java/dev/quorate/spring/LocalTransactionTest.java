@@ -76,6 +76,8 @@ class LocalTransactionTest {
 
   record OrderPlaced(String name) {}
 
+  record OrderValidated(String name) {}
+
   static class Orders {
     @Autowired private EntityManager entities;
 
@@ -102,6 +104,11 @@ class LocalTransactionTest {
     @Transactional(propagation = Propagation.REQUIRES_NEW)
     public void runSeparately(Runnable work) {
       work.run();
+    }
+
+    @TransactionalEventListener(phase = TransactionPhase.BEFORE_COMMIT)
+    public void saveValidatedPurchase(OrderValidated event) {
+      insertEntry(database, event.name());
     }
 
     @TransactionalEventListener
@@ -236,6 +243,27 @@ class LocalTransactionTest {
         () ->
             assertThat(readSettledEntries(database))
                 .containsExactlyInAnyOrder("shipment of local", "shipment of global"));
+  }
+
+  @Test
+  void beforeCommitListenerNeedsNoLocalTransaction() throws Exception {
+    transactions.runGlobal(() -> application.publishEvent(new OrderValidated("committed")));
+    transactions.runAndRollBack(() -> application.publishEvent(new OrderValidated("undone")));
+
+    assertThat(readSettledEntries(database)).containsExactly("committed");
+  }
+
+  @Test
+  void newGlobalTransactionSuspendsTheLocalOne() {
+    transactions.runAndRollBack(
+        () ->
+            transactions.runLocal(
+                () -> {
+                  orders.savePurchase("undone");
+                  transactions.runIndependent(() -> orders.savePurchase("audit"));
+                }));
+
+    assertThat(readSettledEntries(database)).containsExactly("audit");
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.springframework.http.HttpRequest;
 import org.springframework.http.client.ClientHttpRequestExecution;
 import org.springframework.http.client.ClientHttpRequestInterceptor;
 import org.springframework.http.client.ClientHttpResponse;
+import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 
@@ -45,6 +46,20 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     List<ClientHttpRequestInterceptor> interceptors = new ArrayList<>(template.getInterceptors());
     insertFirst(interceptors);
     template.setInterceptors(interceptors);
+    template.getClientHttpRequestInitializers().add(request -> verifyTemplate(template, request));
+  }
+
+  /** Without this interceptor, a participant would write outside the transaction. */
+  private void verifyTemplate(RestTemplate template, HttpRequest request) {
+    TransactionContext context = TransactionContext.getCurrent();
+    if (context != null
+        && template.getInterceptors().stream()
+            .noneMatch(TransactionRequestInterceptor.class::isInstance)
+        && hosts.isParticipant(context, request.getURI().getRawAuthority())) {
+      context.markRollbackOnly("a call through a RestTemplate without propagation");
+      throw new IllegalTransactionStateException(
+          "setInterceptors has removed the TransactionRequestInterceptor of this RestTemplate. Call TransactionRequestInterceptor.addTo afterwards");
+    }
   }
 
   @Override

@@ -33,10 +33,12 @@ public final class GlobalEventListenerFactory extends RestrictedTransactionalEve
       @Override
       public void onApplicationEvent(ApplicationEvent event) {
         TransactionContext context = TransactionContext.getCurrent();
-        if (context == null
-            || TransactionSynchronizationManager.isActualTransactionActive()
-            || getTransactionPhase() == TransactionPhase.BEFORE_COMMIT) {
+        if (context == null || TransactionSynchronizationManager.isActualTransactionActive()) {
           super.onApplicationEvent(event);
+          return;
+        }
+        if (getTransactionPhase() == TransactionPhase.BEFORE_COMMIT) {
+          processEvent(event);
           return;
         }
         callbacks

@@ -71,7 +71,9 @@ final class GlobalTransactionInterceptor implements MethodInterceptor {
 
   private @Nullable Object runInNew(MethodInvocation call, GlobalTransactional annotation)
       throws Throwable {
-    if (TransactionSynchronizationManager.isActualTransactionActive()) {
+    // Inside a global transaction, the local one is suspended along with it.
+    if (TransactionContext.getCurrent() == null
+        && TransactionSynchronizationManager.isActualTransactionActive()) {
       throw MethodResults.createRefusal(
           call,
           "cannot begin a global transaction inside a local one, which would commit after the"
