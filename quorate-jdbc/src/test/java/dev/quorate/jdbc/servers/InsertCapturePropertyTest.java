@@ -57,6 +57,14 @@ final class InsertCapturePropertyTest extends EngineTest {
     }
   }
 
+  @Test
+  void upsertFindsConflictOnTruncatedCurrentTime() throws SQLException {
+    String day = chooseSql("date(CURRENT_TIMESTAMP)", "date_trunc('day', now())", "DATE(NOW())");
+    String insert = "INSERT INTO visit (day, total) VALUES (" + day + ", 1)";
+    database.execute("CREATE TABLE visit (" + getGeneratedKeyDefinition() + ", day DATE UNIQUE, total INT)", insert);
+    wrapped.assertUndone("visit", insert + chooseSql(" ON CONFLICT (day) DO UPDATE SET", " ON DUPLICATE KEY UPDATE") + " total = 2");
+  }
+
   private List<KeyDefinition> listKeyDefinitions() {
     String index = "CREATE UNIQUE INDEX #_code ON # ";
     List<KeyDefinition> keys = new ArrayList<>();

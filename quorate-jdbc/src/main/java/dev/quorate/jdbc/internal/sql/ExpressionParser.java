@@ -38,7 +38,7 @@ final class ExpressionParser {
     } else if (tokens.size() == 4 && tokens.isKeyword(0, "VALUES", "VALUE")) {
       return new Operand.Proposed(tokens.getIdentifier(2));
     } else if (isCall(tokens, 0, "CURRENT_DATE", "CURDATE", "UTC_DATE")
-        || (tokens.size() == 1 && tokens.isKeyword(0, "CURRENT_DATE"))) {
+        || (tokens.size() == 1 && tokens.isKeyword(0, "CURRENT_DATE")) || isTruncatedCurrentTime(tokens)) {
       return new Operand.CurrentDate();
     } else if (isCall(tokens, 1, "LAST_INSERT_ID") && tokens.isIdentifier(2)) {
       return parseOperand(tokens.getGroup(1)); // It returns its argument.
@@ -162,6 +162,16 @@ final class ExpressionParser {
     BigDecimal number = new BigDecimal(text);
     boolean isLong = text.indexOf('.') < 0 && number.unscaledValue().bitLength() < Long.SIZE;
     return new Operand.Literal(isLong ? Long.valueOf(number.longValue()) : number);
+  }
+
+  /** Matches {@code DATE(NOW())} and {@code date_trunc('day', now())}. */
+  private static boolean isTruncatedCurrentTime(Tokens tokens) {
+    if (!tokens.isKeyword(0, "DATE", "DATE_TRUNC") || !tokens.sliceFrom(1).isParenthesized()) {
+      return false;
+    }
+    Tokens arguments = tokens.getGroup(1);
+    Tokens time = arguments.sliceFrom(arguments.hasType(0, Token.Type.STRING) && arguments.isSymbol(1, ",") ? 2 : 0);
+    return isCall(time, 0, "NOW") || (time.size() == 1 && time.isKeyword(0, "CURRENT_TIMESTAMP", "CURRENT_DATE"));
   }
 
   private static boolean isCall(Tokens tokens, int argumentTokenCount, String... names) {
