@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.servers;
 
 import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -63,6 +64,17 @@ final class InsertCapturePropertyTest extends EngineTest {
     String insert = "INSERT INTO visit (day, total) VALUES (" + day + ", 1)";
     database.execute("CREATE TABLE visit (" + getGeneratedKeyDefinition() + ", day DATE UNIQUE, total INT)", insert);
     wrapped.assertUndone("visit", insert + chooseSql(" ON CONFLICT (day) DO UPDATE SET", " ON DUPLICATE KEY UPDATE") + " total = 2");
+  }
+
+  @Test
+  void mergeIsUndoneWithDriverSavepoints() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "Only PostgreSQL has MERGE");
+    for (String options : List.of("&autosave=always", "&autosave=always&cleanupSavepoints=true")) {
+      try (WrappedDatabase saving = WrappedDatabase.createWithUrlOptions(engine, options)) {
+        saving.getDatabase().execute("CREATE TABLE seat (id INT PRIMARY KEY)");
+        saving.assertUndone("seat", "MERGE INTO seat USING (SELECT 1 AS n) proposed ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n)");
+      }
+    }
   }
 
   private List<KeyDefinition> listKeyDefinitions() {

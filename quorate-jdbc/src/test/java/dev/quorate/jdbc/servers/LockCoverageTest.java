@@ -109,6 +109,9 @@ final class LockCoverageTest extends UndecidedWriteTest {
     wrapped.assertWaits(
         "SELECT uses AS n FROM tag WHERE owner = 1 ORDER BY n LIMIT 1 FOR UPDATE",
         "UPDATE tag SET uses = 1");
+    createStock();
+    String join = "SELECT * FROM stock LEFT JOIN tag ON owner = id WHERE id = %d FOR UPDATE" + chooseSql("", " OF stock", "");
+    wrapped.assertDoesNotWait(join.formatted(2), join.formatted(3));
   }
 
   @Test
@@ -131,6 +134,8 @@ final class LockCoverageTest extends UndecidedWriteTest {
             Scope.GLOBAL,
             connection -> assertThat(Queries.queryString(connection, sql)).isEqualTo("3"))
         .join();
+    String join = sql.replace("OFFSET 1", "OFFSET 0").replace("ORDER", "JOIN stock other USING (id) ORDER");
+    startReader(Scope.GLOBAL, connection -> assertThat(Queries.queryString(connection, join)).isEqualTo("2")).join();
     wrapped.rollBack(writer);
   }
 

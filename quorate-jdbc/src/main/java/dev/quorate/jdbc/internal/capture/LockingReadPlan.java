@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.capture;
 
+import java.util.Objects;
+import java.util.Arrays;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -165,7 +167,14 @@ public final class LockingReadPlan implements Plan {
         capture.getSession().getDialect().getSharedLockingClause());
   }
 
-  private static void addLocks(Capture capture, Table table, List<Tuple> images) {
-    images.forEach(image -> table.getLockKeyFormat().addLocks(image, image, capture.getLocks()));
+  private void addLocks(Capture capture, Table table, List<Tuple> images) {
+    for (Tuple image : images) {
+      // An outer join without a match yields only NULLs, which all such readers would lock.
+      boolean isAbsent = statement.selection().isJoin()
+          && Arrays.stream(RowSets.getIdentity(table, image).copyValues()).allMatch(Objects::isNull);
+      if (!isAbsent) {
+        table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.capture;
 
+import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -20,14 +21,17 @@ import java.util.Set;
  * runs in a subtransaction, whose id distinguishes its rows from others that have begun to join.
  */
 record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
-  /**
-   * Holds for a visible row that is uncommitted, and not older than the open subtransaction. Each
-   * open level holds a lock on its id; pgJDBC's autosave adds levels.
-   */
+  /** Each open subtransaction that has written holds a lock on its id. */
+  private static final String SUBTRANSACTION_AGE_SQL =
+      """
+      SELECT min(age(transactionid)) FROM pg_catalog.pg_locks
+      WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock'
+      """;
+
+  /** Holds for a visible row that is uncommitted, and not older than that subtransaction. */
   private static final String IS_WRITTEN_BY_MERGE_SQL =
       """
-      CASE WHEN age(xmin) <= (SELECT min(age(transactionid)) FROM pg_catalog.pg_locks
-          WHERE pid = pg_backend_pid() AND locktype = 'transactionid' AND mode = 'ExclusiveLock')
+      CASE WHEN age(xmin) <= {}
         THEN pg_xact_status(CAST(CAST(txid_current() + age(xid(pg_current_xact_id())) - age(xmin)
           AS text) AS xid8)) = 'in progress' END\
       """;
@@ -67,6 +71,9 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
     }
     capture.markWritten();
     capture.countWrittenRows(updateCount);
+    // With pgJDBC's autosave, the next locking read would open a newer subtransaction.
+    long age = session.executeSelect(new SqlBuilder(SUBTRANSACTION_AGE_SQL), row -> row.next() ? row.getLong(1) : 0);
+    String isWrittenByMerge = new SqlTemplate(IS_WRITTEN_BY_MERGE_SQL).formatSql(Long.toString(age));
     writtenVersions.removeAll(readRowVersions(session, matched, "true"));
 
     long insertCount = updateCount - writtenVersions.size();
@@ -74,7 +81,7 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
         insertCount <= 0
             ? List.of()
             : RowSets.subtractRows(table, selector.lockRows(capture, parameters), matched);
-    if (readRowVersions(session, inserted, IS_WRITTEN_BY_MERGE_SQL).size() < insertCount) {
+    if (readRowVersions(session, inserted, isWrittenByMerge).size() < insertCount) {
       throw SqlErrors.createRefusal(
           "a MERGE that inserts a row which its ON condition does not match, or whose source changes");
     } else if (inserted.size() > insertCount) {

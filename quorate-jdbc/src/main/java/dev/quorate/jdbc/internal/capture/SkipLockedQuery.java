@@ -88,12 +88,13 @@ public final class SkipLockedQuery {
     SqlFragment limit = statement.selection().limitClause();
     boolean hasOffset = OFFSET.matcher(limit.text()).find();
     boolean skipsRows = statement.waitPolicy() == WaitPolicy.SKIP_LOCKED;
-    if (hasOffset && skipsRows) {
+    SqlFragment offsetLimit = hasOffset && skipsRows ? convertOffset(plan) : SqlFragment.EMPTY;
+ if (!offsetLimit.isEmpty()) {
       // As in the database, only unlocked rows count towards the offset, and they become locked.
       RowSelector selector =
           selectors
               .get(0)
-              .replaceClauses(predicate, statement.selection().orderClause(), convertOffset(plan));
+              .replaceClauses(predicate, statement.selection().orderClause(), offsetLimit);
       offsetRows.addAll(selectRows(capture, plan, selector, 0));
     }
     for (int index = 0; index < selectors.size(); index++) {
@@ -143,29 +144,22 @@ public final class SkipLockedQuery {
     return rows;
   }
 
-  /** Returns the LIMIT clause that selects the rows within the offset of the query. */
-  private static SqlFragment convertOffset(LockingReadPlan plan) throws SQLException {
+  /** Returns the LIMIT clause that selects the rows within the offset; empty if that is 0. */
+  private SqlFragment convertOffset(LockingReadPlan plan) throws SQLException {
     SqlFragment limit = plan.getStatement().selection().limitClause();
     Matcher offset = OFFSET_VALUE.matcher(limit.text());
-    if (!offset.find()
-        || plan.getStatement().selection().isJoin()
-        || plan.getSelectors().size() > 1) {
-      throw SqlErrors.createRefusal(
-          "SKIP LOCKED with an OFFSET on a join, or with one that is neither a number nor a parameter");
+    if (!offset.find()) {
+      throw SqlErrors.createRefusal("SKIP LOCKED with an OFFSET that is neither a number nor a parameter");
     }
-    int parameterIndex =
-        (int)
-            limit
-                .text()
-                .substring(0, offset.start(1))
-                .chars()
-                .filter(character -> character == '?')
-                .count();
-    return new SqlFragment(
-        "LIMIT " + offset.group(1),
-        offset.group(1).equals("?")
-            ? List.of(limit.parameterIndexes().get(parameterIndex))
-            : List.of());
+    int precedingCount = (int) limit.text().substring(0, offset.start(1)).chars().filter(character -> character == '?').count();
+    List<Integer> parameterIndexes = offset.group(1).equals("?") ? List.of(limit.parameterIndexes().get(precedingCount)) : List.of();
+    Object value = parameterIndexes.isEmpty() ? offset.group(1) : ownParameters.getArgument(parameterIndexes.get(0)).value();
+    if (String.valueOf(value).equals("0")) {
+      return SqlFragment.EMPTY;
+    } else if (plan.getStatement().selection().isJoin() || plan.getSelectors().size() > 1) {
+      throw SqlErrors.createRefusal("SKIP LOCKED with an OFFSET on a join");
+    }
+    return new SqlFragment("LIMIT " + offset.group(1), parameterIndexes);
   }
 
   /** Adds that a table's key is among {@code rows}, with {@code test}, or NULL by an outer join. */
