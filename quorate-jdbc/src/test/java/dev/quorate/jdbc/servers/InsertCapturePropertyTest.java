@@ -62,8 +62,14 @@ final class InsertCapturePropertyTest extends EngineTest {
   void upsertFindsConflictOnTruncatedCurrentTime() throws SQLException {
     String day = chooseSql("date(CURRENT_TIMESTAMP)", "date_trunc('day', now())", "DATE(NOW())");
     String insert = "INSERT INTO visit (day, total) VALUES (" + day + ", 1)";
-    database.execute("CREATE TABLE visit (" + getGeneratedKeyDefinition() + ", day DATE UNIQUE, total INT)", insert);
-    wrapped.assertUndone("visit", insert + chooseSql(" ON CONFLICT (day) DO UPDATE SET", " ON DUPLICATE KEY UPDATE") + " total = 2");
+    database.execute(
+        "CREATE TABLE visit (" + getGeneratedKeyDefinition() + ", day DATE UNIQUE, total INT)",
+        insert);
+    wrapped.assertUndone(
+        "visit",
+        insert
+            + chooseSql(" ON CONFLICT (day) DO UPDATE SET", " ON DUPLICATE KEY UPDATE")
+            + " total = 2");
   }
 
   @Test
@@ -72,7 +78,9 @@ final class InsertCapturePropertyTest extends EngineTest {
     for (String options : List.of("&autosave=always", "&autosave=always&cleanupSavepoints=true")) {
       try (WrappedDatabase saving = WrappedDatabase.createWithUrlOptions(engine, options)) {
         saving.getDatabase().execute("CREATE TABLE seat (id INT PRIMARY KEY)");
-        saving.assertUndone("seat", "MERGE INTO seat USING (SELECT 1 AS n) proposed ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n)");
+        saving.assertUndone(
+            "seat",
+            "MERGE INTO seat USING (SELECT 1 AS n) proposed ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n)");
       }
     }
   }

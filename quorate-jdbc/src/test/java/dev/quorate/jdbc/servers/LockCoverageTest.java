@@ -110,7 +110,9 @@ final class LockCoverageTest extends UndecidedWriteTest {
         "SELECT uses AS n FROM tag WHERE owner = 1 ORDER BY n LIMIT 1 FOR UPDATE",
         "UPDATE tag SET uses = 1");
     createStock();
-    String join = "SELECT * FROM stock LEFT JOIN tag ON owner = id WHERE id = %d FOR UPDATE" + chooseSql("", " OF stock", "");
+    String join =
+        "SELECT * FROM stock LEFT JOIN tag ON owner = id WHERE id = %d FOR UPDATE"
+            + chooseSql("", " OF stock", "");
     wrapped.assertDoesNotWait(join.formatted(2), join.formatted(3));
   }
 
@@ -134,8 +136,12 @@ final class LockCoverageTest extends UndecidedWriteTest {
             Scope.GLOBAL,
             connection -> assertThat(Queries.queryString(connection, sql)).isEqualTo("3"))
         .join();
-    String join = sql.replace("OFFSET 1", "OFFSET 0").replace("ORDER", "JOIN stock other USING (id) ORDER");
-    startReader(Scope.GLOBAL, connection -> assertThat(Queries.queryString(connection, join)).isEqualTo("2")).join();
+    String join =
+        sql.replace("OFFSET 1", "OFFSET 0").replace("ORDER", "JOIN stock other USING (id) ORDER");
+    startReader(
+            Scope.GLOBAL,
+            connection -> assertThat(Queries.queryString(connection, join)).isEqualTo("2"))
+        .join();
     wrapped.rollBack(writer);
   }
 
@@ -254,12 +260,15 @@ final class LockCoverageTest extends UndecidedWriteTest {
     }
   }
 
+  /** Uses another thread, because one that has rolled back would first wait for undos. */
   private void assertIsLocked(String id) {
     GlobalTransaction other = wrapped.beginTransaction();
     assertThatThrownBy(
             () ->
-                wrapped.execute(
-                    other, "SELECT * FROM stock WHERE id = " + id + " FOR UPDATE NOWAIT"))
+                wrapped
+                    .executeAsync(
+                        other, "SELECT * FROM stock WHERE id = " + id + " FOR UPDATE NOWAIT")
+                    .join())
         .hasMessageContaining("NOWAIT");
     other.rollback();
   }

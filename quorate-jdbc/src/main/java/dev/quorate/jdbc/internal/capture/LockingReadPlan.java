@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.capture;
 
-import java.util.Objects;
-import java.util.Arrays;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -13,7 +11,9 @@ import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.Volatility;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -170,8 +170,10 @@ public final class LockingReadPlan implements Plan {
   private void addLocks(Capture capture, Table table, List<Tuple> images) {
     for (Tuple image : images) {
       // An outer join without a match yields only NULLs, which all such readers would lock.
-      boolean isAbsent = statement.selection().isJoin()
-          && Arrays.stream(RowSets.getIdentity(table, image).copyValues()).allMatch(Objects::isNull);
+      boolean isAbsent =
+          statement.selection().isJoin()
+              && Arrays.stream(RowSets.getIdentity(table, image).copyValues())
+                  .allMatch(Objects::isNull);
       if (!isAbsent) {
         table.getLockKeyFormat().addLocks(image, image, capture.getLocks());
       }

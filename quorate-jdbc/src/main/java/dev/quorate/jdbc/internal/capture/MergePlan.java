@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.capture;
 
-import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
@@ -72,8 +72,11 @@ record MergePlan(Merge statement, RowSelector selector) implements Plan.Write {
     capture.markWritten();
     capture.countWrittenRows(updateCount);
     // With pgJDBC's autosave, the next locking read would open a newer subtransaction.
-    long age = session.executeSelect(new SqlBuilder(SUBTRANSACTION_AGE_SQL), row -> row.next() ? row.getLong(1) : 0);
-    String isWrittenByMerge = new SqlTemplate(IS_WRITTEN_BY_MERGE_SQL).formatSql(Long.toString(age));
+    long age =
+        session.executeSelect(
+            new SqlBuilder(SUBTRANSACTION_AGE_SQL), row -> row.next() ? row.getLong(1) : 0);
+    String isWrittenByMerge =
+        new SqlTemplate(IS_WRITTEN_BY_MERGE_SQL).formatSql(Long.toString(age));
     writtenVersions.removeAll(readRowVersions(session, matched, "true"));
 
     long insertCount = updateCount - writtenVersions.size();

@@ -89,7 +89,7 @@ public final class SkipLockedQuery {
     boolean hasOffset = OFFSET.matcher(limit.text()).find();
     boolean skipsRows = statement.waitPolicy() == WaitPolicy.SKIP_LOCKED;
     SqlFragment offsetLimit = hasOffset && skipsRows ? convertOffset(plan) : SqlFragment.EMPTY;
- if (!offsetLimit.isEmpty()) {
+    if (!offsetLimit.isEmpty()) {
       // As in the database, only unlocked rows count towards the offset, and they become locked.
       RowSelector selector =
           selectors
@@ -149,11 +149,25 @@ public final class SkipLockedQuery {
     SqlFragment limit = plan.getStatement().selection().limitClause();
     Matcher offset = OFFSET_VALUE.matcher(limit.text());
     if (!offset.find()) {
-      throw SqlErrors.createRefusal("SKIP LOCKED with an OFFSET that is neither a number nor a parameter");
+      throw SqlErrors.createRefusal(
+          "SKIP LOCKED with an OFFSET that is neither a number nor a parameter");
     }
-    int precedingCount = (int) limit.text().substring(0, offset.start(1)).chars().filter(character -> character == '?').count();
-    List<Integer> parameterIndexes = offset.group(1).equals("?") ? List.of(limit.parameterIndexes().get(precedingCount)) : List.of();
-    Object value = parameterIndexes.isEmpty() ? offset.group(1) : ownParameters.getArgument(parameterIndexes.get(0)).value();
+    int precedingCount =
+        (int)
+            limit
+                .text()
+                .substring(0, offset.start(1))
+                .chars()
+                .filter(character -> character == '?')
+                .count();
+    List<Integer> parameterIndexes =
+        offset.group(1).equals("?")
+            ? List.of(limit.parameterIndexes().get(precedingCount))
+            : List.of();
+    Object value =
+        parameterIndexes.isEmpty()
+            ? offset.group(1)
+            : ownParameters.getArgument(parameterIndexes.get(0)).value();
     if (String.valueOf(value).equals("0")) {
       return SqlFragment.EMPTY;
     } else if (plan.getStatement().selection().isJoin() || plan.getSelectors().size() > 1) {

@@ -38,7 +38,8 @@ final class ExpressionParser {
     } else if (tokens.size() == 4 && tokens.isKeyword(0, "VALUES", "VALUE")) {
       return new Operand.Proposed(tokens.getIdentifier(2));
     } else if (isCall(tokens, 0, "CURRENT_DATE", "CURDATE", "UTC_DATE")
-        || (tokens.size() == 1 && tokens.isKeyword(0, "CURRENT_DATE")) || isTruncatedCurrentTime(tokens)) {
+        || (tokens.size() == 1 && tokens.isKeyword(0, "CURRENT_DATE"))
+        || isTruncatedCurrentTime(tokens)) {
       return new Operand.CurrentDate();
     } else if (isCall(tokens, 1, "LAST_INSERT_ID") && tokens.isIdentifier(2)) {
       return parseOperand(tokens.getGroup(1)); // It returns its argument.
@@ -170,8 +171,11 @@ final class ExpressionParser {
       return false;
     }
     Tokens arguments = tokens.getGroup(1);
-    Tokens time = arguments.sliceFrom(arguments.hasType(0, Token.Type.STRING) && arguments.isSymbol(1, ",") ? 2 : 0);
-    return isCall(time, 0, "NOW") || (time.size() == 1 && time.isKeyword(0, "CURRENT_TIMESTAMP", "CURRENT_DATE"));
+    Tokens time =
+        arguments.sliceFrom(
+            arguments.hasType(0, Token.Type.STRING) && arguments.isSymbol(1, ",") ? 2 : 0);
+    return isCall(time, 0, "NOW")
+        || (time.size() == 1 && time.isKeyword(0, "CURRENT_TIMESTAMP", "CURRENT_DATE"));
   }
 
   private static boolean isCall(Tokens tokens, int argumentTokenCount, String... names) {
