@@ -226,6 +226,13 @@ final class LeastPrivilegeTest {
   }
 
   @Test
+  void rowWithJsonIsUndone() throws Exception {
+    database.execute("ALTER TABLE stock ADD details JSON", "UPDATE stock SET details = '[1.5]'");
+    grantPrivileges(ALL_PRIVILEGES, "stock");
+    wrapped.assertUndone("stock", "DELETE FROM stock");
+  }
+
+  @Test
   void insertWithoutDeletePrivilegeIsRefused() throws Exception {
     grantPrivileges("SELECT, INSERT, UPDATE", "stock");
 

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
@@ -65,6 +67,36 @@ final class MysqlUndoTest extends EngineTest {
         "INSERT INTO purchase (id, created_at) VALUES (1, '2024-05-02 23:59:00')");
     wrapped.assertRefused(
         "purchase", "DELETE FROM purchase WHERE id = 1", "no undo could restore it");
+  }
+
+  @Test
+  void keylessRowWithZerofillAndJsonDecimalIsUndone() throws SQLException {
+    database.execute("CREATE TABLE audit (amount DECIMAL(8,2) ZEROFILL, details JSON)");
+    wrapped.assertUndone("audit", "INSERT INTO audit VALUES (NULL, JSON_OBJECT('amount', 12.50))");
+    wrapped.assertUndone("audit", "INSERT INTO audit VALUES (12.50, NULL)");
+  }
+
+  @Test
+  void writeAndUndoSurviveNewColumnWithStatementCache() throws Exception {
+    try (WrappedDatabase cached = WrappedDatabase.createWithUrlOptions(engine, "&useServerPrepStmts=true&cachePrepStmts=true")) {
+      String update = "UPDATE stock SET quantity = 2 WHERE id = 1";
+      cached.getDatabase().execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)", "INSERT INTO stock VALUES (1, 1)");
+      cached.assertUndone("stock", update);
+      cached.getDatabase().execute("ALTER TABLE stock ADD weight INT");
+      cached.assertUndone("stock", update);
+    }
+  }
+
+  @Test
+  void undoKeepsTypeOfEachJsonNumber() throws SQLException {
+    database.execute(
+        "CREATE TABLE document (id INT PRIMARY KEY, content JSON)",
+        "INSERT INTO document VALUES (1, JSON_ARRAY(12.5, 1.5e0)), (2, JSON_ARRAY(1.5e0, 12.50)), (3, '[1.5, 2.5]')");
+    String query = "SELECT JSON_TYPE(JSON_EXTRACT(content, '$[0]')), JSON_TYPE(JSON_EXTRACT(content, '$[1]')) FROM document ORDER BY id";
+    List<String> initialTypes = database.queryRows(query);
+    wrapped.assertUndone("document", "DELETE FROM document");
+    wrapped.assertUndone("document", "UPDATE document SET content = JSON_ARRAY(7.5)");
+    assertThat(database.queryRows(query)).isEqualTo(initialTypes);
   }
 
   @Test

@@ -44,12 +44,14 @@ public final class ImageFormat {
   ImageFormat(TableMetadata metadata, Dialect dialect) {
     table = metadata.name();
     checksShape = dialect.getSchemaVersionSql().isEmpty();
+    // PostgreSQL fails a prepared statement whose columns have changed, and Connector/J reuses its
+    // result's metadata, so each definition gets its own.
     if (metadata.validityCondition() != null) {
-      // PostgreSQL fails a prepared statement whose columns have changed, so each definition gets
-      // its own.
       selection = "* /* " + metadata.validityCondition().formatSql().hashCode() + " */";
-      selections.set(0, selection);
+    } else if (metadata.version() != null) {
+      selection = "* /* " + metadata.version().signature().hashCode() + " */";
     }
+    selections.set(0, selection);
     for (Column column : metadata.columns()) {
       String expression = column.expression();
       columnSql.add(

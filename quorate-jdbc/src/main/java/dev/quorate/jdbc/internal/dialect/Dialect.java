@@ -338,6 +338,13 @@ public interface Dialect {
     return valueSql;
   }
 
+  /**
+   * Returns a query with a statement to end each session of the same account that blocks {@code connection} and has awaited its client for {@code timeout}; null without sessions.
+   */
+  default @Nullable String formatStalledBlockerQuery(Connection connection, Duration timeout) throws SQLException {
+    return null;
+  }
+
   /** Returns how to take the write lock of a database that has only one. */
   default Optional<SingleWriter> getSingleWriter() {
     return Optional.empty();

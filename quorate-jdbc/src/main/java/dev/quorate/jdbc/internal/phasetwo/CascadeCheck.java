@@ -45,7 +45,13 @@ final class CascadeCheck {
     this.report = report;
   }
 
-  void reportChildren(Table parent, List<Tuple> images) throws SQLException {
+  void reportChildren(Map<Table, List<Tuple>> insertedRows) throws SQLException {
+    for (Map.Entry<Table, List<Tuple>> entry : insertedRows.entrySet()) {
+      reportChildren(entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void reportChildren(Table parent, List<Tuple> images) throws SQLException {
     session.getWrittenTables().recordWrite(parent.getMetadata());
     session.getWrittenTables().recordReferencedChange(parent.getMetadata());
     String missingPrivilege = parent.getMetadata().missingPrivilege();

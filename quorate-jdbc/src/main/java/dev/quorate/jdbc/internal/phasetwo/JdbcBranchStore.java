@@ -43,6 +43,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private final Catalog catalog;
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
+ private final StalledBlockers stalledBlockers;
   private final FormerSchemas formerSchemas;
   private final @Nullable BackgroundUndo backgroundUndo;
 
@@ -60,8 +61,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       Session session,
       Catalog catalog,
       UndoTable undoTable,
-      ResourceTable resourceTable,
-      @Nullable BackgroundUndo backgroundUndo) {
+      ResourceTable resourceTable, StalledBlockers stalledBlockers, @Nullable BackgroundUndo backgroundUndo) {
+ this.stalledBlockers = stalledBlockers;
     this.backgroundUndo = backgroundUndo;
     this.sessions = sessions;
     this.guard = guard;
@@ -139,12 +140,12 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     }
     runAction(
         () ->
-            getApplier()
+            stalledBlockers.runUndo(session, undo.transactionId(), () -> getApplier()
                 .undoChanges(
                     undo.transactionId(),
                     records,
                     undo.mode() == UndoMode.RESTORE,
-                    undo.conflictFingerprint()));
+                    undo.conflictFingerprint())));
     appliedIds.add(undo.transactionId());
     appliedRecordCount += payloads.size();
   }

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the undo or the confirm of one transaction, in the session's open transaction. */
 final class OrderApplier {
-  private final Session session;
+  private static final String PLAN_SAVEPOINT = "SAVEPOINT quorate_plan";
+
+ private final Session session;
   private final Schema schema;
   private final UndoTable undoTable;
   private final boolean reordersRows;
@@ -52,11 +54,8 @@ final class OrderApplier {
     if (!plan.report().isEmpty()) {
       checkReport(transactionId, record, plan.report(), restoresReportedRows, fingerprint);
     }
-    applyPlan(session, plan, reordersRows);
+    applyPlan(session, plan, reordersRows, /* verifiesRows= */ !restoresReportedRows);
     session.getWrittenTables().verifyDefinitions(null, null);
-    if (!restoresReportedRows) {
-      plan.restoredRows().verifyRows(session);
-    }
     LargeObjects.deleteCreatedObjects(session, record);
   }
 
@@ -125,7 +124,28 @@ final class OrderApplier {
     }
   }
 
-  static void applyPlan(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows)
+  /** With {@code reordersRows}, it tries the {@link NetPlan} after a conflict. */
+  static void applyPlan(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows, boolean verifiesRows) throws SQLException {
+    if (reordersRows) {
+      session.executeSql(PLAN_SAVEPOINT);
+    }
+    try {
+      writeRows(session, plan, reordersRows);
+      if (verifiesRows) {
+        plan.restoredRows().verifyRows(session);
+      }
+    } catch (UndoConflictException conflict) {
+      UndoPlanner.UndoPlan netPlan = reordersRows ? plan.findNetPlan() : null;
+      if (netPlan == null) {
+        throw conflict;
+      }
+      session.executeSql("ROLLBACK TO " + PLAN_SAVEPOINT);
+      writeRows(session, netPlan, /* reordersRows= */ true);
+      netPlan.restoredRows().verifyRows(session);
+    }
+  }
+
+  private static void writeRows(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows)
       throws SQLException {
     References references = plan.references();
     try (WriteTimeZone zone = new WriteTimeZone(session)) {

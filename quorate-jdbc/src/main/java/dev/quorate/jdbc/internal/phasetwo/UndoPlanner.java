@@ -39,12 +39,18 @@ final class UndoPlanner {
    * An undo that overwrites the rows in {@code report}.
    *
    * @param statements the operations for each statement, last statement first
+   * @param storedRows the rows of each table by key, before the undo
    */
   record UndoPlan(
-      List<List<RowOperation>> statements,
-      References references,
+      List<List<RowOperation>> statements, Map<Table, Map<Tuple, Tuple>> storedRows, References references,
       ConflictReport report,
-      RestoredRows restoredRows) {}
+      RestoredRows restoredRows) {
+    /** Returns the plan with the operations of a {@link NetPlan}, if there is one. */
+    @Nullable UndoPlan findNetPlan() {
+      List<RowOperation> operations = NetPlan.mergeOperations(statements, storedRows);
+      return operations == null ? null : new UndoPlan(List.of(operations, listCorrections(operations)), storedRows, references, report, restoredRows);
+    }
+  }
 
   private final Session session;
   private final boolean skipsMissingCounters;
@@ -87,11 +93,9 @@ final class UndoPlanner {
     List<RowChange> rowChanges = record.listChanges(RowChange.class);
     planner.keylessRows.lockRows(session, rowChanges);
     References references = References.analyzeRecord(session, schema, record);
-    CascadeCheck cascades =
-        new CascadeCheck(session, schema, rowChanges, references, planner.report);
-    for (Map.Entry<Table, List<Tuple>> inserted : planner.findInsertedRows(rowChanges).entrySet()) {
-      cascades.reportChildren(inserted.getKey(), inserted.getValue());
-    }
+    Map<Table, List<Tuple>> insertedRows = planner.findInsertedRows(rowChanges);
+    Map<Table, Map<Tuple, Tuple>> storedRows = new HashMap<>();
+    planner.rows.forEach((table, images) -> storedRows.put(table, new HashMap<>(images)));
     List<List<RowOperation>> statements = new ArrayList<>();
     for (int index = record.statements().size() - 1; index >= 0; index--) {
       List<RowOperation> operations = planner.revertStatement(record.statements().get(index));
@@ -116,7 +120,30 @@ final class UndoPlanner {
             table, change.getKey(), planner.getRows(table).get(change.getKey()));
       }
     }
-    return new UndoPlan(statements, references, planner.report, planner.restoredRows);
+    UndoPlan plan = new UndoPlan(statements, storedRows, references, planner.report, planner.restoredRows);
+    ConflictReport cascades = new ConflictReport();
+    new CascadeCheck(session, schema, rowChanges, references, cascades).reportChildren(insertedRows);
+    if (cascades.isEmpty()) {
+      return plan;
+    }
+    UndoPlan netPlan = plan.findNetPlan();
+    if (netPlan != null && planner.removeReplacedRows(insertedRows)) {
+      plan = netPlan;
+    }
+    new CascadeCheck(session, schema, rowChanges, references, planner.report).reportChildren(insertedRows);
+    return plan;
+  }
+
+  /** Removes the rows whose referenced key exists after the undo too, and returns whether there are any. */
+  private boolean removeReplacedRows(Map<Table, List<Tuple>> insertedRows) {
+    boolean hasRemoved = false;
+    for (Map.Entry<Table, List<Tuple>> entry : insertedRows.entrySet()) {
+      Table table = entry.getKey();
+      if (table.getChildKeys().stream().allMatch(key -> table.getKey().getNames().containsAll(key.parentColumns()))) {
+        hasRemoved |= entry.getValue().removeIf(image -> getRows(table).containsKey(table.getKey().selectValues(image)));
+      }
+    }
+    return hasRemoved;
   }
 
   private static List<RowOperation> listCorrections(List<RowOperation> operations) {

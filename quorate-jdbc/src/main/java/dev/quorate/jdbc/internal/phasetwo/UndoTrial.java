@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -22,13 +25,13 @@ public final class UndoTrial {
   private UndoTrial() {}
 
   /**
-   * Follows {@link UndoRecord#completeRecord}. After a failure the caller must roll back.
+   * Follows {@link UndoRecord#completeRecord}, whose result is {@code mayHideOrphans}. After a failure the caller must roll back.
    *
    * @throws SQLFeatureNotSupportedException if the undo fails or is not exact
    */
-  public static void verifyUndo(Session session, Schema schema, UndoRecord record)
+  public static void verifyUndo(Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
       throws SQLException {
-    if (!needsTrial(session, schema, record)) {
+    if (!mayHideOrphans && !needsTrial(session, schema, record)) {
       return;
     } else if (session.takeDeferredWrite() != null) {
       throw new DeferredWriteException(
@@ -54,8 +57,12 @@ public final class UndoTrial {
       if (!plan.report().isEmpty()) {
         throw new UndoConflictException(plan.report().formatSummary());
       }
-      OrderApplier.applyPlan(session, plan, /* reordersRows= */ true);
-      plan.restoredRows().verifyRows(session);
+      OrderApplier.applyPlan(session, plan, /* reordersRows= */ true, /* verifiesRows= */ true);
+      if (session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
+        session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
+      } else if (session.getDialect().getSingleWriter().isPresent() && plan.references().findViolatedKey() != null) {
+        throw new UndoConflictException("The undo would violate a foreign key");
+      }
     } catch (SQLException failure) {
       FailureKind kind = session.getDialect().classifyFailure(failure);
       if (failure instanceof StaleSchemaException
@@ -79,7 +86,7 @@ public final class UndoTrial {
           change.before() == null
               ? null
               : schema.findTable(() -> session, change.layout().table()).orElse(null);
-      if (table != null && mayTriggerChangeData(table)) {
+      if (table != null && (mayTriggerChangeData(table) || changesGeneratedNumber(table, change))) {
         return true;
       }
     }
@@ -91,4 +98,15 @@ public final class UndoTrial {
         && table.getPolicy().triggerColumns().stream()
             .anyMatch(index -> !table.getColumn(index).isModificationTime());
   }
+
+
+  /** No UPDATE can assign a value to PostgreSQL's GENERATED ALWAYS identity. */
+  private static boolean changesGeneratedNumber(Table table, Change.RowChange change) {
+    return change.after() != null
+        && change.layout().columns().stream()
+            .skip(change.layout().keyColumnCount())
+            .mapToInt(name -> table.findColumn(new Identifier(name, true)))
+            .anyMatch(index -> index >= 0 && table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT));
+  }
+
 }

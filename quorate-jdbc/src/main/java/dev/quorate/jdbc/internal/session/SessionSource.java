@@ -59,7 +59,9 @@ public final class SessionSource {
     this.idleTransactionTimeout = idleTransactionTimeout;
   }
 
-  public Dialect getDialect() {
+  public Duration getIdleTransactionTimeout() { return idleTransactionTimeout; }
+
+ public Dialect getDialect() {
     return dialect;
   }
 

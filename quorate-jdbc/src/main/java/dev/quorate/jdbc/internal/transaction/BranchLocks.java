@@ -173,8 +173,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     }
   }
 
-  void completeUndoRecord(Session session, Schema schema) throws SQLException {
-    undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
+  /** See {@link UndoRecord#completeRecord}. */
+ boolean completeUndoRecord(Session session, Schema schema) throws SQLException { return undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
   }
 
   void writeUndoRecord(Session session, Checks checks) throws SQLException {

@@ -66,8 +66,8 @@ final class DatabaseCommit {
       try {
         if (locks instanceof BranchLocks branch) {
           Schema schema = participant.catalog().getSchema();
-          branch.completeUndoRecord(holder.getSession(), schema);
-          UndoTrial.verifyUndo(holder.getSession(), schema, branch.getUndoRecord());
+          boolean mayHideOrphans = branch.completeUndoRecord(holder.getSession(), schema);
+          UndoTrial.verifyUndo(holder.getSession(), schema, branch.getUndoRecord(), mayHideOrphans);
         }
         tables.verifyDefinitions(
             tables.isEmpty() ? null : holder.findOutsideReader(),

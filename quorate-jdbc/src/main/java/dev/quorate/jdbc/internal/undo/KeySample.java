@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.undo;
 
+import java.sql.ResultSet;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
@@ -9,7 +10,7 @@ import dev.quorate.jdbc.internal.session.SqlBuilder;
 import java.sql.SQLException;
 
 /**
- * What a few child rows show about a foreign key whose new parents are too common to look up each.
+ * What a few child rows show about a foreign key whose generated parents are too common to look up each.
  * An ascending key can only meet the orphans with the highest values, so the sample has those.
  *
  * @param allowsLookup whether a query for one value's child rows reads few other rows
@@ -22,10 +23,11 @@ record KeySample(boolean allowsLookup, boolean hasOrphans) {
   static KeySample readSample(Session session, ForeignKey key, Table parent, Table child)
       throws SQLException {
     ColumnList columns = child.createColumnList(key.childColumns());
-    if (columns.size() > 1 || !columns.getColumn(0).hasTrait(Trait.EXACT_NUMERIC)) {
-      return NONE;
-    }
     boolean isIndexed = session.getDialect().getConstraintControl().hasChildIndex(session, key);
+    if (columns.size() > 1 || !columns.getColumn(0).hasTrait(Trait.EXACT_NUMERIC)) {
+      SqlBuilder sizeQuery = new SqlBuilder("SELECT 1 FROM " + child.getSqlName() + " LIMIT 1 OFFSET " + MAX_ROW_COUNT);
+      return new KeySample(isIndexed || !session.executeSelect(sizeQuery, ResultSet::next), false);
+    }
     String query =
         """
         SELECT COUNT(*), COUNT((SELECT 1 FROM %1$s p WHERE p.%2$s = c.%4$s LIMIT 1))

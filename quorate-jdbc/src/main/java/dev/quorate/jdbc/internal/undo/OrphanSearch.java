@@ -43,6 +43,7 @@ final class OrphanSearch {
   private final List<WrittenRow> rows;
   private final Set<TableName> assignedKeyTables;
   private final CatalogReader outsideReader;
+ private boolean isInconclusive;
 
   OrphanSearch(
       Session session,
@@ -57,7 +58,10 @@ final class OrphanSearch {
     this.outsideReader = outsideReader;
   }
 
-  List<Change> findOrphanedValues() throws SQLException {
+  /** Returns whether no query could tell if a new parent had orphans. */
+ boolean isInconclusive() { return isInconclusive; }
+
+ List<Change> findOrphanedValues() throws SQLException {
     List<Lookup> lookups = listLookups();
     List<Change> orphans = new ArrayList<>(0);
     for (int start = 0; start < lookups.size(); start += MAX_LOOKUPS_PER_QUERY) {
@@ -100,9 +104,13 @@ final class OrphanSearch {
       return reference.createsParent && key.deleteAction() != ForeignKey.Action.RESTRICT;
     } else if (reference.removedEarlierChildCount > 0 || !reference.createsParent) {
       return reference.removedEarlierChildCount > 0;
-    } else if (!key.isValidated()
-        && (assignedKeyTables.contains(key.parentTable())
-            || !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT))) {
+    }
+    boolean isAssigned = assignedKeyTables.contains(key.parentTable()) || !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT);
+    if (isAssigned && key.deleteAction() == ForeignKey.Action.RESTRICT && findReadableTable(key.childTable()) == null) {
+      // The trial deletes as the application's account.
+      isInconclusive |= rows.stream().noneMatch(row -> row.table().getMetadata().deniedPrivileges().contains("DELETE"));
+      return false;
+    } else if (isAssigned && !key.isValidated()) {
       return true;
     }
     KeySample sample = SAMPLES.getIfPresent(key);
@@ -117,7 +125,7 @@ final class OrphanSearch {
       sampledKeys.add(key);
     }
     // The parents that this branch has inserted hide their orphans from its own sample.
-    return sample.allowsLookup() && (sample.hasOrphans() || sampledKeys.contains(key));
+    return sample.allowsLookup() && (isAssigned || sample.hasOrphans() || sampledKeys.contains(key));
   }
 
   private long[] countRows(List<Lookup> lookups) throws SQLException {
@@ -146,8 +154,8 @@ final class OrphanSearch {
         <= reference.childCounts.values().stream().mapToInt(Integer::intValue).sum()) {
       return false;
     }
-    return !mayHaveUnrecordedChildren(lookup)
-        || (outsideReader.hasOtherConnection()
+    isInconclusive |= mayHaveUnrecordedChildren(lookup) && !outsideReader.hasOtherConnection();
+ return !mayHaveUnrecordedChildren(lookup) || (outsideReader.hasOtherConnection()
             && countCommittedRows(lookup.countQuery) > reference.removedEarlierChildCount);
   }
 

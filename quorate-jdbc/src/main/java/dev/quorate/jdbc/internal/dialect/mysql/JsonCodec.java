@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import java.util.Collections;
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.ParameterConverter;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A JSON column of MySQL, whose binary form can hold decimals, dates and times that its text does
  * not distinguish from doubles and strings. The image value is the text. If parsing that would give
  * another document, a second line lists the paths of the true strings, and the undo casts the other
- * scalars.
+ * scalars. Two further lines, which records of release 0.2 lack, list the decimals and the doubles.
  */
 final class JsonCodec implements ValueCodec {
   private static final String TEXT_SQL = "CAST({} AS CHAR CHARACTER SET utf8mb4)";
@@ -38,14 +41,18 @@ final class JsonCodec implements ValueCodec {
       Map.of(
           "[-\\d]{10}", "DATE", "[-\\d]{10} [:.\\d]+", "DATETIME(6)", "-?\\d+:[:.\\d]+", "TIME(6)");
 
-  private final ValueCodec textCodec =
+  private static final int DECIMAL_LINE_INDEX = 2;
+ private static final int DOUBLE_LINE_INDEX = 3;
+
+ private final ValueCodec textCodec =
       new MysqlTextCodec(
           new SqlTemplate(
               """
-              CAST(IF({} = CAST(%1$s AS JSON) AND CAST({} AS BINARY) = CAST(CAST(%1$s AS JSON) AS BINARY), \
-              %1$s, CONCAT(%1$s, CHAR(10 USING ascii), COALESCE(JSON_SEARCH({}, 'all', '%%'), ''))) AS BINARY)\
+              CAST(IF({} = CAST(%1$s AS JSON) AND CAST({} AS BINARY) = CAST(CAST(%1$s AS JSON) AS BINARY) AND %2$s = '', \
+              %1$s, CONCAT(%1$s, CHAR(10 USING ascii), CONCAT_WS(CHAR(10 USING ascii), \
+              COALESCE(JSON_SEARCH({}, 'all', '%%'), ''), %2$s, %3$s))) AS BINARY)\
               """
-                  .formatted(TEXT_SQL)),
+                  .formatted(TEXT_SQL, formatNumberList("DECIMAL"), formatNumberList("DOUBLE"))),
           "CAST(" + MysqlCodecs.UTF8_PARAMETER + " AS JSON)",
           ParameterConverter.NONE,
           "a JSON document that is not valid UTF-8",
@@ -59,6 +66,12 @@ final class JsonCodec implements ValueCodec {
   @Override
   public String getPlaceholder() {
     return textCodec.getPlaceholder();
+  }
+
+  /** The parameter has only the first line of an image value. */
+  @Override
+  public String formatExactComparison(String columnSql) {
+    return "CAST(" + TEXT_SQL.replace("{}", columnSql) + " AS BINARY) = ?";
   }
 
   @Override
@@ -83,7 +96,9 @@ final class JsonCodec implements ValueCodec {
     if (findTypedScalars(value).values().stream().anyMatch(token -> formatCast(token) == null)) {
       throw new SQLFeatureNotSupportedException(
           "Quorate cannot undo a write to a row that holds a JSON document with a binary value",
-          "0A000");
+          "0A000"); } else if (value != null && !Collections.disjoint(listNumbers(value, DECIMAL_LINE_INDEX), listNumbers(value, DOUBLE_LINE_INDEX))) {
+      throw new SQLFeatureNotSupportedException(
+          "Quorate cannot undo a write to a row whose JSON document has one number both as a decimal and as a double", "0A000");
     }
     return value;
   }
@@ -147,7 +162,24 @@ final class JsonCodec implements ValueCodec {
                 .replaceAll(key -> key.group(1) != null ? "$1" : "\"$2\""));
       }
     }
-    return Map.copyOf(tokensByPath);
+    tokensByPath.values().removeAll(listNumbers(value, DOUBLE_LINE_INDEX));
+ return Map.copyOf(tokensByPath);
+  }
+
+  /** Returns an expression for the text of the document's scalars of {@code jsonType}, or an empty one. */
+  private static String formatNumberList(String jsonType) {
+    return """
+        COALESCE((SELECT CAST(JSON_ARRAYAGG(quorate_value) AS BINARY) \
+        FROM JSON_TABLE(JSON_EXTRACT({}, '$', '$**.*', '$**[*]'), '$[*]' COLUMNS (quorate_value JSON PATH '$')) AS quorate_values \
+        WHERE JSON_TYPE(quorate_value) = '%s'), '')\
+        """.formatted(jsonType);
+  }
+
+  private static Set<String> listNumbers(Object value, int lineIndex) {
+    String[] lines = splitLines(value);
+    return lineIndex >= lines.length
+        ? Set.of()
+        : listTokens(lines[lineIndex]).stream().filter(DECIMAL.asMatchPredicate()).collect(Collectors.toSet());
   }
 
   /** Returns null for a binary value. */

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Column;
@@ -138,6 +139,9 @@ final class MysqlCatalog {
       }
     }
     List<String> checkConstraints = readCheckConstraints(connection, name);
+    if (settings.isMariadb() && hasPeriodKey(indexParts, checkConstraints)) {
+      refusalReason = "it has a key WITHOUT OVERLAPS";
+    }
     for (String condition : listRestoreConditions(columnRows, checkConstraints)) {
       Column violation =
           Column.createViolation(
@@ -232,6 +236,13 @@ final class MysqlCatalog {
       }
     }
     return conditions;
+  }
+
+  /** The catalog shows a period as a check, and in an index as its end followed by its start. */
+  private static boolean hasPeriodKey(List<IndexPart> parts, List<String> checks) {
+    return IntStream.range(1, parts.size())
+        .anyMatch(index -> parts.get(index).indexName.equals(parts.get(index - 1).indexName)
+            && checks.contains("`%s` < `%s`".formatted(parts.get(index).columnName, parts.get(index - 1).columnName)));
   }
 
   /** With {@code seesAllCascades}, no table that is hidden from the account has an action. */

@@ -437,6 +437,23 @@ final class MysqlDialect implements Dialect {
     return settings.timeZone().equals("+00:00") ? null : settings.timeZone();
   }
 
+  @Override
+  public String formatStalledBlockerQuery(Connection connection, Duration timeout) throws SQLException {
+    return """
+        SELECT DISTINCT CONCAT('KILL ', p.id) FROM (%s) AS w
+        JOIN information_schema.innodb_trx waiter ON waiter.trx_id = waiter_id
+        JOIN information_schema.innodb_trx blocker ON blocker.trx_id = blocker_id
+        JOIN information_schema.processlist p ON p.id = blocker.trx_mysql_thread_id
+        WHERE waiter.trx_mysql_thread_id = %s AND p.user = SUBSTRING_INDEX(USER(), '@', 1)
+          AND p.command = 'Sleep' AND p.time > %d
+        """.formatted(
+            settings.isMariadb()
+                ? "SELECT requesting_trx_id AS waiter_id, blocking_trx_id AS blocker_id FROM information_schema.innodb_lock_waits"
+                : "SELECT requesting_engine_transaction_id AS waiter_id, blocking_engine_transaction_id AS blocker_id FROM performance_schema.data_lock_waits",
+            Queries.queryString(connection, "SELECT CONNECTION_ID()"),
+            timeout.toSeconds());
+  }
+
   private String getUndoSqlMode() {
     return "STRICT_ALL_TABLES,ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO"
         + (syntax.hasFeature(Feature.BACKSLASH_ESCAPES) ? "" : ",NO_BACKSLASH_ESCAPES");

@@ -34,6 +34,12 @@ public record DecimalCodec(SqlTemplate selection, String placeholder, @Nullable 
     return placeholder;
   }
 
+  /** With a fixed scale, equal numbers are identical. The text of a ZEROFILL column has zeros. */
+  @Override
+  public String formatExactComparison(String columnSql) {
+    return limits == null ? ValueCodec.super.formatExactComparison(columnSql) : columnSql + " = " + placeholder;
+  }
+
   /** DDL may have changed the scale of the column. */
   @Override
   public boolean matchesRecordedValue(@Nullable Object current, @Nullable Object recorded) {

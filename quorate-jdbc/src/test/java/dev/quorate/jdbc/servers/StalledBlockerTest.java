@@ -1,0 +1,45 @@
+package dev.quorate.jdbc.servers;
+
+import org.junit.jupiter.params.provider.MethodSource;
+import dev.quorate.client.GlobalTransaction;
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.sql.Connection;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import org.junit.jupiter.api.Test;
+import java.sql.SQLException;
+import dev.quorate.jdbc.DataSourceOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** A session that no timeout of the server ends blocks an undo. */
+@MethodSource("listEngines")
+final class StalledBlockerTest extends EngineTest {
+  static Stream<Engine> listEngines() {
+    return Engine.listProducts().filter(engine -> engine != Engine.SQLITE);
+  }
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return super.createOptions().setIdleTransactionTimeout(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void undoEndsIdleLocalWriterThatBlocksItAndNoOther() throws SQLException {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "DELETE FROM stock WHERE id = 1");
+    try (Connection blocker = database.createDataSource("").getConnection();
+        Connection unrelated = database.createDataSource("").getConnection()) {
+      blocker.setAutoCommit(false);
+      unrelated.setAutoCommit(false);
+      Queries.executeSql(unrelated, "INSERT INTO stock VALUES (9, 0, 0)");
+      Queries.executeSql(blocker, "INSERT INTO stock VALUES (1, 0, 0)");
+
+      wrapped.rollBack(transaction);
+
+      unrelated.commit();
+      assertThatThrownBy(blocker::commit).isInstanceOf(SQLException.class);
+    }
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id")).containsExactly("10", "20", "30", "0");
+  }
+}
