@@ -174,8 +174,9 @@ public record DataSourceOptions(
     /**
      * Sets the time after which the database ends an idle transaction of phase two, so that a
      * paused instance cannot block the others; 10 s by default. That of a branch is the remaining
-     * time of its global transaction. SQLite has no such timeout. Phase two also ends a session that blocks an undo and is idle for this long.
- */
+     * time of its global transaction. SQLite has no such timeout. Phase two also ends a session
+     * that blocks an undo and is idle for this long.
+     */
     public Builder setIdleTransactionTimeout(Duration timeout) {
       idleTransactionTimeout = timeout;
       return this;

@@ -1,8 +1,9 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.api.Test;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** No lock covers the values that overlap a freed period. */
 @EnumSource(value = Engine.class, names = "MARIADB")
 final class MariadbPeriodTest extends EngineTest {

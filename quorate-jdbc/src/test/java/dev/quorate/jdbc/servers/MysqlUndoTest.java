@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,9 +78,15 @@ final class MysqlUndoTest extends EngineTest {
 
   @Test
   void writeAndUndoSurviveNewColumnWithStatementCache() throws Exception {
-    try (WrappedDatabase cached = WrappedDatabase.createWithUrlOptions(engine, "&useServerPrepStmts=true&cachePrepStmts=true")) {
+    try (WrappedDatabase cached =
+        WrappedDatabase.createWithUrlOptions(
+            engine, "&useServerPrepStmts=true&cachePrepStmts=true")) {
       String update = "UPDATE stock SET quantity = 2 WHERE id = 1";
-      cached.getDatabase().execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)", "INSERT INTO stock VALUES (1, 1)");
+      cached
+          .getDatabase()
+          .execute(
+              "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+              "INSERT INTO stock VALUES (1, 1)");
       cached.assertUndone("stock", update);
       cached.getDatabase().execute("ALTER TABLE stock ADD weight INT");
       cached.assertUndone("stock", update);
@@ -92,7 +98,8 @@ final class MysqlUndoTest extends EngineTest {
     database.execute(
         "CREATE TABLE document (id INT PRIMARY KEY, content JSON)",
         "INSERT INTO document VALUES (1, JSON_ARRAY(12.5, 1.5e0)), (2, JSON_ARRAY(1.5e0, 12.50)), (3, '[1.5, 2.5]')");
-    String query = "SELECT JSON_TYPE(JSON_EXTRACT(content, '$[0]')), JSON_TYPE(JSON_EXTRACT(content, '$[1]')) FROM document ORDER BY id";
+    String query =
+        "SELECT JSON_TYPE(JSON_EXTRACT(content, '$[0]')), JSON_TYPE(JSON_EXTRACT(content, '$[1]')) FROM document ORDER BY id";
     List<String> initialTypes = database.queryRows(query);
     wrapped.assertUndone("document", "DELETE FROM document");
     wrapped.assertUndone("document", "UPDATE document SET content = JSON_ARRAY(7.5)");

@@ -1,16 +1,18 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.quorate.client.GlobalTransaction;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.sql.Connection;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
-import org.junit.jupiter.api.Test;
-import java.sql.SQLException;
-import dev.quorate.jdbc.DataSourceOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** A session that no timeout of the server ends blocks an undo. */
 @MethodSource("listEngines")
 final class StalledBlockerTest extends EngineTest {
@@ -40,6 +42,7 @@ final class StalledBlockerTest extends EngineTest {
       unrelated.commit();
       assertThatThrownBy(blocker::commit).isInstanceOf(SQLException.class);
     }
-    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id")).containsExactly("10", "20", "30", "0");
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id"))
+        .containsExactly("10", "20", "30", "0");
   }
 }

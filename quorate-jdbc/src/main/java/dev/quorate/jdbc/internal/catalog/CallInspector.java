@@ -10,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.dialect.WriteCountQueries;
 import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.session.DefinitionLocks.CheckedStatement;
 import dev.quorate.jdbc.internal.session.DefinitionLocks.Spelling;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
@@ -139,14 +140,22 @@ public final class CallInspector {
 
   /** Precedes a commit, and fails if a function was replaced after {@link #checkCalls}. */
   public void verifyCalls(Session session, CatalogReader reader) throws SQLException {
-    Map<UsedNames, Set<String>> calls = session.getDefinitionLocks().getCheckedCalls();
+    Map<CheckedStatement, Set<String>> calls = session.getDefinitionLocks().getCheckedCalls();
     if (calls.isEmpty()) {
       return;
     }
     String codeVersion = reader.readCatalog(getStoredCode()::readCodeVersion);
-    for (Map.Entry<UsedNames, Set<String>> entry : calls.entrySet()) {
-      Verdict verdict = inspectVersion(reader, entry.getKey(), codeVersion);
-      checkImplicitCalls(entry.getKey());
+    for (Map.Entry<CheckedStatement, Set<String>> entry : calls.entrySet()) {
+      CheckedStatement checked = entry.getKey();
+      UsedNames names =
+          new UsedNames(
+              checked.namespace(),
+              checked.sql(),
+              checked.calls(),
+              checked.relations(),
+              checked.isWrite());
+      Verdict verdict = inspectVersion(reader, names, codeVersion);
+      checkImplicitCalls(names);
       // A version in between may have written.
       if (!verdict.functionVersions.containsAll(entry.getValue())) {
         throw SqlErrors.createSerializationFailure(
@@ -171,7 +180,14 @@ public final class CallInspector {
       session
           .getDefinitionLocks()
           .getCheckedCalls()
-          .computeIfAbsent(names, absent -> new HashSet<>())
+          .computeIfAbsent(
+              new CheckedStatement(
+                  names.namespace(),
+                  names.sql(),
+                  names.calls(),
+                  names.relations(),
+                  names.isWrite()),
+              absent -> new HashSet<>())
           .addAll(verdict.functionVersions);
     }
     return verdict.callsSafeFunction;

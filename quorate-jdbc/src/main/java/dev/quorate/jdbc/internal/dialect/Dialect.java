@@ -339,9 +339,11 @@ public interface Dialect {
   }
 
   /**
-   * Returns a query with a statement to end each session of the same account that blocks {@code connection} and has awaited its client for {@code timeout}; null without sessions.
+   * Returns a query with a statement to end each session of the same account that blocks {@code
+   * connection} and has awaited its client for {@code timeout}; null without sessions.
    */
-  default @Nullable String formatStalledBlockerQuery(Connection connection, Duration timeout) throws SQLException {
+  default @Nullable String formatStalledBlockerQuery(Connection connection, Duration timeout)
+      throws SQLException {
     return null;
   }
 

@@ -43,7 +43,7 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   private final Catalog catalog;
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
- private final StalledBlockers stalledBlockers;
+  private final StalledBlockers stalledBlockers;
   private final FormerSchemas formerSchemas;
   private final @Nullable BackgroundUndo backgroundUndo;
 
@@ -61,8 +61,10 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
       Session session,
       Catalog catalog,
       UndoTable undoTable,
-      ResourceTable resourceTable, StalledBlockers stalledBlockers, @Nullable BackgroundUndo backgroundUndo) {
- this.stalledBlockers = stalledBlockers;
+      ResourceTable resourceTable,
+      StalledBlockers stalledBlockers,
+      @Nullable BackgroundUndo backgroundUndo) {
+    this.stalledBlockers = stalledBlockers;
     this.backgroundUndo = backgroundUndo;
     this.sessions = sessions;
     this.guard = guard;
@@ -140,12 +142,16 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     }
     runAction(
         () ->
-            stalledBlockers.runUndo(session, undo.transactionId(), () -> getApplier()
-                .undoChanges(
-                    undo.transactionId(),
-                    records,
-                    undo.mode() == UndoMode.RESTORE,
-                    undo.conflictFingerprint())));
+            stalledBlockers.runUndo(
+                session,
+                undo.transactionId(),
+                () ->
+                    getApplier()
+                        .undoChanges(
+                            undo.transactionId(),
+                            records,
+                            undo.mode() == UndoMode.RESTORE,
+                            undo.conflictFingerprint())));
     appliedIds.add(undo.transactionId());
     appliedRecordCount += payloads.size();
   }

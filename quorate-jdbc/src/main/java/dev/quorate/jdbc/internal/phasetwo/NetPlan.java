@@ -1,14 +1,15 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.quorate.jdbc.internal.catalog.Tuple;
-import java.util.ArrayList;
-import dev.quorate.jdbc.internal.catalog.Table;
-import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges the operations of an undo into one per row, with the deletes last. It then deletes no row
  * that it would insert again, nor one that a row still references, so it fires no cascade.
@@ -21,14 +22,16 @@ final class NetPlan {
    *
    * @param storedRows the rows of each table by key, before the undo
    */
-  static @Nullable List<RowOperation> mergeOperations(List<List<RowOperation>> statements, Map<Table, Map<Tuple, Tuple>> storedRows) {
+  static @Nullable List<RowOperation> mergeOperations(
+      List<List<RowOperation>> statements, Map<Table, Map<Tuple, Tuple>> storedRows) {
     Map<RowId, @Nullable Map<Integer, @Nullable Object>> finalValues = new LinkedHashMap<>();
     List<RowOperation> operations = new ArrayList<>();
     for (RowOperation operation : statements.stream().flatMap(List::stream).toList()) {
       RowId row = operation.getRowId();
       if (operation instanceof RowOperation.Delete) {
         finalValues.put(row, null);
-      } else if (operation instanceof RowOperation.Insert || operation instanceof RowOperation.Update) {
+      } else if (operation instanceof RowOperation.Insert
+          || operation instanceof RowOperation.Update) {
         Map<Integer, @Nullable Object> values = finalValues.get(row);
         if (values == null) {
           values = new LinkedHashMap<>();
@@ -51,9 +54,12 @@ final class NetPlan {
       } else if (stored == null) {
         operations.add(new RowOperation.Insert(row.table(), row.key(), values));
       } else {
-        values.entrySet().removeIf(value ->
-            !row.table().getColumn(value.getKey()).hasTrait(Column.Trait.AUTO_UPDATED)
-                && Objects.deepEquals(value.getValue(), stored.getValue(value.getKey())));
+        values
+            .entrySet()
+            .removeIf(
+                value ->
+                    !row.table().getColumn(value.getKey()).hasTrait(Column.Trait.AUTO_UPDATED)
+                        && Objects.deepEquals(value.getValue(), stored.getValue(value.getKey())));
         if (!values.isEmpty()) {
           operations.add(new RowOperation.Update(row.table(), row.key(), values));
         }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderApplier {
   private static final String PLAN_SAVEPOINT = "SAVEPOINT quorate_plan";
 
- private final Session session;
+  private final Session session;
   private final Schema schema;
   private final UndoTable undoTable;
   private final boolean reordersRows;
@@ -125,7 +125,9 @@ final class OrderApplier {
   }
 
   /** With {@code reordersRows}, it tries the {@link NetPlan} after a conflict. */
-  static void applyPlan(Session session, UndoPlanner.UndoPlan plan, boolean reordersRows, boolean verifiesRows) throws SQLException {
+  static void applyPlan(
+      Session session, UndoPlanner.UndoPlan plan, boolean reordersRows, boolean verifiesRows)
+      throws SQLException {
     if (reordersRows) {
       session.executeSql(PLAN_SAVEPOINT);
     }

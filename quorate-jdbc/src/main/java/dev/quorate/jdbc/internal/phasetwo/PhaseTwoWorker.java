@@ -41,7 +41,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
   private final UndoTable undoTable;
   private final ResourceTable resourceTable;
   private final Executor executor;
- private final StalledBlockers stalledBlockers;
+  private final StalledBlockers stalledBlockers;
 
   /** Null on a single-writer database, where a second connection could not write. */
   private final @Nullable BackgroundUndo backgroundUndo;
@@ -61,7 +61,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     this.resourceTable = resourceTable;
     this.executor = executor == null ? THREADS : executor;
     SessionSource sessions = phaseTwoSession.getSessions();
- stalledBlockers = new StalledBlockers(sessions);
+    stalledBlockers = new StalledBlockers(sessions);
     backgroundUndo =
         sessions.getDialect().getSingleWriter().isPresent()
             ? null
@@ -114,7 +114,9 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
                   session,
                   catalog,
                   undoTable,
-                  resourceTable, stalledBlockers, owner.equals(phaseTwoSession) ? backgroundUndo : null),
+                  resourceTable,
+                  stalledBlockers,
+                  owner.equals(phaseTwoSession) ? backgroundUndo : null),
               batch,
               System::nanoTime);
       if (report instanceof PhaseTwoReport.Applied) {

@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.session.Session;
-import dev.quorate.jdbc.internal.session.SessionSource;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
-import java.sql.SQLException;
-import java.time.Duration;
-import dev.quorate.jdbc.internal.dialect.FailureKind;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSource;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -32,7 +32,10 @@ final class StalledBlockers {
 
   private final SessionSource sessions;
   private final Cache<Long, Long> firstTimeoutNanosById =
-      Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofMinutes(5)).build();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterAccess(Duration.ofMinutes(5))
+          .build();
 
   StalledBlockers(SessionSource sessions) {
     this.sessions = sessions;
@@ -45,7 +48,8 @@ final class StalledBlockers {
     Duration timeout = sessions.getIdleTransactionTimeout();
     try {
       if (firstTimeoutNanos != null && System.nanoTime() - firstTimeoutNanos > timeout.toNanos()) {
-        String query = session.getDialect().formatStalledBlockerQuery(session.getConnection(), timeout);
+        String query =
+            session.getDialect().formatStalledBlockerQuery(session.getConnection(), timeout);
         if (query != null) {
           PhaseTwoWorker.THREADS.execute(() -> terminateBlockers(query, attemptEnd));
         }
@@ -66,7 +70,8 @@ final class StalledBlockers {
     try (Session session = sessions.openSession()) {
       do {
         for (String sql : Queries.queryStrings(session.getConnection(), query)) {
-          LOGGER.warn("A session has blocked an undo beyond the idle-transaction timeout; running {}", sql);
+          LOGGER.warn(
+              "A session has blocked an undo beyond the idle-transaction timeout; running {}", sql);
           Queries.executeSql(session.getConnection(), sql);
         }
       } while (!attemptEnd.await(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS));

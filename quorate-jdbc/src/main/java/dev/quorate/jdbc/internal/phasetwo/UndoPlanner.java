@@ -42,13 +42,22 @@ final class UndoPlanner {
    * @param storedRows the rows of each table by key, before the undo
    */
   record UndoPlan(
-      List<List<RowOperation>> statements, Map<Table, Map<Tuple, Tuple>> storedRows, References references,
+      List<List<RowOperation>> statements,
+      Map<Table, Map<Tuple, Tuple>> storedRows,
+      References references,
       ConflictReport report,
       RestoredRows restoredRows) {
     /** Returns the plan with the operations of a {@link NetPlan}, if there is one. */
     @Nullable UndoPlan findNetPlan() {
       List<RowOperation> operations = NetPlan.mergeOperations(statements, storedRows);
-      return operations == null ? null : new UndoPlan(List.of(operations, listCorrections(operations)), storedRows, references, report, restoredRows);
+      return operations == null
+          ? null
+          : new UndoPlan(
+              List.of(operations, listCorrections(operations)),
+              storedRows,
+              references,
+              report,
+              restoredRows);
     }
   }
 
@@ -120,9 +129,11 @@ final class UndoPlanner {
             table, change.getKey(), planner.getRows(table).get(change.getKey()));
       }
     }
-    UndoPlan plan = new UndoPlan(statements, storedRows, references, planner.report, planner.restoredRows);
+    UndoPlan plan =
+        new UndoPlan(statements, storedRows, references, planner.report, planner.restoredRows);
     ConflictReport cascades = new ConflictReport();
-    new CascadeCheck(session, schema, rowChanges, references, cascades).reportChildren(insertedRows);
+    new CascadeCheck(session, schema, rowChanges, references, cascades)
+        .reportChildren(insertedRows);
     if (cascades.isEmpty()) {
       return plan;
     }
@@ -130,17 +141,25 @@ final class UndoPlanner {
     if (netPlan != null && planner.removeReplacedRows(insertedRows)) {
       plan = netPlan;
     }
-    new CascadeCheck(session, schema, rowChanges, references, planner.report).reportChildren(insertedRows);
+    new CascadeCheck(session, schema, rowChanges, references, planner.report)
+        .reportChildren(insertedRows);
     return plan;
   }
 
-  /** Removes the rows whose referenced key exists after the undo too, and returns whether there are any. */
+  /**
+   * Removes the rows whose referenced key exists after the undo too, and returns whether there are
+   * any.
+   */
   private boolean removeReplacedRows(Map<Table, List<Tuple>> insertedRows) {
     boolean hasRemoved = false;
     for (Map.Entry<Table, List<Tuple>> entry : insertedRows.entrySet()) {
       Table table = entry.getKey();
-      if (table.getChildKeys().stream().allMatch(key -> table.getKey().getNames().containsAll(key.parentColumns()))) {
-        hasRemoved |= entry.getValue().removeIf(image -> getRows(table).containsKey(table.getKey().selectValues(image)));
+      if (table.getChildKeys().stream()
+          .allMatch(key -> table.getKey().getNames().containsAll(key.parentColumns()))) {
+        hasRemoved |=
+            entry
+                .getValue()
+                .removeIf(image -> getRows(table).containsKey(table.getKey().selectValues(image)));
       }
     }
     return hasRemoved;

@@ -1,12 +1,12 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.dialect.Identifier;
-import dev.quorate.jdbc.internal.dialect.ConstraintControl;
-import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.dialect.Column;
+import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
@@ -25,11 +25,13 @@ public final class UndoTrial {
   private UndoTrial() {}
 
   /**
-   * Follows {@link UndoRecord#completeRecord}, whose result is {@code mayHideOrphans}. After a failure the caller must roll back.
+   * Follows {@link UndoRecord#completeRecord}, whose result is {@code mayHideOrphans}. After a
+   * failure the caller must roll back.
    *
    * @throws SQLFeatureNotSupportedException if the undo fails or is not exact
    */
-  public static void verifyUndo(Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
+  public static void verifyUndo(
+      Session session, Schema schema, UndoRecord record, boolean mayHideOrphans)
       throws SQLException {
     if (!mayHideOrphans && !needsTrial(session, schema, record)) {
       return;
@@ -60,7 +62,8 @@ public final class UndoTrial {
       OrderApplier.applyPlan(session, plan, /* reordersRows= */ true, /* verifiesRows= */ true);
       if (session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
         session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
-      } else if (session.getDialect().getSingleWriter().isPresent() && plan.references().findViolatedKey() != null) {
+      } else if (session.getDialect().getSingleWriter().isPresent()
+          && plan.references().findViolatedKey() != null) {
         throw new UndoConflictException("The undo would violate a foreign key");
       }
     } catch (SQLException failure) {
@@ -99,14 +102,14 @@ public final class UndoTrial {
             .anyMatch(index -> !table.getColumn(index).isModificationTime());
   }
 
-
   /** No UPDATE can assign a value to PostgreSQL's GENERATED ALWAYS identity. */
   private static boolean changesGeneratedNumber(Table table, Change.RowChange change) {
     return change.after() != null
         && change.layout().columns().stream()
             .skip(change.layout().keyColumnCount())
             .mapToInt(name -> table.findColumn(new Identifier(name, true)))
-            .anyMatch(index -> index >= 0 && table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT));
+            .anyMatch(
+                index ->
+                    index >= 0 && table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT));
   }
-
 }

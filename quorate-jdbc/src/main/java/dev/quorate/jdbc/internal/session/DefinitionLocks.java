@@ -2,7 +2,6 @@ package dev.quorate.jdbc.internal.session;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.quorate.jdbc.internal.catalog.UsedNames;
 import dev.quorate.jdbc.internal.dialect.Assertion;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
@@ -11,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.ValidityCondition;
 import dev.quorate.jdbc.internal.session.PreparedProbes.Probe;
 import dev.quorate.jdbc.internal.session.Session.ResultReader;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
@@ -44,6 +44,14 @@ public final class DefinitionLocks {
   private record ScheduledCheck(
       TableMetadata table, @Nullable CatalogReader outsideReader, boolean isPinned) {}
 
+  /** A statement whose calls were accepted. */
+  public record CheckedStatement(
+      String namespace,
+      String sql,
+      List<Call> calls,
+      List<RelationName> relations,
+      boolean isWrite) {}
+
   private record Target(TableMetadata table, Spelling spelling) {}
 
   /** Sends {@code checks}, alone or ahead of a query. */
@@ -64,7 +72,7 @@ public final class DefinitionLocks {
   private final List<TableMetadata> verifiedTables = new ArrayList<>(0);
   private final List<Spelling> readTables = new ArrayList<>(0);
 
-  private final Map<UsedNames, Set<String>> checkedCalls = new LinkedHashMap<>();
+  private final Map<CheckedStatement, Set<String>> checkedCalls = new LinkedHashMap<>();
   private @Nullable ScheduledCheck scheduledCheck;
   private @Nullable Target unqualifiedTarget;
 
@@ -83,7 +91,7 @@ public final class DefinitionLocks {
    * Returns the modifiable map from the transaction's statements to the versions of their
    * functions.
    */
-  public Map<UsedNames, Set<String>> getCheckedCalls() {
+  public Map<CheckedStatement, Set<String>> getCheckedCalls() {
     return checkedCalls;
   }
 

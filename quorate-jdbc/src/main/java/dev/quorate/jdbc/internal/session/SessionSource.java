@@ -59,9 +59,11 @@ public final class SessionSource {
     this.idleTransactionTimeout = idleTransactionTimeout;
   }
 
-  public Duration getIdleTransactionTimeout() { return idleTransactionTimeout; }
+  public Duration getIdleTransactionTimeout() {
+    return idleTransactionTimeout;
+  }
 
- public Dialect getDialect() {
+  public Dialect getDialect() {
     return dialect;
   }
 

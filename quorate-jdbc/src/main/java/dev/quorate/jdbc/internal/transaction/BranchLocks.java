@@ -174,7 +174,8 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   /** See {@link UndoRecord#completeRecord}. */
- boolean completeUndoRecord(Session session, Schema schema) throws SQLException { return undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
+  boolean completeUndoRecord(Session session, Schema schema) throws SQLException {
+    return undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
   }
 
   void writeUndoRecord(Session session, Checks checks) throws SQLException {

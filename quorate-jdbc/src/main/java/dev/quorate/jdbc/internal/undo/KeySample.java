@@ -1,17 +1,18 @@
 package dev.quorate.jdbc.internal.undo;
 
-import java.sql.ResultSet;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 
 /**
- * What a few child rows show about a foreign key whose generated parents are too common to look up each.
- * An ascending key can only meet the orphans with the highest values, so the sample has those.
+ * What a few child rows show about a foreign key whose generated parents are too common to look up
+ * each. An ascending key can only meet the orphans with the highest values, so the sample has
+ * those.
  *
  * @param allowsLookup whether a query for one value's child rows reads few other rows
  */
@@ -25,7 +26,9 @@ record KeySample(boolean allowsLookup, boolean hasOrphans) {
     ColumnList columns = child.createColumnList(key.childColumns());
     boolean isIndexed = session.getDialect().getConstraintControl().hasChildIndex(session, key);
     if (columns.size() > 1 || !columns.getColumn(0).hasTrait(Trait.EXACT_NUMERIC)) {
-      SqlBuilder sizeQuery = new SqlBuilder("SELECT 1 FROM " + child.getSqlName() + " LIMIT 1 OFFSET " + MAX_ROW_COUNT);
+      SqlBuilder sizeQuery =
+          new SqlBuilder(
+              "SELECT 1 FROM " + child.getSqlName() + " LIMIT 1 OFFSET " + MAX_ROW_COUNT);
       return new KeySample(isIndexed || !session.executeSelect(sizeQuery, ResultSet::next), false);
     }
     String query =

@@ -43,7 +43,7 @@ final class OrphanSearch {
   private final List<WrittenRow> rows;
   private final Set<TableName> assignedKeyTables;
   private final CatalogReader outsideReader;
- private boolean isInconclusive;
+  private boolean isInconclusive;
 
   OrphanSearch(
       Session session,
@@ -59,9 +59,11 @@ final class OrphanSearch {
   }
 
   /** Returns whether no query could tell if a new parent had orphans. */
- boolean isInconclusive() { return isInconclusive; }
+  boolean isInconclusive() {
+    return isInconclusive;
+  }
 
- List<Change> findOrphanedValues() throws SQLException {
+  List<Change> findOrphanedValues() throws SQLException {
     List<Lookup> lookups = listLookups();
     List<Change> orphans = new ArrayList<>(0);
     for (int start = 0; start < lookups.size(); start += MAX_LOOKUPS_PER_QUERY) {
@@ -105,10 +107,16 @@ final class OrphanSearch {
     } else if (reference.removedEarlierChildCount > 0 || !reference.createsParent) {
       return reference.removedEarlierChildCount > 0;
     }
-    boolean isAssigned = assignedKeyTables.contains(key.parentTable()) || !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT);
-    if (isAssigned && key.deleteAction() == ForeignKey.Action.RESTRICT && findReadableTable(key.childTable()) == null) {
+    boolean isAssigned =
+        assignedKeyTables.contains(key.parentTable())
+            || !reference.source.getColumn(0).hasTrait(Trait.AUTO_INCREMENT);
+    if (isAssigned
+        && key.deleteAction() == ForeignKey.Action.RESTRICT
+        && findReadableTable(key.childTable()) == null) {
       // The trial deletes as the application's account.
-      isInconclusive |= rows.stream().noneMatch(row -> row.table().getMetadata().deniedPrivileges().contains("DELETE"));
+      isInconclusive |=
+          rows.stream()
+              .noneMatch(row -> row.table().getMetadata().deniedPrivileges().contains("DELETE"));
       return false;
     } else if (isAssigned && !key.isValidated()) {
       return true;
@@ -125,7 +133,8 @@ final class OrphanSearch {
       sampledKeys.add(key);
     }
     // The parents that this branch has inserted hide their orphans from its own sample.
-    return sample.allowsLookup() && (isAssigned || sample.hasOrphans() || sampledKeys.contains(key));
+    return sample.allowsLookup()
+        && (isAssigned || sample.hasOrphans() || sampledKeys.contains(key));
   }
 
   private long[] countRows(List<Lookup> lookups) throws SQLException {
@@ -155,7 +164,8 @@ final class OrphanSearch {
       return false;
     }
     isInconclusive |= mayHaveUnrecordedChildren(lookup) && !outsideReader.hasOtherConnection();
- return !mayHaveUnrecordedChildren(lookup) || (outsideReader.hasOtherConnection()
+    return !mayHaveUnrecordedChildren(lookup)
+        || (outsideReader.hasOtherConnection()
             && countCommittedRows(lookup.countQuery) > reference.removedEarlierChildCount);
   }
 

@@ -97,7 +97,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
    * @param assignedKeyTables the tables in which an insert may have supplied an auto-increment
    *     value
    * @return whether a new parent may have orphans that only a trial of the undo reveals
- * @throws java.sql.SQLFeatureNotSupportedException if the account could not apply the undo
+   * @throws java.sql.SQLFeatureNotSupportedException if the account could not apply the undo
    */
   public boolean completeRecord(
       Session session, Schema schema, Set<TableName> assignedKeyTables, CatalogReader outsideReader)
@@ -106,7 +106,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     List<WrittenRow> rows = WrittenRow.listRows(session, schema, this);
     List<Change> additions = LargeObjects.findCreatedObjects(session, rows);
     OrphanSearch search = new OrphanSearch(session, schema, rows, assignedKeyTables, outsideReader);
- additions.addAll(search.findOrphanedValues());
+    additions.addAll(search.findOrphanedValues());
     rows.stream()
         .map(row -> Versions.createChange(row.table(), row.change().getKey()))
         .filter(Objects::nonNull)
@@ -114,8 +114,9 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
         .forEach(additions::add);
     additions.addAll(RecordedTypes.listTypes(rows));
     if (!additions.isEmpty()) {
-      statements.add(additions); }
- return search.isInconclusive();
+      statements.add(additions);
+    }
+    return search.isInconclusive();
   }
 
   /** Discards the statements after the first {@code statementCount}. */

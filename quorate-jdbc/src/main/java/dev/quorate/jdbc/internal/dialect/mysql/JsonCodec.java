@@ -1,8 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import java.util.Collections;
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.ParameterConverter;
@@ -14,14 +11,17 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,9 +42,9 @@ final class JsonCodec implements ValueCodec {
           "[-\\d]{10}", "DATE", "[-\\d]{10} [:.\\d]+", "DATETIME(6)", "-?\\d+:[:.\\d]+", "TIME(6)");
 
   private static final int DECIMAL_LINE_INDEX = 2;
- private static final int DOUBLE_LINE_INDEX = 3;
+  private static final int DOUBLE_LINE_INDEX = 3;
 
- private final ValueCodec textCodec =
+  private final ValueCodec textCodec =
       new MysqlTextCodec(
           new SqlTemplate(
               """
@@ -96,9 +96,13 @@ final class JsonCodec implements ValueCodec {
     if (findTypedScalars(value).values().stream().anyMatch(token -> formatCast(token) == null)) {
       throw new SQLFeatureNotSupportedException(
           "Quorate cannot undo a write to a row that holds a JSON document with a binary value",
-          "0A000"); } else if (value != null && !Collections.disjoint(listNumbers(value, DECIMAL_LINE_INDEX), listNumbers(value, DOUBLE_LINE_INDEX))) {
+          "0A000");
+    } else if (value != null
+        && !Collections.disjoint(
+            listNumbers(value, DECIMAL_LINE_INDEX), listNumbers(value, DOUBLE_LINE_INDEX))) {
       throw new SQLFeatureNotSupportedException(
-          "Quorate cannot undo a write to a row whose JSON document has one number both as a decimal and as a double", "0A000");
+          "Quorate cannot undo a write to a row whose JSON document has one number both as a decimal and as a double",
+          "0A000");
     }
     return value;
   }
@@ -163,23 +167,29 @@ final class JsonCodec implements ValueCodec {
       }
     }
     tokensByPath.values().removeAll(listNumbers(value, DOUBLE_LINE_INDEX));
- return Map.copyOf(tokensByPath);
+    return Map.copyOf(tokensByPath);
   }
 
-  /** Returns an expression for the text of the document's scalars of {@code jsonType}, or an empty one. */
+  /**
+   * Returns an expression for the text of the document's scalars of {@code jsonType}, or an empty
+   * one.
+   */
   private static String formatNumberList(String jsonType) {
     return """
         COALESCE((SELECT CAST(JSON_ARRAYAGG(quorate_value) AS BINARY) \
         FROM JSON_TABLE(JSON_EXTRACT({}, '$', '$**.*', '$**[*]'), '$[*]' COLUMNS (quorate_value JSON PATH '$')) AS quorate_values \
         WHERE JSON_TYPE(quorate_value) = '%s'), '')\
-        """.formatted(jsonType);
+        """
+        .formatted(jsonType);
   }
 
   private static Set<String> listNumbers(Object value, int lineIndex) {
     String[] lines = splitLines(value);
     return lineIndex >= lines.length
         ? Set.of()
-        : listTokens(lines[lineIndex]).stream().filter(DECIMAL.asMatchPredicate()).collect(Collectors.toSet());
+        : listTokens(lines[lineIndex]).stream()
+            .filter(DECIMAL.asMatchPredicate())
+            .collect(Collectors.toSet());
   }
 
   /** Returns null for a binary value. */

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.dialect.Column;
@@ -33,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,8 +241,13 @@ final class MysqlCatalog {
   /** The catalog shows a period as a check, and in an index as its end followed by its start. */
   private static boolean hasPeriodKey(List<IndexPart> parts, List<String> checks) {
     return IntStream.range(1, parts.size())
-        .anyMatch(index -> parts.get(index).indexName.equals(parts.get(index - 1).indexName)
-            && checks.contains("`%s` < `%s`".formatted(parts.get(index).columnName, parts.get(index - 1).columnName)));
+        .anyMatch(
+            index ->
+                parts.get(index).indexName.equals(parts.get(index - 1).indexName)
+                    && checks.contains(
+                        "`%s` < `%s`"
+                            .formatted(
+                                parts.get(index).columnName, parts.get(index - 1).columnName)));
   }
 
   /** With {@code seesAllCascades}, no table that is hidden from the account has an action. */

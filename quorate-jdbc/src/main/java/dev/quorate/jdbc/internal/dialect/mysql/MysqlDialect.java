@@ -438,7 +438,8 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
-  public String formatStalledBlockerQuery(Connection connection, Duration timeout) throws SQLException {
+  public String formatStalledBlockerQuery(Connection connection, Duration timeout)
+      throws SQLException {
     return """
         SELECT DISTINCT CONCAT('KILL ', p.id) FROM (%s) AS w
         JOIN information_schema.innodb_trx waiter ON waiter.trx_id = waiter_id
@@ -446,7 +447,8 @@ final class MysqlDialect implements Dialect {
         JOIN information_schema.processlist p ON p.id = blocker.trx_mysql_thread_id
         WHERE waiter.trx_mysql_thread_id = %s AND p.user = SUBSTRING_INDEX(USER(), '@', 1)
           AND p.command = 'Sleep' AND p.time > %d
-        """.formatted(
+        """
+        .formatted(
             settings.isMariadb()
                 ? "SELECT requesting_trx_id AS waiter_id, blocking_trx_id AS blocker_id FROM information_schema.innodb_lock_waits"
                 : "SELECT requesting_engine_transaction_id AS waiter_id, blocking_engine_transaction_id AS blocker_id FROM performance_schema.data_lock_waits",

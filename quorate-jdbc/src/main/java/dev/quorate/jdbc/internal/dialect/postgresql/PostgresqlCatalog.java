@@ -151,7 +151,8 @@ final class PostgresqlCatalog {
       """;
 
   /**
-   * What an existing row must satisfy for an undo, which may come at any later time. The text of a tsquery omits some parentheses.
+   * What an existing row must satisfy for an undo, which may come at any later time. The text of a
+   * tsquery omits some parentheses.
    */
   private static final String RESTORE_CONDITIONS_SQL =
       """

@@ -365,12 +365,14 @@ final class PostgresqlDialect implements Dialect {
   }
 
   @Override
-  public String formatStalledBlockerQuery(Connection connection, Duration timeout) throws SQLException {
+  public String formatStalledBlockerQuery(Connection connection, Duration timeout)
+      throws SQLException {
     return """
         SELECT concat('SELECT pg_terminate_backend(', pid, ')') FROM pg_stat_activity
         WHERE pid = ANY (pg_blocking_pids(%s)) AND usename = session_user AND wait_event = 'ClientRead'
           AND state_change < clock_timestamp() - interval '%d ms'
-        """.formatted(Queries.queryString(connection, "SELECT pg_backend_pid()"), timeout.toMillis());
+        """
+        .formatted(Queries.queryString(connection, "SELECT pg_backend_pid()"), timeout.toMillis());
   }
 
   private static String readSetting(Connection connection, String name) throws SQLException {

@@ -37,7 +37,9 @@ public record DecimalCodec(SqlTemplate selection, String placeholder, @Nullable 
   /** With a fixed scale, equal numbers are identical. The text of a ZEROFILL column has zeros. */
   @Override
   public String formatExactComparison(String columnSql) {
-    return limits == null ? ValueCodec.super.formatExactComparison(columnSql) : columnSql + " = " + placeholder;
+    return limits == null
+        ? ValueCodec.super.formatExactComparison(columnSql)
+        : columnSql + " = " + placeholder;
   }
 
   /** DDL may have changed the scale of the column. */
