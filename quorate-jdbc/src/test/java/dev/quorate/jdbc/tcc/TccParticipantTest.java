@@ -17,6 +17,7 @@ import dev.quorate.client.PhaseTwoBatch.Undo;
 import dev.quorate.client.PhaseTwoBatch.UndoMode;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.TccOptions;
@@ -177,9 +178,12 @@ class TccParticipantTest {
   void ordersThatWaitForWorkersRunWithoutAnotherDelivery() {
     List<Long> transactionIds = new ArrayList<>();
     for (int index = 0; index <= OPTIONS.workerCount(); index++) {
-      GlobalTransaction other = initiator.begin(TIMEOUT);
-      instance.participant.executeTry(instance.gateway.payment, order);
-      transactionIds.add(other.getId());
+      // Closing the scope unbinds the transaction, which stays undecided.
+      try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+        GlobalTransaction other = initiator.begin(TIMEOUT);
+        instance.participant.executeTry(instance.gateway.payment, order);
+        transactionIds.add(other.getId());
+      }
     }
     disconnectInstances();
     Semaphore confirmPermits = new Semaphore(0);
