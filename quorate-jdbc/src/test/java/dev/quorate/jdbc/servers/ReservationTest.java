@@ -1,5 +1,9 @@
 package dev.quorate.jdbc.servers;
 
+import dev.quorate.protocol.LockKey;
+import dev.quorate.client.Mark;
+import dev.quorate.client.LockRequest;
+import dev.quorate.client.BranchVote;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
@@ -144,7 +148,34 @@ final class ReservationTest extends EngineTest {
   }
 
   @Test
-  void writeLockAndReservationWaitForEachOther() throws Exception {
+void failedDebitWaitsForCreditThatEarlierReleaseDeferred() throws Exception {
+wrapped.getInstance().setCoordinatorInterceptor((method, arguments, invocation) -> {
+if (method.getName().equals("vote")) {
+arguments[0] = BranchVote.PREPARED_DEFERRED;
+} else if (arguments != null && arguments[0] instanceof LockRequest request) {
+List<Mark> marks = new ArrayList<>(request.marks());
+for (Mark mark : request.marks()) {
+marks.add(Mark.ofCounter(LockKey.inNamespace("credit").addInteger(mark.hash()).build()));
+}
+arguments[0] = new LockRequest(request.writeKeys(), request.reservationKeys(), marks, request.reads());
+}
+return invocation.call();
+});
+GlobalTransaction credit = executeInNewTransaction(DEBIT);
+wrapped.getInstance().setCoordinatorInterceptor((method, arguments, invocation) -> invocation.call());
+replaceDebitsByDeferredCredits();
+
+GlobalTransaction buyer = wrapped.beginTransaction();
+CompletableFuture<Void> debit = wrapped.executeAsync(buyer, "UPDATE wallet SET cents = cents - 50 WHERE id = 1");
+createWait().until(() -> debit.isDone() || wrapped.readStatus().waiterCount() > 0);
+credit.commit();
+debit.join();
+buyer.commit();
+wrapped.waitUntilSettled();
+assertThat(readCents()).isEqualTo(60);
+}
+
+@Test void writeLockAndReservationWaitForEachOther() throws Exception {
     wrapped.assertWaits(DEBIT, "UPDATE wallet SET cents = 0 WHERE id = 1");
     wrapped.assertWaits(CREDIT, "UPDATE wallet SET cents = cents - 1, note = 1 WHERE id = 1");
     wrapped.assertWaits("UPDATE wallet SET note = 1 WHERE id = 1", DEBIT);

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.transaction;
 
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
+import dev.quorate.jdbc.internal.catalog.CreditMarks;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
@@ -44,6 +45,9 @@ public final class RecordedRead {
     }
   }
 
+  /** On a row with continual credits, every run would meet new ones. */
+  private static final int MAX_CREDIT_WAIT_COUNT = 2;
+
   private final List<Execution> executions = new ArrayList<>(1);
 
   /** The plans whose views and routines may have been replaced before the run. */
@@ -60,6 +64,8 @@ public final class RecordedRead {
   private @Nullable StatementRead openResult;
   private @Nullable Repetition repetition;
   private boolean mayLoseValidation;
+  private boolean awaitsCredits;
+  private int creditWaitCount;
   private int changeCount;
 
   /** Precedes each run of the step, and forgets the previous one. */
@@ -181,6 +187,13 @@ public final class RecordedRead {
     return !Collections.disjoint(keys, validatedKeys);
   }
 
+  /** Follows a debit that has failed, perhaps only because a credit of release 0.2 is not applied yet. */
+  synchronized void recordFailedDebit() {
+    if (!awaitsCredits && creditWaitCount++ < MAX_CREDIT_WAIT_COUNT) {
+      awaitsCredits = true;
+    }
+  }
+
   synchronized boolean hasValidatedOnly(Set<ReadKey> keys) {
     return !validatedKeys.isEmpty() && keys.containsAll(validatedKeys);
   }
@@ -197,6 +210,7 @@ public final class RecordedRead {
     executions.clear();
     unverifiedPlans.clear();
     mayLoseValidation = false;
+    awaitsCredits = false;
     addedKeys = null;
     openResult = null;
     validatedKeys = Set.of();
@@ -221,6 +235,11 @@ public final class RecordedRead {
     }
     ReadKeys all = computeKeys(sessions);
     Set<ReadKey> keys = new HashSet<>(all.getKeys());
+    if (awaitsCredits) {
+      all.getDebitKeys().values().stream()
+          .flatMap(Set::stream)
+          .forEach(key -> keys.add(CreditMarks.convertDebitKey(key)));
+    }
     for (TableName table : assignedTables) {
       keys.addAll(all.getDebitKeys().getOrDefault(table, Set.of()));
     }
