@@ -1,16 +1,15 @@
 package dev.quorate.jdbc.servers;
 
-import dev.quorate.protocol.LockKey;
-import dev.quorate.client.Mark;
-import dev.quorate.client.LockRequest;
-import dev.quorate.client.BranchVote;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.LockRequest;
+import dev.quorate.client.Mark;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -19,6 +18,7 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.protocol.LockKey;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -147,35 +147,79 @@ final class ReservationTest extends EngineTest {
     assertThat(readCents()).isEqualTo(210);
   }
 
+  /** Returns a transaction with the locks, vote and record that release 0.2 gave a credit. */
+  private GlobalTransaction beginDeferredCredit() throws SQLException {
+    database.execute("UPDATE wallet SET cents = 10");
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              if (method.getName().equals("vote")) {
+                arguments[0] = BranchVote.PREPARED_DEFERRED;
+              } else if (arguments != null && arguments[0] instanceof LockRequest request) {
+                List<Mark> marks = new ArrayList<>(request.marks());
+                for (Mark mark : request.marks()) {
+                  marks.add(
+                      Mark.ofCounter(
+                          LockKey.inNamespace("credit").addInteger(mark.hash()).build()));
+                }
+                arguments[0] =
+                    new LockRequest(
+                        request.writeKeys(), request.reservationKeys(), marks, request.reads());
+              }
+              return invocation.call();
+            });
+    GlobalTransaction credit = executeInNewTransaction(DEBIT);
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor((method, arguments, invocation) -> invocation.call());
+    replaceDebitsByDeferredCredits();
+
+    return credit;
+  }
+
   @Test
-void failedDebitWaitsForCreditThatEarlierReleaseDeferred() throws Exception {
-wrapped.getInstance().setCoordinatorInterceptor((method, arguments, invocation) -> {
-if (method.getName().equals("vote")) {
-arguments[0] = BranchVote.PREPARED_DEFERRED;
-} else if (arguments != null && arguments[0] instanceof LockRequest request) {
-List<Mark> marks = new ArrayList<>(request.marks());
-for (Mark mark : request.marks()) {
-marks.add(Mark.ofCounter(LockKey.inNamespace("credit").addInteger(mark.hash()).build()));
-}
-arguments[0] = new LockRequest(request.writeKeys(), request.reservationKeys(), marks, request.reads());
-}
-return invocation.call();
-});
-GlobalTransaction credit = executeInNewTransaction(DEBIT);
-wrapped.getInstance().setCoordinatorInterceptor((method, arguments, invocation) -> invocation.call());
-replaceDebitsByDeferredCredits();
+  void failedDebitFollowsOutcomeOfDeferredCredit() throws Exception {
+    for (String predicate :
+        List.of("id = 1", "id = 1 AND cents >= 50", "owner = 'ada' AND cents >= 50")) {
+      debitBeforeDecision(predicate, beginDeferredCredit()::commit);
+      assertThat(readCents()).as(predicate).isEqualTo(60);
+    }
+    debitBeforeDecision("id = 1 AND cents >= 50", beginDeferredCredit()::rollback);
+    assertThat(readCents()).isEqualTo(10);
+  }
 
-GlobalTransaction buyer = wrapped.beginTransaction();
-CompletableFuture<Void> debit = wrapped.executeAsync(buyer, "UPDATE wallet SET cents = cents - 50 WHERE id = 1");
-createWait().until(() -> debit.isDone() || wrapped.readStatus().waiterCount() > 0);
-credit.commit();
-debit.join();
-buyer.commit();
-wrapped.waitUntilSettled();
-assertThat(readCents()).isEqualTo(60);
-}
+  @Test
+  void writeDoesNotDiscardDeferredCreditThatItsReadMissed() throws Exception {
+    for (String write :
+        List.of(
+            "UPDATE wallet SET note = 1, cents = 10 WHERE id = 1",
+            "DELETE FROM wallet WHERE id = 1")) {
+      for (boolean isAppliedBeforeWrite : List.of(false, true)) {
+        assertStale(
+            "SELECT cents FROM wallet WHERE id = 1",
+            write,
+            beginDeferredCredit()::commit,
+            isAppliedBeforeWrite);
+        assertThat(readCents()).isEqualTo(110);
+      }
+    }
+  }
 
-@Test void writeLockAndReservationWaitForEachOther() throws Exception {
+  private void debitBeforeDecision(String predicate, Runnable decision) {
+    GlobalTransaction buyer = wrapped.beginTransaction();
+    CompletableFuture<Void> debit =
+        wrapped.executeAsync(buyer, "UPDATE wallet SET cents = cents - 50 WHERE " + predicate);
+    createWait().until(() -> debit.isDone() || wrapped.readStatus().waiterCount() > 0);
+    assertThat(debit).isNotDone();
+    decision.run();
+    debit.join();
+    buyer.commit();
+    wrapped.waitUntilSettled();
+  }
+
+  @Test
+  void writeLockAndReservationWaitForEachOther() throws Exception {
     wrapped.assertWaits(DEBIT, "UPDATE wallet SET cents = 0 WHERE id = 1");
     wrapped.assertWaits(CREDIT, "UPDATE wallet SET cents = cents - 1, note = 1 WHERE id = 1");
     wrapped.assertWaits("UPDATE wallet SET note = 1 WHERE id = 1", DEBIT);
@@ -356,13 +400,17 @@ assertThat(readCents()).isEqualTo(60);
   private void replaceDebitsByDeferredCredits() throws SQLException {
     Connection connection = database.getConnection();
     byte[] payload =
-        Queries.queryRows(connection, "SELECT payload FROM quorate_undo", row -> row.getBytes(1))
+        Queries.queryRows(
+                connection,
+                "SELECT payload FROM quorate_undo WHERE payload IS NOT NULL",
+                row -> row.getBytes(1))
             .get(0);
     CounterChange debit =
         UndoEncoding.decodeRecord(payload).listChanges(CounterChange.class).get(0);
     Change credit = new CounterChange(debit.layout(), debit.key(), BigDecimal.valueOf(100), true);
     try (PreparedStatement update =
-        connection.prepareStatement("UPDATE quorate_undo SET payload = ?")) {
+        connection.prepareStatement(
+            "UPDATE quorate_undo SET payload = ? WHERE payload IS NOT NULL")) {
       update.setBytes(1, UndoEncoding.encodeRecord(new UndoRecord(List.of(List.of(credit)))));
       update.executeUpdate();
     }

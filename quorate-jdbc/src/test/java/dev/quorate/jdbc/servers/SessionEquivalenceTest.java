@@ -136,6 +136,33 @@ final class SessionEquivalenceTest extends UndecidedWriteTest {
   }
 
   @Test
+  void generatedKeyIsReadableWithoutConflictAndAfterNextInsert() throws Exception {
+    database.execute("CREATE TABLE purchase (" + getGeneratedKeyDefinition() + ", customer INT)");
+    ConnectionAction action =
+        connection -> {
+          executeSql(connection, CONFLICT);
+          executeSql(
+              connection, chooseSql(PURCHASE, "SELECT nextval('purchase_id_seq')", PURCHASE));
+          executeSql(
+              connection,
+              "INSERT INTO stock VALUES (10 + %s, 0, 0)"
+                  .formatted(
+                      chooseSql(
+                          "last_insert_rowid()",
+                          "currval('purchase_id_seq')",
+                          "LAST_INSERT_ID()")));
+        };
+    for (Scope scope : Scope.values()) {
+      for (ConnectionAction variant : List.of(action, inTransaction(action))) {
+        startReader(scope, variant).join();
+        runAfterUndo(CONFLICT, scope, variant);
+      }
+    }
+    assertThat(database.queryRows("SELECT COUNT(*), MAX(id) FROM stock WHERE id > 10"))
+        .containsExactly("8,18");
+  }
+
+  @Test
   void replayRepeatsHandledError() throws Exception {
     ConnectionAction action =
         connection -> {
@@ -214,6 +241,13 @@ final class SessionEquivalenceTest extends UndecidedWriteTest {
           List.of(
               "SELECT SQL_CALC_FOUND_ROWS id FROM stock ORDER BY id LIMIT 1; SELECT FOUND_ROWS() INTO @amount; "
                   + insertAmount.formatted("@amount")));
+    }
+    if (engine == Engine.MARIADB) {
+      database.execute("CREATE SEQUENCE purchase_ids START WITH -1 MAXVALUE -1 INCREMENT BY -1");
+      scripts.add(
+          List.of(
+              "INSERT INTO purchase VALUES (NEXT VALUE FOR purchase_ids, 77)",
+              insertKey.formatted("PREVIOUS VALUE FOR purchase_ids")));
     }
     return scripts;
   }

@@ -1,13 +1,16 @@
 package dev.quorate.jdbc.servers;
 
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -23,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The pool beneath the wrapper selects the calling thread's schema on each borrow. */
 @MethodSource("listEngines")
-final class TenantPoolTest extends EngineTest {
+final class TenantPoolTest extends UndecidedWriteTest {
   private static final int INITIAL_CENTS = 1_000_000;
   private static final ThreadLocal<String> TENANT = new ThreadLocal<>();
 
@@ -75,6 +78,51 @@ final class TenantPoolTest extends EngineTest {
     } finally {
       database.execute("DROP SCHEMA " + schemas.get(1) + chooseSql(" CASCADE", ""));
     }
+  }
+
+  @Test
+  void readIsValidatedInSchemaThatFunctionSelects() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "No other database lets a function select the schema");
+    String tenant = database.getName() + "_tenant";
+    createStock();
+    database.execute(
+        "CREATE SCHEMA " + tenant,
+        "CREATE TABLE " + tenant + ".stock (LIKE stock INCLUDING ALL)",
+        "INSERT INTO " + tenant + ".stock TABLE stock",
+        "CREATE FUNCTION select_tenant() RETURNS text LANGUAGE sql AS $$ SELECT set_config('search_path', '"
+            + tenant
+            + "', false) $$");
+    ConnectionAction copy =
+        connection -> {
+          String query = "SELECT quantity FROM stock WHERE id = 1";
+          queryString(connection, query);
+          queryString(connection, "SELECT select_tenant()");
+          executeSql(
+              connection,
+              "UPDATE %s.stock SET quantity = %s WHERE id = 2"
+                  .formatted(tenant, queryString(connection, query)));
+        };
+    try {
+      assertSerializationFailure(
+          () ->
+              runAfterUndo(
+                  "UPDATE " + tenant + ".stock SET quantity = 70 WHERE id = 1",
+                  Scope.LOCAL,
+                  inTransaction(copy)));
+    } finally {
+      database.execute("DROP SCHEMA " + tenant + " CASCADE");
+    }
+  }
+
+  @Test
+  void connectionWithOtherSqlModeIsRefused() throws Exception {
+    assumeTrue(engine.isMysqlFamily(), "No other database has sql_mode");
+    createStock();
+    // The pool gives a thread the connection that it returned last.
+    try (Connection bare = wrapped.getInstance().getPool().getConnection()) {
+      executeSql(bare, "SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO'");
+    }
+    wrapped.assertRefused("stock", "INSERT INTO stock VALUES (0, 0, 0)", "sql_mode");
   }
 
   /** Returns the sum of the committed amounts. */

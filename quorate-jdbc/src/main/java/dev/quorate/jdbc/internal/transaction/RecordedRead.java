@@ -187,7 +187,10 @@ public final class RecordedRead {
     return !Collections.disjoint(keys, validatedKeys);
   }
 
-  /** Follows a debit that has failed, perhaps only because a credit of release 0.2 is not applied yet. */
+  /**
+   * Follows a debit that has failed, perhaps only because a credit of release 0.2 is not applied
+   * yet.
+   */
   synchronized void recordFailedDebit() {
     if (!awaitsCredits && creditWaitCount++ < MAX_CREDIT_WAIT_COUNT) {
       awaitsCredits = true;

@@ -315,16 +315,24 @@ public final class WriteStep implements Step {
       throws SQLException {
     Plan.Write plan = getPlan(capture, planned);
     List<WriteResult> current = new ArrayList<>(group.entries.size());
-    try { if (previous.isEmpty() || previous.stream().allMatch(result -> result.counterValues().isEmpty())) {
-      current.addAll(plan.executeBatch(capture, group.entries, keyRequest));
+    try {
+      if (previous.isEmpty()
+          || previous.stream().allMatch(result -> result.counterValues().isEmpty())) {
+        current.addAll(plan.executeBatch(capture, group.entries, keyRequest));
+      }
+      for (int index = current.size(); index < previous.size(); index++) {
+        current.add(
+            plan.createReplayPlan(previous.get(index))
+                .execute(capture, group.entries.get(index), keyRequest));
+      }
+      return current;
+    } finally {
+      if ((current.size() < group.entries.size()
+              || current.stream().anyMatch(result -> result.updateCount() <= 0))
+          && addsToColumn(planned)) {
+        read.recordFailedDebit();
+      }
     }
-    for (int index = current.size(); index < previous.size(); index++) {
-      current.add(
-          plan.createReplayPlan(previous.get(index))
-              .execute(capture, group.entries.get(index), keyRequest));
-    }
-    return current; } finally {
-if ((current.size() < group.entries.size() || current.stream().anyMatch(result -> result.updateCount() <= 0)) && addsToColumn(planned)) { read.recordFailedDebit(); } }
   }
 
   /** Returns whether the result is a count of found rows, or the key of one inserted row. */
