@@ -7,6 +7,7 @@ import dev.quorate.coordinator.format.MemoryReport;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,23 @@ class MemoryBudgetTest {
       stock.applyOrders();
     }
     assertThat(lockNewRows(stock, cluster.begin()).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void backlogGetsNoneOfTheReserveForOpenTransactions() {
+    long openId = cluster.begin();
+    List<Long> preparedIds = new ArrayList<>();
+    for (Reply reply = requestBegin(); reply.getStatus() == Status.OK; reply = requestBegin()) {
+      lockNewRows(stock, reply.getTransactionId());
+      stock.vote(reply.getTransactionId(), Vote.PREPARED);
+      preparedIds.add(reply.getTransactionId());
+    }
+    IntStream.range(0, 35).forEach(_ -> lockNewRows(wallet, openId));
+    preparedIds.forEach(cluster::rollBack);
+
+    assertThat(requestBegin().getStatus()).isEqualTo(Status.OVERLOADED);
+    assertThat(lockNewRows(stock, openId).getStatus()).isEqualTo(Status.BACKLOG_FULL);
+    assertThat(lockNewRows(wallet, openId).getStatus()).isEqualTo(Status.OK);
   }
 
   @Test

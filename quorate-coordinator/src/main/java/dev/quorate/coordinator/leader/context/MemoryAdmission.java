@@ -58,9 +58,11 @@ public final class MemoryAdmission {
   /** Refuses {@code acquire} and returns false, unless there is memory for more locks. */
   public boolean checkAcquire(Request acquire, Resource resource, long transactionId) {
     long freeBytes = computeFreeBytes(BEGIN_SHARE);
-    if (freeBytes > 0
-        && resource.estimateBacklogBytes() > MAX_BACKLOG_PER_FREE_BYTE * freeBytes
-        && resource.find(transactionId) == null) {
+    long maxBacklogBytes =
+        freeBytes > 0
+            ? MAX_BACKLOG_PER_FREE_BYTE * freeBytes
+            : (long) ((1 - BEGIN_SHARE) * budget.getLimitBytes());
+    if (resource.estimateBacklogBytes() > maxBacklogBytes && resource.find(transactionId) == null) {
       context.counters.increment(Counter.BACKLOG_REFUSALS);
       acquire.refuse(
           Status.BACKLOG_FULL,
