@@ -113,7 +113,12 @@ def delay_refusal(record):
 
 @expect_violation(sqlite.check_begin_time)
 def delay_begin(record):
-    transaction = record.transactions[-1]
+    transaction = next(
+        t
+        for t in reversed(record.transactions)
+        if t["arrivalUs"] >= record.load["startUs"]
+        and not record.lacks_majority(t["arrivalUs"], t["arrivalUs"] + sqlite.MAX_BEGIN_US)
+    )
     transaction["begins"][-1]["endUs"] = transaction["arrivalUs"] + sqlite.MAX_BEGIN_US + 1
 
 
