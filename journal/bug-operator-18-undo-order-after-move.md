@@ -6,7 +6,7 @@
 
 **Cause.** Records are ordered by the WAL position, which is lower on a new server.
 
-**Fix.** Before its first write to a server, an instance shifts all sequence numbers to at most 0 if one exceeds the WAL position. That
+**Fix.** Before its first write to a server, an instance shifts all sequence numbers below 0 if one exceeds the WAL position. That
 costs one scan of `quorate_undo` per start or takeover.
 
 Reading the transaction's highest number in the undo insert was rejected, since it would add predicate locks under SERIALIZABLE.

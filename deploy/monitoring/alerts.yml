@@ -21,7 +21,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} transactions hold locks in {{ $labels.resource }} until an operator decides"}
       - alert: QuorateUndoRecordMissing
-        expr: sum(increase(quorate_missing_undo_records_total[1h])) > 0
+        expr: sum(increase(quorate_missing_undo_records_total[1h])) > 0 or max(quorate_resource_recent_loss) > 0
         labels: {severity: critical}
         annotations: {summary: "A database has lost a branch that it had committed"}
       - alert: QuoratePhaseTwoStalled

@@ -26,6 +26,7 @@ public record GroupStatistics(
    * @param backlogCount phase-two orders that the database has not applied, of every kind
    * @param lockHoldingBacklogCount the undos and confirms among them, parked ones included
    * @param parkedCount conflicts that wait for an operator
+   * @param hasRecentLoss whether a lost record was reported in the last hour of group time
    */
   public record ResourceStatistics(
       String name,
@@ -34,7 +35,7 @@ public record GroupStatistics(
       int lockHoldingBacklogCount,
       int parkedCount,
       int lockedKeyCount,
-      int waiterCount,
+      int waiterCount, boolean hasRecentLoss,
       DeliveryStatistics delivery) {}
 
   /**

@@ -422,6 +422,22 @@ class PhaseTwoTest {
   }
 
   @Test
+  void lossIsShownForAnHourAlsoAfterARestart() throws IOException {
+    long transactionId = stock.prepare(1);
+    cluster.commit(transactionId);
+    stock.report(stock.receiveOrders(), OrderReport.newBuilder().addMissingRecordTransactionIds(transactionId));
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    stock.group.coordinator.captureSnapshot().writeTo(snapshot);
+    stock.group.coordinator.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray())).run();
+    stock.group.electLeader();
+
+    assertThat(stock.getStatistics().hasRecentLoss()).isTrue();
+    cluster.timeMs += Duration.ofHours(1).toMillis();
+    cluster.runFor(10);
+    assertThat(stock.getStatistics().hasRecentLoss()).isFalse();
+  }
+
+  @Test
   void confirmNamesItsBranches() {
     cluster.commit(prepareBranches(1, 2, Vote.PREPARED_DEFERRED));
 

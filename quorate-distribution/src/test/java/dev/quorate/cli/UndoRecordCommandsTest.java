@@ -1,5 +1,6 @@
 package dev.quorate.cli;
 
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -51,7 +52,7 @@ class UndoRecordCommandsTest {
               directory.resolve("seeds.toml"),
               "seeds = [\"" + cluster.getSeeds().getFirst() + "\"]");
       pool.setJdbcUrl(server.createDatabase("shop"));
-      url = pool.getJdbcUrl().replace("jdbc:mariadb:", "jdbc:mysql:") + "&sslMode=DISABLED";
+      url = pool.getJdbcUrl().replace("jdbc:mariadb:", "jdbc:mysql:") ;
       database = pool.getConnection();
       Queries.executeSql(database, "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)");
       Queries.executeSql(database, "INSERT INTO stock VALUES (1, 10)");
@@ -68,6 +69,20 @@ class UndoRecordCommandsTest {
       } finally {
         wrapper.close();
         client.close();
+      }
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
+  void mysqlUrlUsesTlsIfTheServerHasIt() throws Exception {
+    try (DatabaseServer server = DatabaseServer.start(DatabaseProduct.MYSQL)) {
+      String baseUrl = server.createDatabase("shop").replaceFirst("^jdbc:\\w+", "jdbc:mysql");
+      for (String option : List.of("", "&sslMode=PREFERRED", "&sslMode=DISABLED")) {
+        try (Connection connection = new DatabaseAccount().openConnection(baseUrl + option)) {
+          String cipher = Queries.queryRows(connection, "SHOW STATUS LIKE 'Ssl_cipher'", row -> row.getString(2)).getFirst();
+          assertThat(cipher.isEmpty()).isEqualTo(option.contains("DISABLED"));
+        }
       }
     }
   }

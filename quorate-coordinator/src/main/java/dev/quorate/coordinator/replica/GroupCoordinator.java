@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.replica;
 
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.CoordinatorSettings;
@@ -212,7 +213,7 @@ public final class GroupCoordinator {
         resource.getLocks().getLockedKeyCount(),
         resource.getLocks().getQueues().getWaiterCount()
             + (leader == null ? 0 : leader.countDependencyWaits(resource)),
-        leader == null ? DeliveryStatistics.NONE : leader.getDeliveryStatistics(resource));
+        leader != null && resource.getLastLossMs() instanceof Long lossMs && runtime.getTimeMs() - lossMs < TimeUnit.HOURS.toMillis(1), leader == null ? DeliveryStatistics.NONE : leader.getDeliveryStatistics(resource));
   }
 
   private Leader getLeader() {

@@ -60,7 +60,8 @@ public final class Resource {
   private ResourceObserver observer = ResourceObserver.NONE;
   private DatabaseBinding binding = DatabaseBinding.getDefaultInstance();
   private long nextWaiterId;
-  private long pendingBranchCount;
+  private @Nullable Long lastLossMs;
+private long pendingBranchCount;
   private long conflictCharacterCount;
 
   public Resource(
@@ -217,6 +218,7 @@ public final class Resource {
     }
     applyProgress(cleanupQueue, result.getCleanup());
     completeVerifications(result.getVerification());
+if (result.getMissingRecordCount() > 0) { lastLossMs = clock.getTimeMs(); }
     applyProgress(barrierCleanupQueue, result.getBarrierCleanup());
     advanceQueues();
     observer.onPhaseTwoDone(this, result);
@@ -248,7 +250,12 @@ public final class Resource {
     this.binding = binding;
   }
 
-  public LockTable getLocks() {
+  /** Returns the group time of the latest report of a lost record, if any. */
+public @Nullable Long getLastLossMs() { return lastLossMs; }
+
+public void setLastLossMs(long timeMs) { lastLossMs = timeMs; }
+
+public LockTable getLocks() {
     return locks;
   }
 

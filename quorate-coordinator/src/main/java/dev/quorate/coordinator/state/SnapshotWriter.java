@@ -72,8 +72,9 @@ public final class SnapshotWriter {
   }
 
   private static ResourceView captureResource(Resource resource) {
-    return new ResourceView(
-        StoredResource.newBuilder()
+    StoredResource.Builder stored = StoredResource.newBuilder();
+if (resource.getLastLossMs() instanceof Long lossMs) { stored.setLastLossMs(lossMs); }
+return new ResourceView(stored
             .setName(resource.getName().value())
             .setBinding(resource.getBinding())
             .setNextWaiterId(resource.getNextWaiterId())

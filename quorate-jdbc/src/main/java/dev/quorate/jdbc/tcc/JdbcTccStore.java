@@ -174,7 +174,7 @@ public final class JdbcTccStore implements TccStore {
               connection -> {
                 current.applyBinding(connection, binding);
                 return binding.isBacklogRecent()
-                    ? current.getBarrierExpiry().takeExpiredBarriers(connection)
+                    ? current.takeExpiredBarriers(connection)
                     : List.of();
               }));
     }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.servers;
 
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
@@ -91,6 +92,25 @@ final class DatabaseMoveTest {
       repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
 
       assertThat(database.queryRows("SELECT quantity, note FROM stock")).containsExactly("100,old");
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "quorate.test.mysql", matches = "false")
+  void repairRestoresAMysqlVectorThroughTheDriverOfMariadb() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MYSQL)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      database.execute("CREATE TABLE item (id INT PRIMARY KEY, embedding VECTOR(2))", "INSERT INTO item VALUES (1, STRING_TO_VECTOR('[1, 2]'))");
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, "DELETE FROM item WHERE id = 1");
+      String url = Engine.MYSQL_WITH_MARIADB_DRIVER.getJdbcUrl(database.getName());
+
+      try (RecordRepair repair = new RecordRepair(new DriverDataSource(url, null, new Properties(), null, null), database.getName())) {
+        assertThat(repair.describeConflicts(transaction.getId())).isEmpty();
+        repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
+      }
+
+      assertThat(database.queryRows("SELECT VECTOR_TO_STRING(embedding) FROM item")).containsExactly("[1.00000e+00,2.00000e+00]");
     }
   }
 

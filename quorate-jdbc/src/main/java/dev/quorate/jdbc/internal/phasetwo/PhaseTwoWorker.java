@@ -153,7 +153,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     guard.applyBinding(session.getConnection(), binding);
     if (binding.isBacklogRecent()) {
       undoTable.deleteBarriers(
-          session, guard.getBarrierExpiry().takeExpiredBarriers(session.getConnection()));
+          session, guard.takeExpiredBarriers(session.getConnection()));
     }
     session.commit();
   }

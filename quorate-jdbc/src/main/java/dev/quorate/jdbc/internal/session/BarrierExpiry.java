@@ -23,7 +23,7 @@ public final class BarrierExpiry {
   /** The second half tolerates a step of the database's clock, or of an instance's. */
   private static final Duration RETENTION = BRANCH_LIFETIME.multipliedBy(2);
 
-  private static final int MAX_BARRIER_COUNT = 10_000;
+  static final int MAX_BARRIER_COUNT = 10_000;
 
   private final String timeQuery;
   private final String barrierQuery;

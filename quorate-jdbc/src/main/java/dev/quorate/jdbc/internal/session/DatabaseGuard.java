@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.session;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.ArrayList;
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.client.DatabaseIdentity;
@@ -45,7 +48,7 @@ public final class DatabaseGuard {
   private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
-  private final BarrierExpiry barrierExpiry;
+  private final BarrierExpiry barrierExpiry; private final BarrierDates barrierDates; private final AtomicBoolean hasDatedBarriers = new AtomicBoolean();
   private final Cache<Connection, Route> serversByDriverConnection =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
@@ -80,7 +83,8 @@ public final class DatabaseGuard {
             .filter(source -> tableName.equals(UndoTable.NAME))
             .map(source -> new SequenceRebase(sqlName, source))
             .orElse(null);
-    checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
+    barrierDates = new BarrierDates(sqlName, barrierPredicate);
+checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
   }
 
   /** Returns whether {@code connection} is known to reach the bound database. It runs no SQL. */
@@ -184,6 +188,15 @@ public final class DatabaseGuard {
     }
     verifiedCheckpoint = Math.max(checkpoint, binding.newCheckpoint());
     nextIdentificationNanos = System.nanoTime() + IDENTIFICATION_INTERVAL_NANOS;
+  }
+
+  /** Returns barriers whose branches the database refuses by their age. */
+  public List<PhaseTwoBatch.EndedBranch> takeExpiredBarriers(Connection connection) throws SQLException {
+    List<PhaseTwoBatch.EndedBranch> expired = new ArrayList<>(barrierExpiry.takeExpiredBarriers(connection));
+    if (!hasDatedBarriers.getAndSet(true)) {
+      expired.addAll(barrierDates.takeExpiredBarriers(connection, barrierExpiry.readTimeS(connection)));
+    }
+    return expired;
   }
 
   public BarrierExpiry getBarrierExpiry() {
