@@ -11,4 +11,7 @@ while it finds a risk. Adding an asynchronous standby, or a fallback of semi-syn
 unless the check is skipped. A standby that never connects remains invisible; the checkpoint and the verification of commits reveal what its
 promotion loses.
 
-**Test.** `ReplicationTest#onlyASynchronousStandbyIsAcceptedAndTakesOverAPendingUndo`.
+A model that tested this fix found that a base backup with its own `application_name` counted as a standby, and so stopped writes
+(fixes1/03). Its senders are now excluded. Other readers of the WAL or the binary log still look like standbys, as they do at startup.
+
+**Test.** `DatabaseMoveTest#baseBackupIsNoStandby`, `ReplicationTest#onlyASynchronousStandbyIsAcceptedAndTakesOverAPendingUndo`.

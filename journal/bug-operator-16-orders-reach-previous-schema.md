@@ -14,4 +14,7 @@ until those records are settled.
 If the previous schema is not visible, the order is still parked as dropped: that case cannot be told from a dropped second schema. Storing
 the home schema in each record would tell them apart, but instances of 0.2 could then read no record during a rolling upgrade.
 
-**Test.** `DatabaseMoveTest#undoIsAppliedToTheReboundCopyOfAnotherName`.
+A model that tested this fix found two gaps (fixes1/01, 02). The data source was not closed if the previous schema was invisible, so a
+rolled-back credit was spent. A name that differed only in case counted as the home schema. Both are fixed.
+
+**Test.** `DatabaseMoveTest#renamedSchemaIsNotUsedWhileItHasRecordsOfItsPreviousName`, `DatabaseMoveTest#undoIsAppliedToTheReboundCopyOfAnotherName`.

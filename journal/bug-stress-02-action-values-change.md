@@ -11,4 +11,6 @@ comparator of a collection. The store's UTF-8 replaced unpaired surrogates.
 containers. A difference refuses the try. Sets are decoded in their order, and unpaired surrogates are escaped, so both work. `transient`
 fields are the way to exclude a cache.
 
+The first version also skipped the JDK's transient fields, so a `Time` lost its milliseconds. A model found that by testing (fixes1/04).
+
 **Test.** `RegisteredActionTest#valueThatJsonChangesIsRefused` and `#confirmGetsTheSameTextAndIterationOrder`.

@@ -35,7 +35,8 @@ public record GroupStatistics(
       int lockHoldingBacklogCount,
       int parkedCount,
       int lockedKeyCount,
-      int waiterCount, boolean hasRecentLoss,
+      int waiterCount,
+      boolean hasRecentLoss,
       DeliveryStatistics delivery) {}
 
   /**

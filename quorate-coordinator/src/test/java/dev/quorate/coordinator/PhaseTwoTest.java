@@ -425,7 +425,9 @@ class PhaseTwoTest {
   void lossIsShownForAnHourAlsoAfterARestart() throws IOException {
     long transactionId = stock.prepare(1);
     cluster.commit(transactionId);
-    stock.report(stock.receiveOrders(), OrderReport.newBuilder().addMissingRecordTransactionIds(transactionId));
+    stock.report(
+        stock.receiveOrders(),
+        OrderReport.newBuilder().addMissingRecordTransactionIds(transactionId));
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     stock.group.coordinator.captureSnapshot().writeTo(snapshot);
     stock.group.coordinator.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray())).run();

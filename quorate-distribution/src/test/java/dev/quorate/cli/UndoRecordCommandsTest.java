@@ -1,6 +1,5 @@
 package dev.quorate.cli;
 
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Repairs a database, named by a MySQL URL, whose undo records the cluster has forgotten. */
@@ -52,7 +52,7 @@ class UndoRecordCommandsTest {
               directory.resolve("seeds.toml"),
               "seeds = [\"" + cluster.getSeeds().getFirst() + "\"]");
       pool.setJdbcUrl(server.createDatabase("shop"));
-      url = pool.getJdbcUrl().replace("jdbc:mariadb:", "jdbc:mysql:") ;
+      url = pool.getJdbcUrl().replace("jdbc:mariadb:", "jdbc:mysql:");
       database = pool.getConnection();
       Queries.executeSql(database, "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)");
       Queries.executeSql(database, "INSERT INTO stock VALUES (1, 10)");
@@ -80,7 +80,10 @@ class UndoRecordCommandsTest {
       String baseUrl = server.createDatabase("shop").replaceFirst("^jdbc:\\w+", "jdbc:mysql");
       for (String option : List.of("", "&sslMode=PREFERRED", "&sslMode=DISABLED")) {
         try (Connection connection = new DatabaseAccount().openConnection(baseUrl + option)) {
-          String cipher = Queries.queryRows(connection, "SHOW STATUS LIKE 'Ssl_cipher'", row -> row.getString(2)).getFirst();
+          String cipher =
+              Queries.queryRows(
+                      connection, "SHOW STATUS LIKE 'Ssl_cipher'", row -> row.getString(2))
+                  .getFirst();
           assertThat(cipher.isEmpty()).isEqualTo(option.contains("DISABLED"));
         }
       }

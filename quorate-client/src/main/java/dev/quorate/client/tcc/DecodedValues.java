@@ -124,9 +124,12 @@ final class DecodedValues {
         owner != null;
         owner = owner.getSuperClass()) {
       for (Field field : owner.getRawClass().getDeclaredFields()) {
-        if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) != 0) {
+        // A class of the JDK may keep its whole value in transient fields.
+        boolean isJdkField = owner.getRawClass().getName().startsWith("java.");
+        if (Modifier.isStatic(field.getModifiers())
+            || (Modifier.isTransient(field.getModifiers()) && !isJdkField)) {
           continue;
-        } else if (owner.getRawClass().getName().startsWith("java.") || !field.trySetAccessible()) {
+        } else if (isJdkField || !field.trySetAccessible()) {
           return isContainer(original) || isEqual(original, decoded)
               ? null
               : describeType(original) + " would change";

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.math.BigDecimal;
+import java.sql.Time;
 import java.sql.Timestamp;
 import java.util.Collections;
 import java.util.Comparator;
@@ -117,6 +118,7 @@ class RegisteredActionTest {
     List<ThrowingCallable> copies =
         List.of(
             () -> new Echo<Money>() {}.copyValue(money),
+            () -> new Echo<Time>() {}.copyValue(new Time(36_000_750)),
             () -> new Echo<Card>() {}.copyValue(new Card("4111")),
             () ->
                 new Echo<Timestamp>() {}.copyValue(Timestamp.valueOf("2027-01-08 10:00:00.123456")),

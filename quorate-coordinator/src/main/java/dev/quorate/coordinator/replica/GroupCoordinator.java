@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.replica;
 
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.CoordinatorSettings;
@@ -26,6 +25,7 @@ import dev.quorate.coordinator.state.SnapshotWriter;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -213,7 +213,10 @@ public final class GroupCoordinator {
         resource.getLocks().getLockedKeyCount(),
         resource.getLocks().getQueues().getWaiterCount()
             + (leader == null ? 0 : leader.countDependencyWaits(resource)),
-        leader != null && resource.getLastLossMs() instanceof Long lossMs && runtime.getTimeMs() - lossMs < TimeUnit.HOURS.toMillis(1), leader == null ? DeliveryStatistics.NONE : leader.getDeliveryStatistics(resource));
+        leader != null
+            && resource.getLastLossMs() instanceof Long lossMs
+            && runtime.getTimeMs() - lossMs < TimeUnit.HOURS.toMillis(1),
+        leader == null ? DeliveryStatistics.NONE : leader.getDeliveryStatistics(resource));
   }
 
   private Leader getLeader() {

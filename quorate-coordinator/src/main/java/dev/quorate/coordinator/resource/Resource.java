@@ -61,7 +61,7 @@ public final class Resource {
   private DatabaseBinding binding = DatabaseBinding.getDefaultInstance();
   private long nextWaiterId;
   private @Nullable Long lastLossMs;
-private long pendingBranchCount;
+  private long pendingBranchCount;
   private long conflictCharacterCount;
 
   public Resource(
@@ -218,7 +218,9 @@ private long pendingBranchCount;
     }
     applyProgress(cleanupQueue, result.getCleanup());
     completeVerifications(result.getVerification());
-if (result.getMissingRecordCount() > 0) { lastLossMs = clock.getTimeMs(); }
+    if (result.getMissingRecordCount() > 0) {
+      lastLossMs = clock.getTimeMs();
+    }
     applyProgress(barrierCleanupQueue, result.getBarrierCleanup());
     advanceQueues();
     observer.onPhaseTwoDone(this, result);
@@ -251,11 +253,15 @@ if (result.getMissingRecordCount() > 0) { lastLossMs = clock.getTimeMs(); }
   }
 
   /** Returns the group time of the latest report of a lost record, if any. */
-public @Nullable Long getLastLossMs() { return lastLossMs; }
+  public @Nullable Long getLastLossMs() {
+    return lastLossMs;
+  }
 
-public void setLastLossMs(long timeMs) { lastLossMs = timeMs; }
+  public void setLastLossMs(long timeMs) {
+    lastLossMs = timeMs;
+  }
 
-public LockTable getLocks() {
+  public LockTable getLocks() {
     return locks;
   }
 

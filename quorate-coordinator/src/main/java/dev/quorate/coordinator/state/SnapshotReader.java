@@ -60,7 +60,9 @@ public final class SnapshotReader {
       if (page.hasResource()) {
         resource = createResource(page.getResource(), state.getClock());
         resource.setBinding(page.getResource().getBinding());
-if (page.getResource().hasLastLossMs()) { resource.setLastLossMs(page.getResource().getLastLossMs()); }
+        if (page.getResource().hasLastLossMs()) {
+          resource.setLastLossMs(page.getResource().getLastLossMs());
+        }
         state.addResource(resource);
       }
       if (resource != null) {

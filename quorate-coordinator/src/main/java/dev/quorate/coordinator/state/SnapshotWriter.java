@@ -73,8 +73,11 @@ public final class SnapshotWriter {
 
   private static ResourceView captureResource(Resource resource) {
     StoredResource.Builder stored = StoredResource.newBuilder();
-if (resource.getLastLossMs() instanceof Long lossMs) { stored.setLastLossMs(lossMs); }
-return new ResourceView(stored
+    if (resource.getLastLossMs() instanceof Long lossMs) {
+      stored.setLastLossMs(lossMs);
+    }
+    return new ResourceView(
+        stored
             .setName(resource.getName().value())
             .setBinding(resource.getBinding())
             .setNextWaiterId(resource.getNextWaiterId())

@@ -106,14 +106,19 @@ final class BarrierExpiryTest extends EngineTest {
     wrapped.getInstance().getDataSource().close();
     long day = Duration.ofSeconds(nowS).toDays();
     insertBarrier(1);
-    database.execute("INSERT INTO quorate_undo (transaction_id, branch_id, sequence_number) VALUES (1, 2, %s), (1, 3, %s)".formatted(6 - day, 8 - day));
+    database.execute(
+        "INSERT INTO quorate_undo (transaction_id, branch_id, sequence_number) VALUES (1, 2, %s), (1, 3, %s)"
+            .formatted(6 - day, 8 - day));
     try (AccountService service = new AccountService(database.getName(), database.getUrl())) {
       AccountService.createAccount(database.getUrl());
       service.debitAccount().commit();
       TestCluster.waitUntilIdle(database.getName());
     }
 
-    assertThat(database.queryRows("SELECT branch_id FROM quorate_undo WHERE sequence_number < -1 ORDER BY 1")).containsExactly("1", "2");
+    assertThat(
+            database.queryRows(
+                "SELECT branch_id FROM quorate_undo WHERE sequence_number < -1 ORDER BY 1"))
+        .containsExactly("1", "2");
   }
 
   private void insertBarrier(long branchId) throws SQLException {

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
@@ -11,15 +10,21 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes and orders reach only the bound database, and the bound schema in it. */
 final class DatabaseMoveTest {
@@ -48,6 +53,70 @@ final class DatabaseMoveTest {
           assertThat(readBalance(previous.getUrl())).isEqualTo(90);
           second.debitAccount().commit();
         }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void renamedSchemaIsNotUsedWhileItHasRecordsOfItsPreviousName(boolean isPreviousVisible)
+      throws Exception {
+    try (ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL)) {
+      String name = database.getName();
+      String newName = name.toUpperCase(Locale.ROOT);
+      createAccount(database.getUrl());
+      try (AccountService first = new AccountService(name, database.getUrl())) {
+        first.debitAccount();
+        database.execute(
+            "ALTER SCHEMA %s RENAME TO \"%s\"".formatted(name, newName), "CREATE SCHEMA " + name);
+        if (isPreviousVisible) {
+          database.execute(
+              "CREATE TABLE quorate_resource AS TABLE \"%s\".quorate_resource".formatted(newName));
+        }
+        String url = database.getUrl().replace(name, "%22" + newName + "%22");
+        TestCluster.rebindResource(
+            name, catchThrowable(() -> new AccountService(name, url)).getMessage());
+
+        try (AccountService second = new AccountService(name, url)) {
+          assertThatThrownBy(second::debitAccount).hasMessageContaining("was named " + name);
+        }
+      }
+      database.execute("DROP SCHEMA \"%s\" CASCADE".formatted(newName));
+    }
+  }
+
+  @Test
+  void baseBackupIsNoStandby() throws Exception {
+    try (DatabaseServer server = DatabaseServer.start(DatabaseProduct.POSTGRESQL);
+        Connection connection = DriverManager.getConnection(server.getJdbcUrl("postgres"))) {
+      Connection backup =
+          DriverManager.getConnection(
+              server.getJdbcUrl("postgres")
+                  + "&ApplicationName=nightly&replication=true&assumeMinServerVersion=9.4&preferQueryMode=simple");
+      Thread thread =
+          new Thread(
+              () ->
+                  catchThrowable(
+                      () ->
+                          backup
+                              .createStatement()
+                              .execute("BASE_BACKUP (CHECKPOINT 'fast', MAX_RATE 32)")));
+      thread.start();
+      try {
+        WrappedDatabase.createWait()
+            .until(
+                () ->
+                    !Queries.queryStrings(connection, "SELECT pid FROM pg_stat_progress_basebackup")
+                        .isEmpty());
+
+        assertThat(
+                Dialects.findProvider(connection.getMetaData())
+                    .getServerInspector()
+                    .findFailoverRisk(connection))
+            .isEmpty();
+      } finally {
+        backup.abort(Runnable::run);
+        thread.join();
       }
     }
   }
@@ -100,17 +169,22 @@ final class DatabaseMoveTest {
   void repairRestoresAMysqlVectorThroughTheDriverOfMariadb() throws Exception {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.MYSQL)) {
       ScratchDatabase database = wrapped.getDatabase();
-      database.execute("CREATE TABLE item (id INT PRIMARY KEY, embedding VECTOR(2))", "INSERT INTO item VALUES (1, STRING_TO_VECTOR('[1, 2]'))");
+      database.execute(
+          "CREATE TABLE item (id INT PRIMARY KEY, embedding VECTOR(2))",
+          "INSERT INTO item VALUES (1, STRING_TO_VECTOR('[1, 2]'))");
       GlobalTransaction transaction = wrapped.beginTransaction();
       wrapped.execute(transaction, "DELETE FROM item WHERE id = 1");
       String url = Engine.MYSQL_WITH_MARIADB_DRIVER.getJdbcUrl(database.getName());
 
-      try (RecordRepair repair = new RecordRepair(new DriverDataSource(url, null, new Properties(), null, null), database.getName())) {
+      try (RecordRepair repair =
+          new RecordRepair(
+              new DriverDataSource(url, null, new Properties(), null, null), database.getName())) {
         assertThat(repair.describeConflicts(transaction.getId())).isEmpty();
         repair.resolveRecords(transaction.getId(), RecordRepair.Resolution.ROLLBACK);
       }
 
-      assertThat(database.queryRows("SELECT VECTOR_TO_STRING(embedding) FROM item")).containsExactly("[1.00000e+00,2.00000e+00]");
+      assertThat(database.queryRows("SELECT VECTOR_TO_STRING(embedding) FROM item"))
+          .containsExactly("[1.00000e+00,2.00000e+00]");
     }
   }
 

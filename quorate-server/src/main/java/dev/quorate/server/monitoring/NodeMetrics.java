@@ -130,8 +130,12 @@ final class NodeMetrics {
         "Phase-two orders that are not applied",
         labels,
         resource.backlogCount());
-    metrics.addGauge("resource_recent_loss", "1 for an hour after a record was found to be lost", labels, resource.hasRecentLoss() ? 1 : 0);
-metrics.addGauge(
+    metrics.addGauge(
+        "resource_recent_loss",
+        "1 for an hour after a record was found to be lost",
+        labels,
+        resource.hasRecentLoss() ? 1 : 0);
+    metrics.addGauge(
         "resource_locked_keys", "Locked or reserved keys", labels, resource.lockedKeyCount());
     metrics.addGauge(
         "resource_lock_waiters", "Queued lock requests", labels, resource.waiterCount());

@@ -203,7 +203,10 @@ final class PhaseTwoBacklog {
     int returnedCost = 0;
     long characterCount = resource.getConflictCharacterCount();
     LongArrayList barrierElements = new LongArrayList();
-    PhaseTwoDone.Builder result = PhaseTwoDone.newBuilder().setResourceId(resource.getId()).setMissingRecordCount(report.getMissingRecordTransactionIdsCount());
+    PhaseTwoDone.Builder result =
+        PhaseTwoDone.newBuilder()
+            .setResourceId(resource.getId())
+            .setMissingRecordCount(report.getMissingRecordTransactionIdsCount());
     for (Pending order : claim.orders()) {
       long transactionId = order.transactionId();
       UndoConflict conflict = conflicts.get(transactionId);

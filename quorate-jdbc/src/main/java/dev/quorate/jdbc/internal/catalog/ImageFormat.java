@@ -97,6 +97,20 @@ public final class ImageFormat {
     return selection;
   }
 
+  /**
+   * Replaces {@code *} by the columns whose values are read from it, and NULL for the others. A
+   * driver then need not know their types, and an added column is not noticed.
+   */
+  public void expandWildcard() {
+    List<String> columns = new ArrayList<>();
+    for (int index = 0; index < visibleNames.size(); index++) {
+      columns.add(
+          (slots.get(index).resultIndex == index + 1 ? "" : "NULL AS ") + columnSql.get(index));
+    }
+    selections.set(0, String.join(", ", columns));
+    selection = String.join(", ", selections);
+  }
+
   public String getColumnSql(int columnIndex) {
     return columnSql.get(columnIndex);
   }

@@ -274,11 +274,7 @@ public final class Schema {
 
   /** The home schema of every resource has the table that names the resource. */
   public boolean isOtherResource(Connection connection, String schema) throws SQLException {
-    return !schema.equalsIgnoreCase(dialect.getHomeSchema())
-        && dialect
-            .resolveTable(
-                connection, new Identifier(schema, true), new Identifier("quorate_resource", true))
-            .isPresent();
+    return dialect.isOtherHomeSchema(connection, schema);
   }
 
   /** Returns the table that is declared to hold the versions of {@code table}, if it exists. */

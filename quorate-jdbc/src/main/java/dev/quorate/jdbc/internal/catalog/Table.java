@@ -46,7 +46,7 @@ public final class Table {
   private final List<ForeignKey> childKeys;
   private final int[] indexedColumns;
   private final String keyPredicate;
-  private final String singleRowQuery;
+  private final String singleRowSuffix;
   private final Map<BitSet, ColumnList> changedColumnLists = new ConcurrentHashMap<>();
 
   Table(
@@ -86,7 +86,7 @@ public final class Table {
                     version != null && version.indexedColumns().contains(getColumn(index).name()))
             .toArray();
     keyPredicate = key.formatPredicate(dialect, "", key, 1);
-    singleRowQuery = getImageQueryPrefix() + keyPredicate + dialect.getLockingClause(null);
+    singleRowSuffix = keyPredicate + dialect.getLockingClause(null);
   }
 
   public TableName getName() {
@@ -313,7 +313,8 @@ public final class Table {
       return readRows(session, key, key, keys, dialect.getLockingClause(null));
     }
     return session.executeSelect(
-        key.bindValues(new SqlBuilder(singleRowQuery), keys.get(0)), imageFormat::readImages);
+        key.bindValues(new SqlBuilder(getImageQueryPrefix() + singleRowSuffix), keys.get(0)),
+        imageFormat::readImages);
   }
 
   /** Keeps other transactions from adding child rows to the locked rows {@code images}. */

@@ -219,6 +219,20 @@ public interface Dialect {
   String getHomeSchema();
 
   /**
+   * Returns whether {@code schema} names a resource too. Only the server knows whether its case
+   * matters.
+   */
+  default boolean isOtherHomeSchema(Connection connection, String schema) throws SQLException {
+    if (schema.equals(getHomeSchema())) {
+      return false;
+    }
+    Identifier name = new Identifier("quorate_resource", true);
+    Optional<TableName> table = resolveTable(connection, new Identifier(schema, true), name);
+    return table.isPresent()
+        && !table.equals(resolveTable(connection, new Identifier(getHomeSchema(), true), name));
+  }
+
+  /**
    * Returns the insert of an undo record, with the parameters transaction id, deadline, branch id
    * and payload; see {@link ServerInspector#getExpiringValueSql}. It assigns a sequence number
    * above that of every committed record of the same transaction, fails on a duplicate key, and

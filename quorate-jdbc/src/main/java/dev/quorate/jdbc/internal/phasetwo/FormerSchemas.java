@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
@@ -35,15 +36,18 @@ record FormerSchemas(ResourceTable resourceTable) {
     return records;
   }
 
+  static List<TableName> listTables(List<UndoRecord> records) {
+    return records.stream()
+        .flatMap(record -> record.statements().stream())
+        .flatMap(List::stream)
+        .map(change -> change.layout().table())
+        .distinct()
+        .toList();
+  }
+
   /** No branch may write another home schema, so one that a record names was its own. */
   Set<String> findFormerSchemas(Session session, List<UndoRecord> records) throws SQLException {
-    List<String> schemas =
-        records.stream()
-            .flatMap(record -> record.statements().stream())
-            .flatMap(List::stream)
-            .map(change -> change.layout().table().schema())
-            .distinct()
-            .toList();
+    List<String> schemas = listTables(records).stream().map(TableName::schema).distinct().toList();
     Set<String> formerSchemas = new HashSet<>();
     for (String schema : schemas) {
       if (resourceTable.isCopyOfHomeSchema(session, schema)) {

@@ -152,8 +152,7 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
     }
     guard.applyBinding(session.getConnection(), binding);
     if (binding.isBacklogRecent()) {
-      undoTable.deleteBarriers(
-          session, guard.takeExpiredBarriers(session.getConnection()));
+      undoTable.deleteBarriers(session, guard.takeExpiredBarriers(session.getConnection()));
     }
     session.commit();
   }

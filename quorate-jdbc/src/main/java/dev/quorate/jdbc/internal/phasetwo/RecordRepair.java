@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.catalog.Declarations;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
@@ -155,7 +156,14 @@ public final class RecordRepair implements BranchRepair {
             .toList();
     Declarations declarations =
         new Declarations(counters, List.of(), List.of(), List.of(), List.of(), null);
-    return new Catalog(session.getDialect(), declarations).getVerifiedSchema(session);
+    Schema schema = new Catalog(session.getDialect(), declarations).getVerifiedSchema(session);
+    for (TableName name : FormerSchemas.listTables(records)) {
+      // The commands reach MySQL through MariaDB's driver, which cannot decode the type VECTOR.
+      schema
+          .findTable(() -> session, name)
+          .ifPresent(table -> table.getImageFormat().expandWildcard());
+    }
+    return schema;
   }
 
   static void checkIdentity(String kind, String stored, String expected) throws SQLException {

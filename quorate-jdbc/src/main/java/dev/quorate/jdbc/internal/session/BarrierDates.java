@@ -26,7 +26,15 @@ record BarrierDates(String tableSql, String barrierPredicate) {
     long day = TimeUnit.SECONDS.toDays(timeS);
     List<EndedBranch> undated = listBarriers(connection, "NOT BETWEEN", MAX_DAY);
     for (BranchPredicate predicate : BranchPredicate.splitBranches(undated)) {
-      String sql = "UPDATE " + tableSql + " SET sequence_number = " + -day + " WHERE " + barrierPredicate + " AND " + predicate.sql();
+      String sql =
+          "UPDATE "
+              + tableSql
+              + " SET sequence_number = "
+              + -day
+              + " WHERE "
+              + barrierPredicate
+              + " AND "
+              + predicate.sql();
       try (PreparedStatement update = connection.prepareStatement(sql)) {
         for (int index = 0; index < predicate.parameters().size(); index++) {
           update.setLong(index + 1, predicate.parameters().get(index));
@@ -37,9 +45,18 @@ record BarrierDates(String tableSql, String barrierPredicate) {
     return listBarriers(connection, "BETWEEN", day - RETENTION_DAYS);
   }
 
-  private List<EndedBranch> listBarriers(Connection connection, String operator, long lastDay) throws SQLException {
-    String sql = "SELECT transaction_id, branch_id FROM %s WHERE %s AND sequence_number %s %s AND %s LIMIT %s"
-        .formatted(tableSql, barrierPredicate, operator, -lastDay, -MIN_DAY, BarrierExpiry.MAX_BARRIER_COUNT);
-    return Queries.queryRows(connection, sql, row -> new EndedBranch(row.getLong(1), row.getLong(2)));
+  private List<EndedBranch> listBarriers(Connection connection, String operator, long lastDay)
+      throws SQLException {
+    String sql =
+        "SELECT transaction_id, branch_id FROM %s WHERE %s AND sequence_number %s %s AND %s LIMIT %s"
+            .formatted(
+                tableSql,
+                barrierPredicate,
+                operator,
+                -lastDay,
+                -MIN_DAY,
+                BarrierExpiry.MAX_BARRIER_COUNT);
+    return Queries.queryRows(
+        connection, sql, row -> new EndedBranch(row.getLong(1), row.getLong(2)));
   }
 }

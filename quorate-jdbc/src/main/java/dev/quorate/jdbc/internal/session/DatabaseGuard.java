@@ -1,8 +1,5 @@
 package dev.quorate.jdbc.internal.session;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.ArrayList;
-import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.quorate.client.DatabaseIdentity;
@@ -21,9 +18,12 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,9 @@ public final class DatabaseGuard {
   private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
-  private final BarrierExpiry barrierExpiry; private final BarrierDates barrierDates; private final AtomicBoolean hasDatedBarriers = new AtomicBoolean();
+  private final BarrierExpiry barrierExpiry;
+  private final BarrierDates barrierDates;
+  private final AtomicBoolean hasDatedBarriers = new AtomicBoolean();
   private final Cache<Connection, Route> serversByDriverConnection =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
@@ -84,7 +86,7 @@ public final class DatabaseGuard {
             .map(source -> new SequenceRebase(sqlName, source))
             .orElse(null);
     barrierDates = new BarrierDates(sqlName, barrierPredicate);
-checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
+    checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
   }
 
   /** Returns whether {@code connection} is known to reach the bound database. It runs no SQL. */
@@ -191,10 +193,13 @@ checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClust
   }
 
   /** Returns barriers whose branches the database refuses by their age. */
-  public List<PhaseTwoBatch.EndedBranch> takeExpiredBarriers(Connection connection) throws SQLException {
-    List<PhaseTwoBatch.EndedBranch> expired = new ArrayList<>(barrierExpiry.takeExpiredBarriers(connection));
+  public List<PhaseTwoBatch.EndedBranch> takeExpiredBarriers(Connection connection)
+      throws SQLException {
+    List<PhaseTwoBatch.EndedBranch> expired =
+        new ArrayList<>(barrierExpiry.takeExpiredBarriers(connection));
     if (!hasDatedBarriers.getAndSet(true)) {
-      expired.addAll(barrierDates.takeExpiredBarriers(connection, barrierExpiry.readTimeS(connection)));
+      expired.addAll(
+          barrierDates.takeExpiredBarriers(connection, barrierExpiry.readTimeS(connection)));
     }
     return expired;
   }

@@ -2,7 +2,6 @@ package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
-import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.Session;
@@ -64,11 +63,7 @@ public final class ResourceTable {
 
   /** Returns whether {@code schema} is not the home schema, and has a copy of its identity. */
   public boolean isCopyOfHomeSchema(Session session, String schema) throws SQLException {
-    if (schema.equalsIgnoreCase(dialect.getHomeSchema())
-        || dialect
-            .resolveTable(
-                session.getConnection(), new Identifier(schema, true), new Identifier(NAME, true))
-            .isEmpty()) {
+    if (!dialect.isOtherHomeSchema(session.getConnection(), schema)) {
       return false;
     }
     String sql = "SELECT resource_name FROM " + dialect.quoteTable(new TableName(schema, NAME));

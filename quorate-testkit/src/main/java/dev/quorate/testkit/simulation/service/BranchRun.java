@@ -17,6 +17,8 @@ final class BranchRun {
   /** What the service responds to its caller. */
   record Response(boolean isSucceeded, boolean isRollbackOnly) {}
 
+  private static final int MAX_BARRIER_WAIT_MS = 300;
+
   private final ServiceInstance.Session session;
   private final Scheduler scheduler;
   private final History history;
@@ -69,11 +71,29 @@ final class BranchRun {
   }
 
   private void scheduleLateStatement() {
-    session
-        .process()
-        .schedule(
-            scheduler.drawDelayNanos(30, 500),
-            scheduler.drawChance(0.5) ? this::startWithLateStatements : this::runLocalTransaction);
+    if (scheduler.drawChance(0.5)) {
+      acquireAfterBarrier(MAX_BARRIER_WAIT_MS);
+    } else {
+      session.process().schedule(scheduler.drawDelayNanos(100, 800), this::runLocalTransaction);
+    }
+  }
+
+  /** Aims at the short time between the undo and the end of the transaction in its home group. */
+  private void acquireAfterBarrier(int remainingMs) {
+    if (remainingMs == 0
+        || session
+            .database()
+            .hasUncollectedBarrier(branch.getTransactionId(), branch.getBranchId())) {
+      session
+          .process()
+          .schedule(
+              scheduler.drawDelayNanos(0.2, 20),
+              () -> acquire(List.of(), this::runLocalTransaction));
+    } else {
+      session
+          .process()
+          .schedule(Duration.ofMillis(1).toNanos(), () -> acquireAfterBarrier(remainingMs - 1));
+    }
   }
 
   /** Starts a branch that validates a read and declares its marks. */

@@ -60,7 +60,10 @@ final class PostgresqlInspector implements ServerInspector {
             """));
   }
 
-  /** A sender that is connected to a database serves logical decoding, and no standby. */
+  /**
+   * A sender that is connected to a database serves logical decoding, and no standby. A base backup
+   * has two senders of one name.
+   */
   @Override
   public Optional<String> findFailoverRisk(Connection connection) throws SQLException {
     return Queries.queryStrings(
@@ -72,7 +75,9 @@ final class PostgresqlInspector implements ServerInspector {
                 (('synchronous_standby_names', ''), ('synchronous_commit', 'local'))
               AND EXISTS (SELECT FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
                 WHERE a.datid IS NULL
-                  AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))
+                  AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
+                  AND NOT EXISTS (SELECT FROM pg_stat_progress_basebackup
+                    JOIN pg_stat_activity b USING (pid) WHERE b.application_name = r.application_name))
             """)
         .stream()
         .findFirst();
