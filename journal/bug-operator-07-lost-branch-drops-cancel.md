@@ -13,4 +13,6 @@ looks like a loss.
 
 A branch that 0.1 deleted still parks its order, because nothing distinguishes it from a lost one.
 
-**Test.** `PhaseTwoTest#everyDeliveryReportsMissingRecordsAndSurvivingRecordsAreUndone` (JDBC), `TccParticipantTest#keepDropsNoCallback`.
+`keep` also dropped all stored credits of a transaction if one had a conflict. It now applies each counter under a savepoint.
+
+**Test.** `ReservationTest#keepDropsOnlyTheStoredCreditThatHasAConflict`, `PhaseTwoTest#everyDeliveryReportsMissingRecordsAndSurvivingRecordsAreUndone` (JDBC), `TccParticipantTest#keepDropsNoCallback`.

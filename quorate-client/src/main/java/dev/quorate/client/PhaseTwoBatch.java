@@ -101,9 +101,20 @@ public record PhaseTwoBatch(
     }
   }
 
-  /** Applies the deferred work of one transaction. The components are those of {@link Undo}. */
+  /**
+   * Applies the deferred work of one transaction. The branches are named as in {@link Undo}.
+   *
+   * @param skipsConflicts an operator's choice: drop only the work that has a conflict
+   */
   public record Confirm(
-      long transactionId, int preparedBranchCount, List<Long> preparedBranchIds) {}
+      long transactionId,
+      int preparedBranchCount,
+      List<Long> preparedBranchIds,
+      boolean skipsConflicts) {
+    public Confirm(long transactionId, int preparedBranchCount, List<Long> preparedBranchIds) {
+      this(transactionId, preparedBranchCount, preparedBranchIds, /* skipsConflicts= */ false);
+    }
+  }
 
   /**
    * A committed transaction that must have {@code recordCount} records. Its cleanup is ordered only

@@ -11,7 +11,6 @@ import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.client.internal.participant.ReportBuilder;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,17 +105,15 @@ final class PhaseTwoWorkers implements PhaseTwoHandler, AutoCloseable {
       return new PhaseTwoReport.Fenced(storedTerm);
     }
     store.deleteBarriers(batch.endedBranches());
-    // An action is parked only if branches are lost. The operator's `keep`, which turns a confirm
-    // into a cleanup, accepts that loss and drops no callback of a stored branch.
-    List<Confirm> confirms = new ArrayList<>(batch.confirms());
-    batch.cleanupTransactionIds().forEach(id -> confirms.add(new Confirm(id, 0, List.of())));
+
     Map<Long, CompletableFuture<PhaseTwoReport>> results = new LinkedHashMap<>();
-    for (Confirm confirm : confirms) {
+    for (Confirm confirm : batch.confirms()) {
       long id = confirm.transactionId();
       results.put(id, startTask(id, () -> applyOrder(term, List.of(confirm), List.of())));
     }
     for (Undo undo : batch.undos()) {
       long id = undo.transactionId();
+      // An action is parked only if branches are lost. Accepting that drops no other cancel.
       Undo cancel =
           undo.mode() == UndoMode.KEEP
               ? new Undo(id, undo.unvotedBranchIds(), 0, UndoMode.VERIFY)

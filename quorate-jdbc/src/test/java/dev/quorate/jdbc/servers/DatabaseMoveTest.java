@@ -20,6 +20,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Locale;
 import java.util.Properties;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,12 +96,11 @@ final class DatabaseMoveTest {
                   + "&ApplicationName=nightly&replication=true&assumeMinServerVersion=9.4&preferQueryMode=simple");
       Thread thread =
           new Thread(
-              () ->
-                  catchThrowable(
-                      () ->
-                          backup
-                              .createStatement()
-                              .execute("BASE_BACKUP (CHECKPOINT 'fast', MAX_RATE 32)")));
+              new FutureTask<>(
+                  () ->
+                      backup
+                          .createStatement()
+                          .execute("BASE_BACKUP (CHECKPOINT 'fast', MAX_RATE 32)")));
       thread.start();
       try {
         WrappedDatabase.createWait()

@@ -6,6 +6,7 @@ import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.LockRequest;
@@ -13,12 +14,15 @@ import dev.quorate.client.Mark;
 import dev.quorate.client.PhaseTwoBatch;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.UndoOrder;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -126,6 +130,46 @@ final class ReservationTest extends EngineTest {
 
     wrapped.rollBack(undone);
     assertThatThrownBy(debit::join).cause().extracting("SQLState").isEqualTo("23514");
+    assertThat(readCents()).isEqualTo(110);
+  }
+
+  @Test
+  void keepDropsOnlyTheStoredCreditThatHasAConflict() throws Exception {
+    GlobalTransaction transaction = executeInNewTransaction(DEBIT);
+    replaceDebitsByDeferredCredits();
+    Connection connection = database.getConnection();
+    byte[] payload =
+        Queries.queryRows(connection, "SELECT payload FROM quorate_undo", row -> row.getBytes(1))
+            .get(0);
+    var layout =
+        UndoEncoding.decodeRecord(payload).listChanges(CounterChange.class).get(0).layout();
+    Change creditOfAbsentRow =
+        new CounterChange(layout, new Tuple(new Object[] {2L}), BigDecimal.ONE, true);
+    ServiceInstance instance = wrapped.getInstance();
+    Branch branch =
+        instance
+            .getClient()
+            .openResource(new ResourceName(database.getName()), instance::applyBatch)
+            .openBranch(transaction.getContext());
+    branch.acquire(List.of(), List.of());
+    String sql =
+        "INSERT INTO quorate_undo (transaction_id, branch_id, sequence_number, payload) VALUES (%s, %s, 9, ?)"
+            .formatted(transaction.getId(), branch.getBranchId());
+    try (PreparedStatement insert = connection.prepareStatement(sql)) {
+      insert.setBytes(
+          1, UndoEncoding.encodeRecord(new UndoRecord(List.of(List.of(creditOfAbsentRow)))));
+      insert.executeUpdate();
+    }
+    branch.vote(BranchVote.PREPARED_DEFERRED);
+    transaction.commit();
+
+    createWait()
+        .until(
+            () ->
+                TestCluster.resolveConflict(
+                    database.getName(), transaction.getId(), UndoOrder.Mode.KEEP));
+    TestCluster.waitUntilIdle(database.getName());
+
     assertThat(readCents()).isEqualTo(110);
   }
 

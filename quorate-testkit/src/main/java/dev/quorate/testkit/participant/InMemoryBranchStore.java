@@ -102,6 +102,12 @@ public final class InMemoryBranchStore<R> implements BranchStore<R> {
     replaceByBarriers(transactionId, claimed);
   }
 
+  /** Deferred work has no lasting conflict here, so none is dropped. */
+  @Override
+  public void confirmRecordsSkippingConflicts(long transactionId, List<R> claimed) {
+    confirmRecords(transactionId, claimed);
+  }
+
   @Override
   public List<Long> deleteRecords(List<Long> transactionIds) {
     List<Long> deletedIds = new ArrayList<>();

@@ -15,6 +15,7 @@ import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.UndoConflict;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -68,12 +69,19 @@ final class WireConversions {
   }
 
   static PhaseTwoBatch convertOrders(OrderBatch orders) {
+    List<PhaseTwoBatch.Confirm> confirms = new ArrayList<>();
+    for (int index = 0; index < orders.getConfirmTransactionIdsCount(); index++) {
+      confirms.add(convertConfirm(orders, index));
+    }
+    List<Long> cleanupIds = new ArrayList<>(orders.getCleanupTransactionIdsList());
+    for (Long id : orders.getKeptConfirmTransactionIdsList()) {
+      cleanupIds.remove(id);
+      confirms.add(new PhaseTwoBatch.Confirm(id, 0, List.of(), /* skipsConflicts= */ true));
+    }
     return new PhaseTwoBatch(
         orders.getTerm(),
-        orders.getCleanupTransactionIdsList(),
-        IntStream.range(0, orders.getConfirmTransactionIdsCount())
-            .mapToObj(index -> convertConfirm(orders, index))
-            .toList(),
+        cleanupIds,
+        confirms,
         orders.getUndosCount() == 0
             ? List.of()
             : orders.getUndosList().stream().map(WireConversions::convertUndo).toList(),

@@ -236,7 +236,9 @@ public final class BatchExecution<R> {
           confirm.confirm.preparedBranchCount(),
           confirm.confirm.preparedBranchIds(),
           List.of(),
-          records -> store.confirmRecords(id, records),
+          confirm.confirm.skipsConflicts()
+              ? records -> store.confirmRecordsSkippingConflicts(id, records)
+              : records -> store.confirmRecords(id, records),
           results);
     } else if (order instanceof Deletions deletions) {
       results.missingIds.addAll(findMissingIds(deletions.verifications));

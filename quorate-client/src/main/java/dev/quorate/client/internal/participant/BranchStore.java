@@ -46,6 +46,18 @@ public interface BranchStore<R> {
   /** Applies the deferred work of {@code records}, and replaces them by barriers. */
   void confirmRecords(long transactionId, List<R> records);
 
+  /** Like {@link #confirmRecords}, and drops each part of the work that has a conflict. */
+  default void confirmRecordsSkippingConflicts(long transactionId, List<R> records) {
+    try {
+      confirmRecords(transactionId, records);
+    } catch (BranchStoreException failure) {
+      if (failure.getKind() != BranchStoreException.Kind.CONFLICT) {
+        throw failure;
+      }
+      deleteRecords(List.of(transactionId));
+    }
+  }
+
   /** Returns the transaction id of each record of {@code transactionIds}, without barriers. */
   default List<Long> listRecords(List<Long> transactionIds) {
     List<Long> foundIds = new ArrayList<>();

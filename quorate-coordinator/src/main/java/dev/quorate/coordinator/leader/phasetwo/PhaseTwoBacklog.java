@@ -168,6 +168,7 @@ final class PhaseTwoBacklog {
                 .setMode(order.mode()));
       } else if (order.mode() == UndoOrder.Mode.KEEP) {
         batch.addCleanupTransactionIds(order.transactionId());
+        batch.addKeptConfirmTransactionIds(order.transactionId());
       } else {
         batch.addConfirmTransactionIds(order.transactionId());
         batch.addConfirmBranches(

@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
+import dev.quorate.protocol.TransactionIds;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
@@ -22,9 +23,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A database's tables for one batch. Every local transaction share-locks the term row. */
 final class JdbcBranchStore implements BranchStore<byte[]> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JdbcBranchStore.class);
+  private static final String CREDIT_SAVEPOINT = "SAVEPOINT quorate_credit";
   static final Duration WRITER_TIMEOUT = Duration.ofSeconds(2);
 
   @FunctionalInterface
@@ -164,6 +169,19 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
   }
 
   @Override
+  public void confirmRecordsSkippingConflicts(long transactionId, List<byte[]> payloads) {
+    List<UndoRecord> records = new ArrayList<>();
+    for (byte[] payload : payloads) {
+      runSkippingConflict(transactionId, () -> records.addAll(decodeRecords(List.of(payload))));
+    }
+    for (UndoRecord credits : UndoRecord.combineRecords(records).splitCreditsByCounter()) {
+      runSkippingConflict(transactionId, () -> getApplier().applyCredits(List.of(credits)));
+    }
+    appliedIds.add(transactionId);
+    appliedRecordCount += payloads.size();
+  }
+
+  @Override
   public List<Long> listRecords(List<Long> transactionIds) {
     return runCall(() -> undoTable.listRecords(session, transactionIds));
   }
@@ -202,6 +220,23 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
           new OrderApplier(session, catalog.getVerifiedSchema(session), undoTable, isLastAttempt);
     }
     return applier;
+  }
+
+  private void runSkippingConflict(long transactionId, SqlAction action) {
+    runAction(() -> session.executeSql(CREDIT_SAVEPOINT));
+    try {
+      runAction(action);
+    } catch (BranchStoreException failure) {
+      if (failure.getKind() != Kind.CONFLICT) {
+        throw failure;
+      }
+      LOGGER.warn(
+          "Dropping a credit of transaction {}, by an operator's choice",
+          TransactionIds.format(transactionId),
+          failure);
+      runAction(() -> session.executeSql("ROLLBACK TO " + CREDIT_SAVEPOINT));
+    }
+    runAction(() -> session.executeSql("RELEASE " + CREDIT_SAVEPOINT));
   }
 
   private void runAction(SqlAction action) {

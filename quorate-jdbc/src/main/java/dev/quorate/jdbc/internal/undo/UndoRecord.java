@@ -74,6 +74,24 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
     return changes;
   }
 
+  /** Returns one record for each counter, with its deferred credits and their version changes. */
+  public List<UndoRecord> splitCreditsByCounter() {
+    Map<Counter, UndoRecord> records = new LinkedHashMap<>();
+    for (List<Change> changes : statements) {
+      for (int index = 0; index < changes.size(); index++) {
+        if (changes.get(index) instanceof CounterChange credit && credit.isDeferred()) {
+          boolean hasVersion =
+              index + 1 < changes.size() && changes.get(index + 1) instanceof VersionChange;
+          records
+              .computeIfAbsent(new Counter(credit.layout(), credit.key()), absent -> createEmpty())
+              .statements
+              .add(changes.subList(index, index + (hasVersion ? 2 : 1)));
+        }
+      }
+    }
+    return List.copyOf(records.values());
+  }
+
   /** Returns the versions that the pending credits advance. Each directly follows its credit. */
   public List<VersionChange> listCreditedVersions() {
     Set<Counter> pending = sumPendingCredits(List.of(this)).keySet();
