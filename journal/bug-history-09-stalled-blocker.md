@@ -14,6 +14,8 @@ blocking sessions of its own account whose client has been silent for as long. A
 rejected, because it would end those that block nobody. On MariaDB and MySQL the account needs `PROCESS`; without it, or with a
 separate account for phase two, the undo still waits.
 
+A lead had the same cause: phase two that is paused within a pipeline holds the term row, so the raise of a term is watched too.
+
 ## Test
 
 `StalledBlockerTest`. Only the script of history/07 pauses within a pipeline.

@@ -45,4 +45,26 @@ final class StalledBlockerTest extends EngineTest {
     assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id"))
         .containsExactly("10", "20", "30", "0");
   }
+
+  /** The blocker stands for another instance's phase two, paused within a pipeline. */
+  @Test
+  void newTermEndsStalledHolderOfTermRow() throws SQLException {
+    createStock();
+    wrapped.assertUndone("stock", "DELETE FROM stock WHERE id = 2");
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "DELETE FROM stock WHERE id = 1");
+    database.execute("UPDATE quorate_resource SET term = 0");
+    try (Connection blocker = database.createDataSource("").getConnection()) {
+      blocker.setAutoCommit(false);
+      Queries.executeSql(blocker, "DELETE FROM stock WHERE id = 3");
+      Queries.executeSql(
+          blocker,
+          "SELECT term FROM quorate_resource" + chooseSql(" FOR SHARE", " LOCK IN SHARE MODE"));
+
+      wrapped.rollBack(transaction);
+
+      assertThatThrownBy(blocker::commit).isInstanceOf(SQLException.class);
+    }
+    assertThat(database.dumpTable("stock")).hasSize(3);
+  }
 }

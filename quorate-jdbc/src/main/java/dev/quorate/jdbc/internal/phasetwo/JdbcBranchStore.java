@@ -209,7 +209,8 @@ final class JdbcBranchStore implements BranchStore<byte[]> {
     // Two holders of the shared lock would deadlock if both upgraded it.
     session.rollback();
     session.beginWrite(WRITER_TIMEOUT);
-    resourceTable.raiseTerm(session, term);
+    stalledBlockers.runUndo(
+        session, StalledBlockers.TERM_ID, () -> resourceTable.raiseTerm(session, term));
     session.commit();
     return lockTerm(term);
   }

@@ -24,7 +24,10 @@ final class StalledBlockers {
   /** InnoDB refreshes its lock tables only after 100 ms without a reader. */
   private static final long POLL_INTERVAL_MS = 120;
 
-  /** One attempt of an undo. */
+  /** Stands for a transaction's id while the term is raised. */
+  static final long TERM_ID = 0;
+
+  /** One attempt of an undo, or of a statement that must precede it. */
   @FunctionalInterface
   interface UndoAttempt {
     void runAttempt() throws SQLException;
