@@ -111,7 +111,7 @@ class KnownIssueTest {
     long writerId = cluster.begin();
     stock.lock(writerId, 2);
 
-    List<Call> waits = List.of(stock.lock(writerId, 1), stock.lock(reserverIds.getFirst(), 2));
+    List<Call> waits = List.of(stock.lock(writerId, 1), stock.lock(reserverIds.getLast(), 2));
     cluster.runFor(TestInstance.WAIT_MS / 2);
 
     assertThat(waits).anyMatch(Call::isAnswered);
