@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DatabaseBindingTest {
   private static final long SERVER_ID = 0xa;
   private static final long OTHER_SERVER_ID = 0xb;
+  private static final long WALL_TIME_MS = 1_800_000_000_000L;
   private static final long ENDPOINT_ID = 1;
   private static final long OTHER_ENDPOINT_ID = 2;
 
@@ -242,6 +243,61 @@ class DatabaseBindingTest {
     cluster.runFor(1_000);
 
     assertThat(retireResource(false).isDone()).isTrue();
+  }
+
+  @Test
+  void restoredLogSendsNoOrderToDatabaseWithLaterCheckpoint() throws IOException {
+    long checkpoint = restoreLogWithPendingUndo();
+    for (int count = 0; count < 100; count++) {
+      stock.group.electLeader(); // The log grows past the lost entries.
+      cluster.runUntilIdle();
+    }
+    TestInstance instance = cluster.connectInstance(1);
+    sendAttach(instance, AttachRequest.newBuilder().setServerId(SERVER_ID));
+
+    assertThat(instance.applyOrders().getMinCheckpoint()).isEqualTo(Long.MAX_VALUE);
+    assertThat(claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint).getReply().getDetail())
+        .contains("ahead of the group's log");
+    assertThat(instance.applyOrders().getUndosList()).isEmpty();
+    assertThat(instance.lock(cluster.begin(), 100).getStatus()).isEqualTo(Status.WRONG_DATABASE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void checkpointsExceedLostOnesAfterRecoveryOrRebind(boolean isRecovered) throws IOException {
+    long checkpoint = restoreLogWithPendingUndo();
+    if (isRecovered) {
+      stock.group.forceRecovery(WALL_TIME_MS);
+    } else {
+      stock.group.coordinator.getInspector().rebindResource(stock.resource, SERVER_ID, 1);
+    }
+
+    for (int leaderCount = 0; leaderCount < 2; leaderCount++) {
+      TestInstance instance = cluster.connectInstance(1);
+      assertThat(claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus()).isEqualTo(Status.OK);
+      long nextCheckpoint = instance.applyOrders().getNewCheckpoint();
+      assertThat(nextCheckpoint).isGreaterThan(checkpoint);
+      checkpoint = nextCheckpoint;
+      stock.group.copyState(stock.group);
+      stock.group.electLeader();
+    }
+  }
+
+  /** Returns the checkpoint that the database stored after the backup of the log. */
+  private long restoreLogWithPendingUndo() throws IOException {
+    long checkpoint = bindDatabase();
+    cluster.rollBack(stock.prepare(1));
+    cluster.runFor(100);
+    TestGroup backup = new TestCluster().getGroup(1);
+    backup.copyState(stock.group);
+    for (int key = 2; key < 10; key++) {
+      cluster.rollBack(stock.prepare(key));
+      checkpoint = Math.max(checkpoint, stock.applyOrders().getFinalCheckpoint());
+    }
+    stock.group.copyState(backup);
+    stock.group.electLeader();
+    cluster.runFor(100);
+    return checkpoint;
   }
 
   private ResourceChange retireResource(boolean discardsOrders) {

@@ -57,6 +57,21 @@ class ReadValidationTest {
   }
 
   @Test
+  void readFromBeforeForcedRecoveryStaysStale() {
+    Read.Builder lostRead = reads.createRead(VALUE_MARK).setPosition(stock.group.getAppliedIndex() + 20);
+
+    stock.group.forceRecovery(1_800_000_000_000L);
+    TestReads recovered = new TestReads(cluster.connectInstance(1));
+    while (stock.group.getAppliedIndex() <= lostRead.getPosition()) {
+      recovered.prepareMarks(TABLE_MARK);
+    }
+
+    assertThat(recovered.validateRead(lostRead)).isEqualTo(READ_STALE);
+    long position = stock.group.coordinator.getState().getAppliedIndex();
+    assertThat(recovered.validateRead(lostRead.setPosition(position))).isEqualTo(READ_VALID);
+  }
+
+  @Test
   void readThatIsStaleOnArrivalDoesNotQueue() {
     Read.Builder read = reads.createRead(VALUE_MARK);
     reads.undoTransaction(reads.prepareMarks(VALUE_MARK));

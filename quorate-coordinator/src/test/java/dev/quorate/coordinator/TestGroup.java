@@ -46,6 +46,12 @@ final class TestGroup implements GroupRuntime {
     coordinator.startLeading(term);
   }
 
+  /** Like {@link #electLeader}, after a forced recovery at the Unix time {@code wallTimeMs}. */
+  void forceRecovery(long wallTimeMs) {
+    term = wallTimeMs;
+    electLeader();
+  }
+
   void copyState(TestGroup source) throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     source.coordinator.captureSnapshot().writeTo(snapshot);

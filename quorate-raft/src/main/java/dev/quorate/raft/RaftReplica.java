@@ -166,6 +166,14 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public void haltForWitness(long term, long index) {
+    roles.haltGroup(
+        term,
+        "a client has seen term %d and index %d, which the leader of term %d lacks"
+            .formatted(term, index, context.getTerm()));
+  }
+
+  @Override
   public void handlePeerDisconnected(int nodeId) {
     Follower follower = roles.getFollower();
     if (follower != null && follower.getLeaderNodeId() == nodeId) {
@@ -209,6 +217,11 @@ final class RaftReplica implements Replica {
   @Override
   public long getTerm() {
     return context.getTerm();
+  }
+
+  @Override
+  public long getEpoch() {
+    return hardState.getEpoch();
   }
 
   @Override
@@ -270,13 +283,6 @@ final class RaftReplica implements Replica {
           "group %d is not led by this replica: %s".formatted(context.getGroupId(), getStatus()));
     }
     return leader;
-  }
-
-  private void haltForWitness(long term, long index) {
-    roles.haltGroup(
-        context.getTerm(),
-        "a client or database has seen term %d and index %d, which the leader of term %d lacks"
-            .formatted(term, index, context.getTerm()));
   }
 
   private void repeatHaltNotice() {

@@ -89,7 +89,8 @@ public interface Replica {
 
   /**
    * Checks the highest position that a client or database has seen from a leader of this group, and
-   * halts the group if that proves that committed entries were lost. Requires {@link #isLeading}.
+   * halts the group if that proves that committed entries were lost. The caller must have verified that
+   * a leader reported it. Requires {@link #isLeading}.
    *
    * @param term the term of a replica that was leading when it reported it
    * @param index that leader's applied index, or 0 if only the term is known
@@ -97,6 +98,9 @@ public interface Replica {
    *     halts, possibly during this call
    */
   boolean checkWitnessedPosition(long term, long index);
+
+  /** Halts the group, because a witness proves that this log lacks a committed position. */
+  void haltForWitness(long term, long index);
 
   /** Reports that the connection from {@code nodeId} was closed, to elect sooner if it led. */
   void handlePeerDisconnected(int nodeId);
@@ -125,6 +129,9 @@ public interface Replica {
   MembershipChangeResult removeMember(int nodeId);
 
   long getTerm();
+
+  /** Returns the term of the last forced recovery, or 0. */
+  long getEpoch();
 
   long getAppliedIndex();
 

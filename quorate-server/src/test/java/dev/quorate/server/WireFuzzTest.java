@@ -202,10 +202,6 @@ class WireFuzzTest {
   }
 
   private long generateLong(String fieldName) {
-    if (List.of("fencing_term", "term", "index").contains(fieldName)) {
-      // A position above the leader's is evidence of lost state, and rightly halts the group.
-      return 0;
-    }
     if (random.nextInt(8) == 0) {
       return pickOne(List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong()));
     }

@@ -27,7 +27,7 @@ public final class TransactionTable {
    * A forced recovery sets the term to the Unix time in milliseconds. No log of release 0.1 or 0.2
    * has a transaction in such a term: its sequence would have overflowed.
    */
-  private static final long MIN_RECOVERY_TERM = 1L << 28;
+  public static final long MIN_RECOVERY_TERM = 1L << 28;
 
   /** Exceeds a group's begins per millisecond, so a recovery starts above every id that it lost. */
   private static final long SEQUENCES_PER_RECOVERY_TERM = 1L << 10;

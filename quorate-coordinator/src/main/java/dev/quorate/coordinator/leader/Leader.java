@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.leader;
 
+import dev.quorate.coordinator.leader.session.PositionSigner;
+import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
@@ -28,6 +30,7 @@ import java.util.function.BiConsumer;
  */
 public final class Leader {
   private final LeaderContext context;
+  private final PositionSigner signer;
   private final ClientSessions sessions;
   private final HomeLeader home;
   private final ResourceLeader resource;
@@ -35,16 +38,23 @@ public final class Leader {
 
   /** Takes over {@code state}, to which every entry of earlier terms has been applied. */
   public Leader(
-      LeaderContext.Environment environment, GroupState state, long term, long appliedIndex) {
+      LeaderContext.Environment environment, GroupState state, long term) {
     context = new LeaderContext(environment, state, term);
+    long appliedIndex = state.getAppliedIndex();
+    signer = new PositionSigner(state.getTermHistory(), term, appliedIndex, environment.random());
+    context.proposals.add().setTermStart(signer.getTermStart());
     sessions =
         new ClientSessions(
-            context.contention.getUrgentTransactionIds(), () -> context.nowMs, term, appliedIndex);
+            context.contention.getUrgentTransactionIds(), () -> context.nowMs, signer, appliedIndex);
     home = new HomeLeader(context);
     resource = new ResourceLeader(context);
     deliveries = new DeliveryReceiver(context);
     state.setObservers(home, resource, deliveries);
     context.channels.announceLeadership();
+  }
+
+  public boolean hasValidSignature(LogPosition position) {
+    return signer.hasValidSignature(position);
   }
 
   public void close() {
@@ -59,7 +69,7 @@ public final class Leader {
           "Entry %d of term %d reached the leader of term %d".formatted(index, term, context.term));
     }
     context.updateTime();
-    sessions.setAppliedIndex(index);
+    sessions.setAppliedIndex(index + context.state.getIndexOffset());
     Proposals.Entry entry = context.proposals.take(index);
     context.state.apply(index, term, timeMs, entry.commands(), entry.callbacks());
   }

@@ -1,5 +1,7 @@
 package dev.quorate.coordinator.replica;
 
+import dev.quorate.coordinator.leader.session.PositionSigner;
+import dev.quorate.protocol.wire.LogPosition;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.CoordinatorSettings;
@@ -48,7 +50,6 @@ public final class GroupCoordinator {
   private final RandomGenerator random;
   private final Counters counters = new Counters();
   private GroupState state;
-  private long appliedIndex;
   private long chargedBytes;
   private @Nullable Leader leader;
 
@@ -64,11 +65,11 @@ public final class GroupCoordinator {
     this.runtime = runtime;
     this.random = random;
     this.state = new GroupState(groupId);
+    PositionSigner.loadAlgorithm();
   }
 
   /** Applies the next committed entry. {@code payload} is empty for Raft's own entries. */
   public void apply(long index, long term, long timeMs, byte[] payload) {
-    appliedIndex = index;
     if (leader != null && payload.length > 0) {
       leader.applyOwnEntry(index, term, timeMs);
     } else {
@@ -97,8 +98,7 @@ public final class GroupCoordinator {
         new Leader(
             new LeaderContext.Environment(groupId, groupCount, settings, runtime, random, counters),
             state,
-            term,
-            appliedIndex);
+            term);
   }
 
   /** Drops every request in progress. Clients repeat them at the next leader. */
@@ -113,6 +113,11 @@ public final class GroupCoordinator {
   public void handleRequests(
       ClientConnection connection, RequestBatch requests, long queueDelayMs) {
     getLeader().handleRequests(connection, requests, queueDelayMs);
+  }
+
+  /** Returns whether a leader of this group has sent {@code position}. Only a leader can tell. */
+  public boolean hasValidSignature(LogPosition position) {
+    return getLeader().hasValidSignature(position);
   }
 
   public void handleConnectionClosed(ClientConnection connection) {

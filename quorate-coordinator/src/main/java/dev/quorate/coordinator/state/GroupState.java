@@ -59,10 +59,13 @@ public final class GroupState {
   private final Long2ObjectMap<Resource> preparedResources = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<ConflictResolution> conflictResolutions = new ArrayDeque<>();
   private final Int2ObjectMap<HomeTerm> homeTerms = new Int2ObjectLinkedOpenHashMap<>();
+  private final TermHistory termHistory = new TermHistory();
   private final EntryClock clock = new EntryClock();
   private ResourceObserver resourceObserver = ResourceObserver.NONE;
   private DeliveryObserver deliveryObserver = DeliveryObserver.NONE;
   private long snapshotIndex;
+  private long indexOffset;
+  private long recoveryIndex;
   private long lastRetirementIndex;
   private int undoneKeyCount;
   private long maxUndoneKeyCount = UndoHistory.MAX_UNDONE_KEY_COUNT;
@@ -88,10 +91,17 @@ public final class GroupState {
   public void apply(
       long index, long term, long timeMs, CommandBatch commands, CommandCallbacks callbacks) {
     checkFormatVersion("log entry", commands.getFormatVersion());
-    if (clock.getIndex() == 0) {
-      snapshotIndex = index - 1;
+    long minIndex = computeMinIndex(term);
+    if (index + indexOffset < minIndex) {
+      setIndexJump(minIndex, minIndex - index);
     }
-    clock.startEntry(index, timeMs);
+    if (clock.getIndex() == 0) {
+      snapshotIndex = index + indexOffset - 1;
+    }
+    clock.startEntry(index + indexOffset, timeMs);
+    if (commands.hasTermStart()) {
+      termHistory.addTerm(commands.getTermStart());
+    }
     transactions.advance(term, timeMs);
     commands.getRetiredResourceIdsList().forEach(this::removeResource);
     for (String name : commands.getRegisteredResourceNamesList()) {
@@ -122,6 +132,20 @@ public final class GroupState {
 
   public void limitUndoHistories(long maxBytes) {
     maxUndoneKeyCount = Math.min(UndoHistory.MAX_UNDONE_KEY_COUNT, maxBytes / UNDONE_KEY_BYTES);
+  }
+
+  /** Returns what this state adds to Raft's indexes, which a forced recovery lowers. */
+  public long getIndexOffset() {
+    return indexOffset;
+  }
+
+  /** Returns the first index after the last forced recovery, or 0. It exceeds every lost index. */
+  public long getRecoveryIndex() {
+    return recoveryIndex;
+  }
+
+  public TermHistory getTermHistory() {
+    return termHistory;
   }
 
   public long getAppliedIndex() {
@@ -185,6 +209,19 @@ public final class GroupState {
           "The %s has format version %s, and this release reads up to version %d; upgrade this node"
               .formatted(subject, Integer.toUnsignedString(version), FORMAT_VERSION));
     }
+  }
+
+  void setIndexJump(long newRecoveryIndex, long newIndexOffset) {
+    recoveryIndex = newRecoveryIndex;
+    indexOffset = newIndexOffset;
+  }
+
+  /**
+   * A forced recovery's term is a time in milliseconds, and this allows 32 entries for each. The
+   * rounding keeps an election from causing another jump.
+   */
+  private static long computeMinIndex(long term) {
+    return term < TransactionTable.MIN_RECOVERY_TERM ? 0 : term / 256 * 256 * 32;
   }
 
   EntryClock getClock() {

@@ -46,6 +46,8 @@ public final class SnapshotReader {
             groupId, header.getTerm(), header.getTimeMs(), header.getNextSequence());
     GroupState state = new GroupState(table);
     header.getConflictResolutionsList().forEach(state::addConflictResolution);
+    header.getTermStartsList().forEach(state.getTermHistory()::addTerm);
+    state.setIndexJump(header.getRecoveryIndex(), header.getIndexOffset());
     header.getHomeTermsList().forEach(state::raiseHomeTerm);
 
     List<Transaction> transactions = new ArrayList<>();

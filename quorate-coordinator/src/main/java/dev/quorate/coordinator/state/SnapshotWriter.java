@@ -47,6 +47,7 @@ public final class SnapshotWriter {
             .setTimeMs(table.getTimeMs())
             .setNextSequence(table.getNextSequence())
             .addAllConflictResolutions(state.copyConflictResolutions())
+.addAllTermStarts(state.getTermHistory().copyTerms()).setRecoveryIndex(state.getRecoveryIndex()).setIndexOffset(state.getIndexOffset())
             .addAllHomeTerms(state.copyHomeTerms())
             .build();
     outcomeSegments = table.getOutcomes().copySegments();

@@ -1,5 +1,8 @@
 package dev.quorate.server.core;
 
+import dev.quorate.coordinator.state.GroupState;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.OrderReport;
@@ -20,6 +23,8 @@ import java.util.Set;
  * served in one term only: the coordinator forgets it when leadership ends.
  */
 final class GroupClients {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupClients.class);
+
   private final int nodeId;
   private final Replica replica;
   private final GroupCoordinator coordinator;
@@ -33,6 +38,8 @@ final class GroupClients {
 
   /** Probes that stay open after a redirect. */
   private final Set<ClientSession> standbySessions = new LinkedHashSet<>();
+
+  private long lastRefusalTerm;
 
   GroupClients(int nodeId, Replica replica, GroupCoordinator coordinator, MessageRouter router) {
     this.nodeId = nodeId;
@@ -123,23 +130,53 @@ final class GroupClients {
 
   /** Returns false if the client or its database has seen a later leader or a longer log. */
   private boolean checkWitnessedPositions(ClientSession session, RequestBatch batch) {
-    LogPosition position = session.getWitnessedPosition();
-    if (!servedSessions.contains(session)
-        && !replica.checkWitnessedPosition(position.getTerm(), position.getIndex())) {
+    if (!servedSessions.contains(session) && !checkPosition(session, session.getWitnessedPosition())) {
       return false;
     }
-    LogPosition update = batch.getWitnessedPosition();
-    if (batch.hasWitnessedPosition()
-        && !replica.checkWitnessedPosition(update.getTerm(), update.getIndex())) {
+    if (batch.hasWitnessedPosition() && !checkPosition(session, batch.getWitnessedPosition())) {
       return false;
     }
     for (OrderReport report : batch.getOrderReportsList()) {
-      if (report.getFencingTerm() != 0
-          && !replica.checkWitnessedPosition(report.getFencingTerm(), 0)) {
+      if (report.getFencingTerm() > replica.getTerm()) {
+        logRefusal(session, report.getFencingTerm());
         return false;
       }
     }
     return true;
+  }
+
+  /** Only a signed position can halt the group. Any other affects only its sender. */
+  private boolean checkPosition(ClientSession session, LogPosition position) {
+    long term = position.getTerm();
+    if (term < replica.getEpoch() || (position.getSignature() == 0 && term <= replica.getTerm())) {
+      return true;
+    }
+    if (!coordinator.hasValidSignature(position)) {
+      logRefusal(session, term);
+      return false;
+    }
+    GroupState state = coordinator.getState();
+    long raftIndex = position.getIndex() - state.getIndexOffset();
+    if (term <= replica.getTerm()
+        && state.getTermHistory().excludesPosition(term, position.getTermId(), position.getIndex())) {
+      replica.haltForWitness(term, raftIndex);
+      return false;
+    }
+    return replica.checkWitnessedPosition(term, raftIndex);
+  }
+
+  /** Logs once per term of this replica, because a refused client reconnects at once. */
+  private void logRefusal(ClientSession session, long witnessedTerm) {
+    if (lastRefusalTerm != replica.getTerm()) {
+      lastRefusalTerm = replica.getTerm();
+      LOGGER.warn(
+          "Group {} in term {} refuses client {}, which reports an unknown position in term {}."
+              + " If that persists, the client is wrong or the group needs a forced recovery",
+          replica.getStatus().groupId(),
+          replica.getTerm(),
+          session.getName(),
+          witnessedTerm);
+    }
   }
 
   private void orphanHeldSessions() {

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * through an address that led to the bound one, and has the latest checkpoint while the bound one
  * stores no later one. Every batch stores a checkpoint, so a server that has the latest has every
  * settled order.
+ *
+ * <p>The log may have been restored too. So a leader sends no order until a claim has shown that
+ * the database has no checkpoint beyond the entries that this leader inherited.
  */
 public final class DatabaseBinder {
 
@@ -43,6 +46,9 @@ public final class DatabaseBinder {
 
   /** A checkpoint is a log index followed by a counter, so no later leader issues it again. */
   private static final int CHECKPOINT_COUNTER_BITS = 16;
+
+  /** Keeps a checkpoint positive. */
+  private static final long MAX_CHECKPOINT_OFFSET = 1L << 58;
 
   private record PendingClaim(Request request, AttachRequest message, long arrivalMs) {}
 
@@ -63,12 +69,24 @@ public final class DatabaseBinder {
 
   private boolean hasWritesSinceCheckpoint = true;
 
+  /** Whether the log records that a claim in this term had no checkpoint beyond it. */
+  private boolean isVerified;
+
+  /** Set while the bound database is known to have seen entries that this log lacks. */
+  private @Nullable String lostEntriesRefusal;
+
+  private boolean hasBecomeVerified;
+
   public DatabaseBinder(LeaderContext context, Resource resource, Attachments attachments) {
     this.context = context;
     this.attachments = attachments;
     this.resource = resource;
     this.binding = resource.getBinding();
     this.boundSinceMs = context.nowMs;
+    isVerified = getServerId() == NO_SERVER;
+    if (!isVerified && binding.getUnverifiedIndex() == 0) {
+      logBinding(binding.toBuilder().setUnverifiedIndex(context.state.getAppliedIndex()));
+    }
   }
 
   public long getServerId() {
@@ -79,13 +97,20 @@ public final class DatabaseBinder {
     return attachments.hasSession(session);
   }
 
-  /** Returns whether {@code session} may get orders. */
-  public boolean isOnBoundServer(ClientSession session) {
+  public boolean mayReceiveOrders(ClientSession session) {
+    return isVerified && isOnBoundServer(session);
+  }
+
+  private boolean isOnBoundServer(ClientSession session) {
     return attachments.getServerId(session) == getServerId();
   }
 
   /** Returns whether the session may start a branch, and otherwise refuses {@code request}. */
   public boolean checkServer(Request request) {
+    if (lostEntriesRefusal != null) {
+      request.refuse(Status.WRONG_DATABASE, lostEntriesRefusal);
+      return false;
+    }
     boolean isAllowed = isOnBoundServer(request.session());
     if (!isAllowed) {
       boolean hasServer = attachments.getServerId(request.session()) != NO_SERVER;
@@ -125,6 +150,7 @@ public final class DatabaseBinder {
   public boolean bindServer(long serverId, long commandId) {
     if (binding.getRebindId() != commandId) {
 
+      isVerified = false;
       requiredCheckpoints.clear();
       logBinding(DatabaseBinding.newBuilder().setServerId(serverId).setRebindId(commandId));
       requestCheckpoint();
@@ -132,15 +158,16 @@ public final class DatabaseBinder {
     return resource.getBinding().getRebindId() == commandId;
   }
 
-  /** Answers the claims that can be decided, and returns whether it accepted any. */
+  /** Answers the claims that can be decided, and returns whether more sessions may get orders. */
   public boolean flush() {
     hasWritesSinceCheckpoint |= resource.getOpenCount() > 0 || resource.getBacklogCount() > 0;
+    boolean hasAccepted = hasBecomeVerified;
+    hasBecomeVerified = false;
     if (claims.isEmpty()) {
-      return false;
+      return hasAccepted;
     }
     boolean isUncontested =
         context.nowMs - boundSinceMs >= TAKEOVER_DELAY_MS && !hasInstanceOnBoundServer();
-    boolean hasAccepted = false;
     for (PendingClaim claim : List.copyOf(claims)) {
       if (tryRefuse(claim)) {
         claims.remove(claim);
@@ -160,10 +187,12 @@ public final class DatabaseBinder {
 
   /** Returns a value for a batch to store, or 0 without a database. */
   public long issueCheckpoint() {
+    long firstCheckpoint = computeFirstCheckpoint(context.state.getAppliedIndex());
     lastIssuedCheckpoint =
-        Math.max(
-            Math.max(lastIssuedCheckpoint, binding.getCheckpoint()) + 1,
-            context.state.getAppliedIndex() << CHECKPOINT_COUNTER_BITS);
+        Math.max(Math.max(lastIssuedCheckpoint, binding.getCheckpoint()) + 1, firstCheckpoint);
+    if (lastIssuedCheckpoint - firstCheckpoint >= 1 << (CHECKPOINT_COUNTER_BITS - 1)) {
+      context.proposals.runAfterApply(() -> {}); // A new index keeps the counter from overflowing.
+    }
     return getServerId() == NO_SERVER ? 0 : lastIssuedCheckpoint;
   }
 
@@ -192,7 +221,12 @@ public final class DatabaseBinder {
                   objection,
                   resource.getName(),
                   message.getServerId());
-      if (message.getServerId() == getServerId()) {
+      if (isAheadOfLog(message)) {
+        context.alerts.raise(context.nowMs, refusal);
+        if (!isVerified && message.getServerId() == getServerId()) {
+          lostEntriesRefusal = refusal;
+        }
+      } else if (message.getServerId() == getServerId()) {
         requiredCheckpoints.putIfAbsent(claim.request.session(), binding.getCheckpoint());
       } else {
         context.alerts.raise(context.nowMs, refusal);
@@ -230,10 +264,45 @@ public final class DatabaseBinder {
     if (resource.getBinding().getServerId() != message.getServerId()) {
       return false;
     }
+    recordVerification(message.getClaim().getCheckpoint());
     attachments.setServerId(claim.request.session(), message.getServerId());
     requiredCheckpoints.remove(claim.request.session());
     claim.request.reply(Status.OK);
     return true;
+  }
+
+  /** After a rebind, {@code checkpoint} may be ahead of the log, and later ones must exceed it. */
+  private void recordVerification(long checkpoint) {
+    long excess = Math.max(checkpoint, computeMaxCheckpoint()) - computeMaxCheckpoint();
+    if (isVerified && excess == 0) {
+      return;
+    }
+    lostEntriesRefusal = null;
+    logBinding(binding.toBuilder().clearUnverifiedIndex().setCheckpointOffset(binding.getCheckpointOffset() + excess));
+    context.proposals.runAfterApply(
+        () -> {
+          isVerified = true;
+          hasBecomeVerified = true;
+        });
+  }
+
+  private long computeFirstCheckpoint(long index) {
+    return (index << CHECKPOINT_COUNTER_BITS) + binding.getCheckpointOffset();
+  }
+
+  /** Bounds what this log has issued, and what a forced recovery has given up. */
+  private long computeMaxCheckpoint() {
+    long endIndex =
+        binding.getUnverifiedIndex() == 0
+            ? context.state.getAppliedIndex() + 1
+            : Math.max(binding.getUnverifiedIndex(), context.state.getRecoveryIndex());
+    return computeFirstCheckpoint(endIndex) - 1;
+  }
+
+  private boolean isAheadOfLog(AttachRequest attach) {
+    boolean isRebound = binding.getRebindId() != 0 && binding.getCheckpoint() == 0;
+    long tolerance = isRebound ? MAX_CHECKPOINT_OFFSET - binding.getCheckpointOffset() : 0;
+    return attach.getClaim().getCheckpoint() > computeMaxCheckpoint() + tolerance;
   }
 
   private @Nullable String findObjection(PendingClaim claim) {
@@ -242,7 +311,10 @@ public final class DatabaseBinder {
         attach.getServerId() == getServerId()
             ? requiredCheckpoints.getOrDefault(claim.request.session(), binding.getCheckpoint())
             : binding.getCheckpoint();
-    if (attach.getClaim().getCheckpoint() < requiredCheckpoint) {
+    if (isAheadOfLog(attach)) {
+      return "its checkpoint %d is ahead of the group's log; after a restore of the nodes, run `quorate recover groups`"
+          .formatted(attach.getClaim().getCheckpoint());
+    } else if (attach.getClaim().getCheckpoint() < requiredCheckpoint) {
       return "it has checkpoint %d instead of %d, so it is another database or lacks commits"
           .formatted(attach.getClaim().getCheckpoint(), requiredCheckpoint);
     } else if (attach.getServerId() == getServerId()) {

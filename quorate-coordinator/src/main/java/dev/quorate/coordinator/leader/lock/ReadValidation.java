@@ -142,9 +142,9 @@ final class ReadValidation {
     long position = read.getPosition();
     ReadState state = new ReadState(read);
     UndoHistory history = resource.state.getUndoHistory();
-    // A position beyond the log precedes a forced recovery.
     boolean isStale =
         position < Math.max(group.getSnapshotIndex(), history.getFloorIndex())
+            || position < group.getRecoveryIndex()
             || position > group.getAppliedIndex();
     for (ByteString encodedKey : read.getLockKeysList()) {
       long key = KeyHashes.hash(encodedKey);

@@ -216,7 +216,7 @@ public final class PhaseTwoDispatcher {
     if (!binder.hasSession(poll.session())) {
       return;
     }
-    boolean isDue = isDeliveryDue() && binder.isOnBoundServer(poll.session());
+    boolean isDue = isDeliveryDue() && binder.mayReceiveOrders(poll.session());
     SentBatch sent = !isDue ? null : batch != null ? batch : createBatch();
     if (sent == null) {
       handlePoll(poll);

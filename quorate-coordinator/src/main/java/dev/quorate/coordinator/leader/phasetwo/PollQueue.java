@@ -55,7 +55,7 @@ final class PollQueue {
   void addPoll(Request poll) {
     if (polls.size() + foreignPolls.size() >= MAX_POLL_COUNT) {
       poll.refuse(Status.LIMIT_EXCEEDED, "A resource has at most " + MAX_POLL_COUNT + " instances");
-    } else if (!binder.isOnBoundServer(poll.session())) {
+    } else if (!binder.mayReceiveOrders(poll.session())) {
       foreignPolls.add(poll);
     } else if (poll.session().equals(preferredSession)) {
       polls.addFirst(poll);

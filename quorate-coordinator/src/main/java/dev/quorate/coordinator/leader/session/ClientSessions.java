@@ -18,17 +18,17 @@ public final class ClientSessions {
   private final ArrayDeque<BatchTimeout> batchTimeouts = new ArrayDeque<>();
   private final Iterable<Long> urgentTransactionIds;
   private final LongSupplier clockMs;
-  private final long term;
+  private final PositionSigner signer;
   private long appliedIndex;
 
   private record BatchTimeout(ClientSession session, AwaitedReplies awaited, long dueMs) {}
 
   /** {@code urgentTransactionIds} is a live view, which every frame carries. */
   public ClientSessions(
-      Iterable<Long> urgentTransactionIds, LongSupplier clockMs, long term, long appliedIndex) {
+      Iterable<Long> urgentTransactionIds, LongSupplier clockMs, PositionSigner signer, long appliedIndex) {
     this.urgentTransactionIds = urgentTransactionIds;
     this.clockMs = clockMs;
-    this.term = term;
+    this.signer = signer;
     this.appliedIndex = appliedIndex;
   }
 
@@ -50,7 +50,7 @@ public final class ClientSessions {
   }
 
   LogPosition getPosition() {
-    return LogPosition.newBuilder().setTerm(term).setIndex(appliedIndex).build();
+    return signer.createPosition(appliedIndex);
   }
 
   Iterable<Long> getUrgentTransactionIds() {

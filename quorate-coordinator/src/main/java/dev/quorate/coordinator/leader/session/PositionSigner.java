@@ -1,0 +1,82 @@
+package dev.quorate.coordinator.leader.session;
+
+import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.format.TermStart;
+import dev.quorate.coordinator.state.TermHistory;
+import dev.quorate.protocol.wire.LogPosition;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.random.RandomGenerator;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Signs the positions of one term with a key that only the group's log holds, so that a client can
+ * prove a loss of entries and cannot invent one.
+ */
+public final class PositionSigner {
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final int KEY_BYTES = 16;
+
+  private final TermHistory history;
+  private final Mac mac;
+  private final TermStart start;
+
+  public PositionSigner(TermHistory history, long term, long firstIndex, RandomGenerator random) {
+    this.history = history;
+    byte[] key = history.getSigningKey().toByteArray();
+    if (key.length == 0) {
+      key = new byte[KEY_BYTES];
+      random.nextBytes(key);
+    }
+    mac = createMac(key);
+    start =
+        TermStart.newBuilder()
+            .setTerm(term)
+            // Clients see the id, and a plain value of `random` would reveal the key.
+            .setTermId(computeSignature(0, random.nextLong(), 0))
+            .setFirstIndex(firstIndex)
+            .setSigningKey(ByteString.copyFrom(key))
+            .build();
+  }
+
+  /** Loads the JDK's provider, which would otherwise delay a new leader's first heartbeats. */
+  public static void loadAlgorithm() {
+    var _ = createMac(new byte[KEY_BYTES]);
+  }
+
+  /** Returns the command that the leader must log. Positions are unsigned until it is applied. */
+  public TermStart getTermStart() {
+    return start;
+  }
+
+  public boolean hasValidSignature(LogPosition position) {
+    return position.getSignature()
+        == computeSignature(position.getTerm(), position.getTermId(), position.getIndex());
+  }
+
+  LogPosition createPosition(long index) {
+    LogPosition.Builder position = LogPosition.newBuilder().setTerm(start.getTerm()).setIndex(index);
+    if (history.containsTerm(start.getTerm())) {
+      position
+          .setTermId(start.getTermId())
+          .setSignature(computeSignature(start.getTerm(), start.getTermId(), index));
+    }
+    return position.build();
+  }
+
+  private long computeSignature(long term, long termId, long index) {
+    ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES).putLong(term).putLong(termId).putLong(index);
+    return ByteBuffer.wrap(mac.doFinal(content.array())).getLong();
+  }
+
+  private static Mac createMac(byte[] key) {
+    try {
+      Mac created = Mac.getInstance(ALGORITHM);
+      created.init(new SecretKeySpec(key, ALGORITHM));
+      return created;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("The JDK lacks " + ALGORITHM, e);
+    }
+  }
+}
