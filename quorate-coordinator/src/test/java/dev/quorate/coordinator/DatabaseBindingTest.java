@@ -274,7 +274,8 @@ class DatabaseBindingTest {
 
     for (int leaderCount = 0; leaderCount < 2; leaderCount++) {
       TestInstance instance = cluster.connectInstance(1);
-      assertThat(claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus()).isEqualTo(Status.OK);
+      assertThat(claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
+          .isEqualTo(Status.OK);
       long nextCheckpoint = instance.applyOrders().getNewCheckpoint();
       assertThat(nextCheckpoint).isGreaterThan(checkpoint);
       checkpoint = nextCheckpoint;

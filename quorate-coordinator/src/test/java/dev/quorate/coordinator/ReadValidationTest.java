@@ -58,7 +58,8 @@ class ReadValidationTest {
 
   @Test
   void readFromBeforeForcedRecoveryStaysStale() {
-    Read.Builder lostRead = reads.createRead(VALUE_MARK).setPosition(stock.group.getAppliedIndex() + 20);
+    Read.Builder lostRead =
+        reads.createRead(VALUE_MARK).setPosition(stock.group.getAppliedIndex() + 20);
 
     stock.group.forceRecovery(1_800_000_000_000L);
     TestReads recovered = new TestReads(cluster.connectInstance(1));

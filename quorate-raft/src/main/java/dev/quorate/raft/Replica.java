@@ -89,8 +89,8 @@ public interface Replica {
 
   /**
    * Checks the highest position that a client or database has seen from a leader of this group, and
-   * halts the group if that proves that committed entries were lost. The caller must have verified that
-   * a leader reported it. Requires {@link #isLeading}.
+   * halts the group if that proves that committed entries were lost. The caller must have verified
+   * that a leader reported it. Requires {@link #isLeading}.
    *
    * @param term the term of a replica that was leading when it reported it
    * @param index that leader's applied index, or 0 if only the term is known

@@ -50,12 +50,16 @@ class WireFuzzTest {
           "{'type':'inspect_transactions','group_id':0,'transaction_ids':[null]}",
           "null");
 
+  private static final List<String> POSITION_FIELD_NAMES =
+      List.of("fencing_term", "term", "index", "term_id", "signature");
+
   @TempDir Path directory;
   private final SplittableRandom random =
       new SplittableRandom(Long.getLong("quorate.fuzz.seed", 1));
   private final List<Long> begunIds = new ArrayList<>(List.of(TransactionIds.create(0, 1)));
   private EmbeddedCluster cluster;
   private Address address;
+  private boolean generatesPositions;
 
   @BeforeEach
   void startNode() throws IOException {
@@ -85,9 +89,7 @@ class WireFuzzTest {
 
   @Test
   void survivesDamagedRequestBatches() throws IOException {
-    sendFrames(
-        createHello(Purpose.CLIENT),
-        () -> mutateBytes(generateBatch().toBuilder().clearOrderReports().build().toByteArray()));
+    sendFrames(createHello(Purpose.CLIENT), () -> mutateBytes(generateBatch().toByteArray()));
   }
 
   @Test
@@ -103,6 +105,12 @@ class WireFuzzTest {
             .forEach(reply -> begunIds.add(reply.getTransactionId()));
       }
     }
+  }
+
+  @Test
+  void survivesArbitraryTermsAndIndexes() throws IOException {
+    generatesPositions = true;
+    sendFrames(createHello(Purpose.CLIENT), () -> generateBatch().toByteArray());
   }
 
   @Test
@@ -202,6 +210,10 @@ class WireFuzzTest {
   }
 
   private long generateLong(String fieldName) {
+    if (!generatesPositions && POSITION_FIELD_NAMES.contains(fieldName)) {
+      // An unknown position ends the connection before its batch is served.
+      return 0;
+    }
     if (random.nextInt(8) == 0) {
       return pickOne(List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong()));
     }

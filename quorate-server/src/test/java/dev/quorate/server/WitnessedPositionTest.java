@@ -120,12 +120,15 @@ class WitnessedPositionTest {
   private LogPosition waitForSignedPosition() {
     return await()
         .atMost(TIMEOUT)
-        .until(() -> sendPing(LogPosition.getDefaultInstance()).getPosition(), position -> position.getSignature() != 0);
+        .until(
+            () -> sendPing(LogPosition.getDefaultInstance()).getPosition(),
+            position -> position.getSignature() != 0);
   }
 
   private ReplyBatch sendPing(LogPosition witnessed) throws IOException {
     try (RawConnection connection = RawConnection.open(config.getAdvertisedAddress())) {
-      connection.sendHello(RawConnection.createHello(Hello.Purpose.CLIENT).setWitnessedPosition(witnessed));
+      connection.sendHello(
+          RawConnection.createHello(Hello.Purpose.CLIENT).setWitnessedPosition(witnessed));
       connection.sendFrame(new byte[0]);
       return ReplyBatch.parseFrom(connection.readFrame());
     }

@@ -1,7 +1,5 @@
 package dev.quorate.coordinator.leader;
 
-import dev.quorate.coordinator.leader.session.PositionSigner;
-import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.coordinator.GroupStatistics.DeliveryStatistics;
@@ -16,10 +14,12 @@ import dev.quorate.coordinator.leader.home.HomeLeader;
 import dev.quorate.coordinator.leader.lock.AttachedResource;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.ClientSessions;
+import dev.quorate.coordinator.leader.session.PositionSigner;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.state.DeliveryObserver;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -37,15 +37,17 @@ public final class Leader {
   private final DeliveryReceiver deliveries;
 
   /** Takes over {@code state}, to which every entry of earlier terms has been applied. */
-  public Leader(
-      LeaderContext.Environment environment, GroupState state, long term) {
+  public Leader(LeaderContext.Environment environment, GroupState state, long term) {
     context = new LeaderContext(environment, state, term);
     long appliedIndex = state.getAppliedIndex();
     signer = new PositionSigner(state.getTermHistory(), term, appliedIndex, environment.random());
     context.proposals.add().setTermStart(signer.getTermStart());
     sessions =
         new ClientSessions(
-            context.contention.getUrgentTransactionIds(), () -> context.nowMs, signer, appliedIndex);
+            context.contention.getUrgentTransactionIds(),
+            () -> context.nowMs,
+            signer,
+            appliedIndex);
     home = new HomeLeader(context);
     resource = new ResourceLeader(context);
     deliveries = new DeliveryReceiver(context);

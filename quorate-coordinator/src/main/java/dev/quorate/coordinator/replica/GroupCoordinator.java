@@ -1,7 +1,5 @@
 package dev.quorate.coordinator.replica;
 
-import dev.quorate.coordinator.leader.session.PositionSigner;
-import dev.quorate.protocol.wire.LogPosition;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.coordinator.CoordinatorSettings;
@@ -19,11 +17,13 @@ import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.Leader;
 import dev.quorate.coordinator.leader.context.Counters;
 import dev.quorate.coordinator.leader.context.LeaderContext;
+import dev.quorate.coordinator.leader.session.PositionSigner;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.state.CommandCallbacks;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.coordinator.state.SnapshotReader;
 import dev.quorate.coordinator.state.SnapshotWriter;
+import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.RequestBatch;
 import java.io.IOException;
 import java.io.InputStream;

@@ -47,7 +47,9 @@ public final class SnapshotWriter {
             .setTimeMs(table.getTimeMs())
             .setNextSequence(table.getNextSequence())
             .addAllConflictResolutions(state.copyConflictResolutions())
-.addAllTermStarts(state.getTermHistory().copyTerms()).setRecoveryIndex(state.getRecoveryIndex()).setIndexOffset(state.getIndexOffset())
+            .addAllTermStarts(state.getTermHistory().copyTerms())
+            .setRecoveryIndex(state.getRecoveryIndex())
+            .setIndexOffset(state.getIndexOffset())
             .addAllHomeTerms(state.copyHomeTerms())
             .build();
     outcomeSegments = table.getOutcomes().copySegments();

@@ -15,7 +15,9 @@ public final class TermHistory {
 
   /** Returns the key that signs positions, which is empty until a term's start is logged. */
   public ByteString getSigningKey() {
-    return startsByTerm.isEmpty() ? ByteString.EMPTY : startsByTerm.lastEntry().getValue().getSigningKey();
+    return startsByTerm.isEmpty()
+        ? ByteString.EMPTY
+        : startsByTerm.lastEntry().getValue().getSigningKey();
   }
 
   public boolean containsTerm(long term) {
@@ -29,7 +31,8 @@ public final class TermHistory {
       return startsByTerm.size() < MAX_TERM_COUNT || term > startsByTerm.firstKey();
     }
     Map.Entry<Long, TermStart> next = startsByTerm.higherEntry(term);
-    return start.getTermId() != termId || (next != null && index >= next.getValue().getFirstIndex());
+    return start.getTermId() != termId
+        || (next != null && index >= next.getValue().getFirstIndex());
   }
 
   void addTerm(TermStart start) {

@@ -36,7 +36,9 @@ final class HashStateMachine implements StateMachine {
   public void apply(long index, long term, long timeMs, byte[] payload) {
     invariants.checkConsecutiveIndex(nodeId, appliedIndex, index);
     appliedIndex = index;
+    long previousHash = hash;
     hash = ((hash * 1_000_003 + term) * 1_000_003 + timeMs) * 1_000_003 + Arrays.hashCode(payload);
+    invariants.recordPredecessor(hash, previousHash);
     invariants.recordAppliedEntry(nodeId, index, term, timeMs, hash);
   }
 

@@ -20,6 +20,7 @@ final class Invariants {
   private final List<AppliedEntry> history = new ArrayList<>();
   private final Map<Long, Integer> leaderByTerm = new HashMap<>();
   private final Map<LogPosition, Long> appendTimesMs = new HashMap<>();
+  private final Map<Long, Long> previousHashes = new HashMap<>();
   private ClockLag lastClockLag;
 
   private boolean isLossExpected;
@@ -75,6 +76,22 @@ final class Invariants {
           index,
           history.get((int) index - 1));
     }
+  }
+
+  void recordPredecessor(long hash, long previousHash) {
+    if (isLossExpected) {
+      previousHashes.put(hash, previousHash);
+    }
+  }
+
+  /** Where histories branch, the state with {@code hash} must descend from the committed one. */
+  void checkDescendant(long hash, long committedHash) {
+    for (Long ancestor = hash; ancestor != null; ancestor = previousHashes.get(ancestor)) {
+      if (ancestor == committedHash) {
+        return;
+      }
+    }
+    failInvariant("CommitsAfterRecoverySurvive", "state %d lacks state %d", hash, committedHash);
   }
 
   void checkSnapshot(int nodeId, long appliedIndex, long index, long hash) {

@@ -1,9 +1,7 @@
 package dev.quorate.server.core;
 
-import dev.quorate.coordinator.state.GroupState;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -14,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides for each request batch of one group whether it is served, held or redirected.
@@ -130,7 +130,8 @@ final class GroupClients {
 
   /** Returns false if the client or its database has seen a later leader or a longer log. */
   private boolean checkWitnessedPositions(ClientSession session, RequestBatch batch) {
-    if (!servedSessions.contains(session) && !checkPosition(session, session.getWitnessedPosition())) {
+    if (!servedSessions.contains(session)
+        && !checkPosition(session, session.getWitnessedPosition())) {
       return false;
     }
     if (batch.hasWitnessedPosition() && !checkPosition(session, batch.getWitnessedPosition())) {
@@ -158,7 +159,9 @@ final class GroupClients {
     GroupState state = coordinator.getState();
     long raftIndex = position.getIndex() - state.getIndexOffset();
     if (term <= replica.getTerm()
-        && state.getTermHistory().excludesPosition(term, position.getTermId(), position.getIndex())) {
+        && state
+            .getTermHistory()
+            .excludesPosition(term, position.getTermId(), position.getIndex())) {
       replica.haltForWitness(term, raftIndex);
       return false;
     }

@@ -278,7 +278,10 @@ public final class DatabaseBinder {
       return;
     }
     lostEntriesRefusal = null;
-    logBinding(binding.toBuilder().clearUnverifiedIndex().setCheckpointOffset(binding.getCheckpointOffset() + excess));
+    logBinding(
+        binding.toBuilder()
+            .clearUnverifiedIndex()
+            .setCheckpointOffset(binding.getCheckpointOffset() + excess));
     context.proposals.runAfterApply(
         () -> {
           isVerified = true;

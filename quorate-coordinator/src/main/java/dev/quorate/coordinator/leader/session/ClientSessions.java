@@ -25,7 +25,10 @@ public final class ClientSessions {
 
   /** {@code urgentTransactionIds} is a live view, which every frame carries. */
   public ClientSessions(
-      Iterable<Long> urgentTransactionIds, LongSupplier clockMs, PositionSigner signer, long appliedIndex) {
+      Iterable<Long> urgentTransactionIds,
+      LongSupplier clockMs,
+      PositionSigner signer,
+      long appliedIndex) {
     this.urgentTransactionIds = urgentTransactionIds;
     this.clockMs = clockMs;
     this.signer = signer;

@@ -56,7 +56,8 @@ public final class PositionSigner {
   }
 
   LogPosition createPosition(long index) {
-    LogPosition.Builder position = LogPosition.newBuilder().setTerm(start.getTerm()).setIndex(index);
+    LogPosition.Builder position =
+        LogPosition.newBuilder().setTerm(start.getTerm()).setIndex(index);
     if (history.containsTerm(start.getTerm())) {
       position
           .setTermId(start.getTermId())
@@ -66,7 +67,8 @@ public final class PositionSigner {
   }
 
   private long computeSignature(long term, long termId, long index) {
-    ByteBuffer content = ByteBuffer.allocate(3 * Long.BYTES).putLong(term).putLong(termId).putLong(index);
+    ByteBuffer content =
+        ByteBuffer.allocate(3 * Long.BYTES).putLong(term).putLong(termId).putLong(index);
     return ByteBuffer.wrap(mac.doFinal(content.array())).getLong();
   }
 
