@@ -81,6 +81,9 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
     Dialect dialect = setup.sessions().getDialect();
     Catalog catalog = setup.catalog();
     UndoTable undoTable = new UndoTable(dialect);
+    // It borrows a connection, so it precedes the one that phase two retains.
+    FormerRecordCheck formerRecords =
+        new FormerRecordCheck(setup.sessions(), undoTable, setup.resourceTable());
     SessionSource phaseTwoSessions =
         options.phaseTwoDataSource() == null
             ? setup.sessions()
@@ -100,8 +103,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
       if (options.phaseTwoDataSource() != null) {
         worker.verifyDatabase();
       }
-      FormerRecordCheck formerRecords =
-          new FormerRecordCheck(setup.sessions(), undoTable, setup.resourceTable());
+
       Resource resource = client.openResource(name, worker);
       resource.witnessTerm(setup.storedTerm());
       return new QuorateDataSource(
