@@ -16,3 +16,4 @@ Filtering the report in the leader would also have protected clients of 0.2. It 
 (R7) is named by no order, and its barrier would stay for hours.
 
 **Test.** `PhaseTwoTest#secondUndoDoesNotReportTheBarrierOfAnotherBranch` (JDBC), and the simulator's late acquires.
+With the old rule, 1 of 500 seeds failed if they came at random times, and 31 once they followed the branch's barrier.

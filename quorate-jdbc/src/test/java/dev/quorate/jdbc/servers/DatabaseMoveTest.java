@@ -26,6 +26,7 @@ import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes and orders reach only the bound database, and the bound schema in it. */
 final class DatabaseMoveTest {
@@ -83,6 +84,24 @@ final class DatabaseMoveTest {
         }
       }
       database.execute("DROP SCHEMA \"%s\" CASCADE".formatted(newName));
+    }
+  }
+
+  /** Only a batch reads the checkpoint. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void backupThatIsRestoredInPlaceIsRefusedBeforeTheNextBatch() throws Exception {
+    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.SQLITE)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      createAccount(database.getUrl());
+      WrappedDatabase.createWait().until(() -> !database.dumpTable("quorate_checkpoint").isEmpty());
+      wrapped.getInstance().stopClusterDeliveries();
+
+      database.execute("UPDATE quorate_checkpoint SET log_index = 1");
+
+      assertThatThrownBy(
+              () -> wrapped.execute(wrapped.beginTransaction(), "UPDATE account SET balance = 0"))
+          .hasMessageContaining("lacks commits");
     }
   }
 
