@@ -10,4 +10,7 @@ public interface ReadValidator {
    * undone. Otherwise it rolls the transaction back and throws.
    */
   void validateReads() throws Exception;
+
+  /** Notes that {@code initiator} has rolled back, or that its commit has failed. Must not block. */
+  default void recordRollback(Thread initiator) {}
 }

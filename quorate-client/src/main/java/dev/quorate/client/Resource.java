@@ -24,6 +24,11 @@ public interface Resource extends AutoCloseable {
   CompletableFuture<Boolean> areUnlockedAsync(Collection<LockKey> keys);
 
   /**
+   * Finds whether {@code transactionId} holds or reserves any key of this resource, by a linearizable read. After a rollback it does until its undo is applied.
+   */
+  CompletableFuture<Boolean> hasLocksAsync(long transactionId);
+
+  /**
    * Returns the latest log index that this client has seen from the resource group, without
    * blocking. It covers every undo that a returned result has reported. It is 0 before the group's
    * first reply, which is safe but may make reads stale; an idle client refreshes it twice a

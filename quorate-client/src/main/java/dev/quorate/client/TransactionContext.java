@@ -1,6 +1,7 @@
 package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
+import java.util.concurrent.CompletableFuture;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
@@ -38,7 +39,7 @@ public final class TransactionContext {
 
   private static final int MAX_ROLLBACK_REASON_LENGTH = 128;
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
-  private static final ThreadLocal<TransactionContext> LAST_ROLLED_BACK = new ThreadLocal<>();
+  
 
   private final long transactionId;
   private final OptionalLong signature;
@@ -117,19 +118,32 @@ public final class TransactionContext {
   }
 
   /**
-   * For participants: returns the last transaction with a {@link ReadValidator} that the calling
-   * thread has rolled back as its initiator. The thread's later reads should follow its undo.
+   * For the initiator: returns the result of {@code commit}, whose failure first reaches each {@link ReadValidator} as a rollback of the calling thread.
    */
-  public static @Nullable TransactionContext getLastRolledBack() {
-    return LAST_ROLLED_BACK.get();
+  public CompletableFuture<Void> trackCommit(CompletableFuture<Void> commit) {
+    if (readValidators.isEmpty()) {
+      return commit;
+    }
+    Thread initiator = Thread.currentThread();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    var unused = commit.whenComplete((value, failure) -> {
+      if (failure == null) {
+        result.complete(value);
+      } else {
+        try {
+          readValidators.values().forEach(validator -> validator.recordRollback(initiator));
+        } finally {
+          result.completeExceptionally(failure);
+        }
+      }
+    });
+    return result;
   }
 
   /** Like {@link #markRollbackOnly}, once the calling thread has requested or seen the rollback. */
   public void markRolledBack() {
     markRollbackOnly();
-    if (!readValidators.isEmpty()) {
-      LAST_ROLLED_BACK.set(this);
-    }
+    readValidators.values().forEach(validator -> validator.recordRollback(Thread.currentThread()));
   }
 
   /** For framework integrations: the result repeats the calling thread's binding on any thread. */

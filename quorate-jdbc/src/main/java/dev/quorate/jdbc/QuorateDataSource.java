@@ -1,5 +1,7 @@
 package dev.quorate.jdbc;
 
+import dev.quorate.jdbc.internal.transaction.PendingUndos;
+import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.internal.capture.Planner;
@@ -116,6 +118,8 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               new PoolQueue(setup.sessions()::openSession),
               new ContendedRows(),
               new HotRows(),
+              new PendingUndos(),
+              new RecentQueries(),
               catalog,
               new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
               new Planner(dialect, catalog),

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers;
 
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ final class PausePoint {
   private volatile CompletableFuture<Void> resumed = new CompletableFuture<>();
 
   private volatile boolean countsOnlyCommits;
+  private final ThreadLocal<Callable<Boolean>> replyLossCondition = new ThreadLocal<>();
 
   DataSource wrapDataSource(DataSource pool) {
     return wrapObject(DataSource.class, pool);
@@ -53,6 +56,11 @@ final class PausePoint {
     CompletableFuture.anyOf(paused, work).get(TIMEOUT_S, TimeUnit.SECONDS);
     remainingCallCount.set(-1);
     return paused.isDone();
+  }
+
+  /** Fails the calling thread's first call after which {@code condition} holds. */
+  void loseReplyOnce(Callable<Boolean> condition) {
+    replyLossCondition.set(condition);
   }
 
   void resume() {
@@ -90,11 +98,16 @@ final class PausePoint {
             paused.complete(null);
             resumption.get(TIMEOUT_S, TimeUnit.SECONDS);
           }
+          Object result = invocation.call();
+          if (replyLossCondition.get() != null && replyLossCondition.get().call()) {
+            replyLossCondition.remove();
+            throw new SQLException("The reply was lost", "08006");
+          }
           Class<?> resultType = method.getReturnType();
           hasStatement.compareAndSet(false, Statement.class.isAssignableFrom(resultType));
           return resultType == Connection.class || Statement.class.isAssignableFrom(resultType)
-              ? wrapObject(resultType, invocation.call())
-              : invocation.call();
+              ? wrapObject(resultType, result)
+              : result;
         });
   }
 }

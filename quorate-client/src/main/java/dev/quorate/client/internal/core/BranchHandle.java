@@ -133,7 +133,7 @@ final class BranchHandle implements Branch {
   @Override
   public CompletableFuture<CheckResult> checkAsync(Collection<LockKey> keys, List<ReadSet> reads) {
     return new CheckLocksCall<>(
-            dispatcher, getResource(), keys, reads, NO_WAIT, Function.identity())
+            dispatcher, getResource(), keys, reads, NO_WAIT, (result, hasConflict) -> result)
         .submit(this);
   }
 

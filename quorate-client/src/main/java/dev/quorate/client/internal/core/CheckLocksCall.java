@@ -22,11 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** An unlogged, linearizable check of keys and reads. */
 final class CheckLocksCall<T> extends FutureCall<T> {
+  interface ResultConverter<T> {
+    T convertResult(CheckResult result, boolean hasConflict);
+  }
+
   private final Dispatcher dispatcher;
   private final ResourceRoute resource;
   private final CheckLocksRequest.Builder request = CheckLocksRequest.newBuilder();
   private final int waitMs;
-  private final Function<CheckResult, T> resultConverter;
+  private final ResultConverter<T> resultConverter;
 
   CheckLocksCall(
       Dispatcher dispatcher,
@@ -34,7 +38,7 @@ final class CheckLocksCall<T> extends FutureCall<T> {
       Collection<LockKey> keys,
       List<ReadSet> reads,
       int waitMs,
-      Function<CheckResult, T> resultConverter) {
+      ResultConverter<T> resultConverter) {
     super(resource.groupId(), MILLISECONDS.toNanos(waitMs) + dispatcher.getRequestTimeoutNanos());
     this.dispatcher = dispatcher;
     this.resource = resource;
@@ -42,6 +46,12 @@ final class CheckLocksCall<T> extends FutureCall<T> {
     this.resultConverter = resultConverter;
     keys.forEach(key -> request.addKeys(key.encoded()));
     reads.forEach(read -> request.addReads(LockConversions.convertRead(read)));
+  }
+
+  /** Makes any lock of {@code transactionId} a conflict. */
+  CheckLocksCall<T> setHolder(long transactionId) {
+    request.setHolderTransactionId(transactionId);
+    return this;
   }
 
   /** Starts the check for {@code branch}, which is null outside a global transaction. */
@@ -77,11 +87,11 @@ final class CheckLocksCall<T> extends FutureCall<T> {
     if (reply.getStatus() != Status.OK && reply.getStatus() != Status.LOCK_CONFLICT) {
       throw WireConversions.convertRefusal("A lock check in " + resource.name(), reply);
     }
-    return resultConverter.apply(
+    return resultConverter.convertResult(
         new CheckResult(
             reply.getLockedKeyIndexesList().stream()
                 .map(index -> new LockKey(request.getKeys(index)))
                 .collect(toUnmodifiableSet()),
-            LockConversions.convertReadResults(reply, request.getReadsCount())));
+            LockConversions.convertReadResults(reply, request.getReadsCount())), reply.getStatus() == Status.LOCK_CONFLICT);
   }
 }

@@ -1,5 +1,7 @@
 package dev.quorate.client.internal.core;
 
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.Branch;
 import dev.quorate.client.CheckResult;
 import dev.quorate.client.ReadSet;
@@ -60,8 +62,15 @@ final class ResourceHandle implements Resource {
             keys,
             List.of(),
             LockConversions.NO_WAIT,
-            result -> result.lockedKeys().isEmpty())
-        .submit(null);
+            (result, hasConflict) -> !hasConflict).submit(null);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasLocksAsync(long transactionId) {
+    if (isClosed()) {
+      return CompletableFuture.failedFuture(new QuorateException(ErrorCode.CLOSED, "Resource " + route.name() + " is closed"));
+    }
+    return new CheckLocksCall<>(dispatcher, route, List.of(), List.of(), LockConversions.NO_WAIT, (result, hasConflict) -> hasConflict).setHolder(transactionId).submit(null);
   }
 
   @Override
@@ -78,7 +87,7 @@ final class ResourceHandle implements Resource {
   public CompletableFuture<CheckResult> checkAsync(
       Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait) {
     int waitMs = LockConversions.convertWaitToMs("maxWait", maxWait);
-    return new CheckLocksCall<>(dispatcher, route, keys, reads, waitMs, Function.identity())
+    return new CheckLocksCall<>(dispatcher, route, keys, reads, waitMs, (result, hasConflict) -> result)
         .submit(null);
   }
 

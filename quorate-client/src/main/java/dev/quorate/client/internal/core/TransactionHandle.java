@@ -65,7 +65,7 @@ final class TransactionHandle implements GlobalTransaction {
       readFailure = failure;
     }
     try {
-      DecideCall.awaitDecision(dispatcher, getId(), this::requestCommit);
+      DecideCall.awaitDecision(dispatcher, getId(), () -> context.trackCommit(requestCommit()));
     } catch (TransactionRolledBackException rollback) {
       context.markRolledBack();
       throw readFailure == null
@@ -77,6 +77,10 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public CompletableFuture<Void> commitAsync() {
+    return context.trackCommit(validateAndRequestCommit());
+  }
+
+  private CompletableFuture<Void> validateAndRequestCommit() {
     if (!context.hasPendingReads()) {
       return requestCommit();
     }

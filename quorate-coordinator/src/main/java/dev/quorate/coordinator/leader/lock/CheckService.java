@@ -8,6 +8,7 @@ import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.LockTable;
+import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.protocol.wire.CheckLocksRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.Status;
@@ -35,6 +36,7 @@ public final class CheckService {
       Request request,
       CheckLocksRequest message,
       LockTable locks,
+      AttachedResource resource,
       ReadValidation validation) {}
 
   public CheckService(LeaderContext context, AttachedResources resources) {
@@ -64,7 +66,7 @@ public final class CheckService {
     }
     LockTable locks = resource.state.getLocks();
     Check check =
-        new Check(nextCheckId++, context.nowMs + waitMs, request, message, locks, validation);
+        new Check(nextCheckId++, context.nowMs + waitMs, request, message, locks, resource, validation);
     if (waitMs == 0 || !validation.hasDependencies() || validation.isAnyReadStale()) {
       finishCheck(check);
     } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
@@ -119,7 +121,9 @@ public final class CheckService {
         reply.addLockedKeyIndexes(index);
       }
     }
-    boolean isLocked = reply.getLockedKeyIndexesCount() > 0;
+    boolean isLocked = reply.getLockedKeyIndexesCount() > 0
+ || (check.resource().state.find(message.getHolderTransactionId()) instanceof Participation holder
+ && holder.writeKeys().length + holder.reservationKeys().length > 0);
     check.request().reply(reply.setStatus(isLocked ? Status.LOCK_CONFLICT : Status.OK));
   }
 }

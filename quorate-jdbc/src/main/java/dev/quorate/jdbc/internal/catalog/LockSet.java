@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.protocol.MarkHashes;
+import dev.quorate.client.ReadKey;
 import dev.quorate.client.Mark;
 import dev.quorate.protocol.LockKey;
 import java.util.LinkedHashSet;
@@ -52,6 +54,19 @@ public final class LockSet {
   /** Returns whether there is no write lock and no reservation, whatever the marks. */
   public boolean isEmpty() {
     return writeKeys.isEmpty() && reservationKeys.isEmpty();
+  }
+
+  /** Returns whether a read with {@code key} depends on the holder of this set. */
+  public boolean matchesRead(ReadKey key) {
+    if (key instanceof ReadKey.WriteLock lock) {
+      return writeKeys.contains(lock.key());
+    }
+    long pattern = ((ReadKey.MarkPattern) key).pattern();
+    if (pattern != MarkHashes.EVERY_TABLE && !MarkHashes.isTable(pattern)) {
+      return marks.contains(new Mark(pattern));
+    }
+    return marks.stream().mapToLong(Mark::hash).filter(MarkHashes::isTable).anyMatch(
+        mark -> pattern == MarkHashes.EVERY_TABLE || (MarkHashes.getTableId(pattern) == MarkHashes.getTableId(mark) && pattern != mark));
   }
 
   public LockSet withoutMarks() {

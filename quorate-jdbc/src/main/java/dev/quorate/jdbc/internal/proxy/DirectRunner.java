@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import java.time.Duration;
+import java.sql.SQLTransactionRollbackException;
+import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
@@ -143,12 +146,19 @@ record DirectRunner(
     if (plan.hasUncapturedWrites()) {
       return isLocalCall ? runOpaqueWrite(plan, OpaqueStep.Kind.ROUTINE) : runWrite(plan);
     }
+    awaitUndos(plan);
     DirectStep step = createStep(Access.READ, needsTransaction);
     if (isCall) {
       step.expectFurtherResults();
     }
+    RecentQueries recentQueries = connection.getParticipant().recentQueries();
     if (!needsTransaction) {
+      ValidatedStep recorded = new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
+      getHolder().prepareSnapshot();
+      recorded.beginRun();
+      recorded.getRead().skipRows();
       step.runStatement();
+      recentQueries.addQuery(plan, commands.get(0).parameters(), recorded.getRead());
       return createExecution(step);
     }
     if (!plan.isEmpty() && getHolder().mayReadUncommitted()) {
@@ -165,9 +175,9 @@ record DirectRunner(
       reads.markRepeatable();
     }
     try {
-      router.runStep(
-          new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan)),
-          usedNames);
+      ValidatedStep validated = new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
+      router.runStep(validated, usedNames);
+      recentQueries.addQuery(plan, commands.get(0).parameters(), validated.getRead());
     } catch (SQLException failure) {
       if (!reads.needsRepeat()) {
         throw failure;
@@ -176,6 +186,22 @@ record DirectRunner(
       return router.executeCommands(commands, isBatch);
     }
     return createExecution(step);
+  }
+
+  private void awaitUndos(ReadPlan plan) throws SQLException {
+    Participant participant = getConnection().getParticipant();
+    Duration timeout = Duration.ofSeconds(router.options().getQueryTimeoutSeconds());
+    if (timeout.isZero() || timeout.compareTo(participant.lockWaitTimeout()) > 0) {
+      timeout = participant.lockWaitTimeout();
+    }
+    try {
+      participant.pendingUndos().prepareQuery(getHolder(), plan, commands.get(0).parameters(), timeout);
+    } catch (SQLTransactionRollbackException failure) {
+      if (!getConnection().isAutoCommit()) {
+        getConnection().getTransaction().abort(failure);
+      }
+      throw failure;
+    }
   }
 
   private Comparison chooseComparison(PlannedStatement planned, Direct query, ReadPlan plan) {

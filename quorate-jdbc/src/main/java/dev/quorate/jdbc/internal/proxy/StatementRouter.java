@@ -67,7 +67,9 @@ record StatementRouter(
     if (commands.size() == 1 && !firstSql.equals(commands.get(0).sql())) {
       return executeCommands(List.of(new Command(firstSql, commands.get(0).parameters())), isBatch);
     }
-    ContextReads.awaitUndoOfThread(connection.getParticipant(), connection.getHolder());
+    if (!connection.isAutoCommit()) {
+      connection.getParticipant().pendingUndos().prepareTransaction(connection.getHolder());
+    }
     List<PlannedStatement> statements = new ArrayList<>(1);
     List<UsedNames> usedNames = new ArrayList<>(0);
     boolean areAllCaptured = true;

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.reads;
 
+import java.util.Collection;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -34,6 +37,20 @@ public final class ReadKeys {
 
   public boolean isEmpty() {
     return keys.isEmpty() && debitKeys.isEmpty();
+  }
+
+  /** Returns whether the reads may have seen a write or a debit of the holder of {@code locks}. */
+  public boolean matchesWriter(LockSet locks) {
+    return keys.stream().anyMatch(locks::matchesRead)
+        || debitKeys.values().stream().flatMap(Set::stream).anyMatch(locks::matchesRead);
+  }
+
+  /** Returns the keys of the same debits, and of the writers of {@code rows} only. */
+  public ReadKeys limitToRows(Collection<LockKey> rows) {
+    ReadKeys limited = new ReadKeys();
+    rows.forEach(row -> limited.addKey(ReadKey.ofLock(row)));
+    limited.debitKeys.putAll(debitKeys);
+    return limited;
   }
 
   public void addAll(ReadKeys other) {

@@ -145,6 +145,16 @@ public final class ReadPlan {
         this, parameters, resultColumns.isEmpty() ? null : new ReturnedValues(resultColumns));
   }
 
+  /** Returns keys that cover any result of a query. */
+  public ReadKeys computeQueryKeys(SessionSupplier sessions, Parameters parameters) throws SQLException {
+    KeyComputation computation = new KeyComputation(sessions, parameters, null);
+    computation.addReads(reads.others);
+    if (reads.target != null) {
+      computation.addRead(reads.target);
+    }
+    return computation.getKeys();
+  }
+
   /** Returns the keys that an execution has read in addition if it has violated a constraint. */
   public ReadKeys computeConstraintKeys(SessionSupplier sessions, Parameters parameters)
       throws SQLException {

@@ -211,9 +211,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       contextReads
           .getEarlierBranches()
           .addBranch(branch.getBranchId(), grantNanosByKey, held.getMarks());
-      Stream.concat(held.getWriteKeys().stream(), held.getReservationKeys().stream())
-          .findFirst()
-          .ifPresent(contextReads::recordWrittenKey);
+      contextReads.recordWrites(held);
     }
     if (overlappedAcquire == null || vote == BranchVote.FAILED) {
       branch.vote(vote);
@@ -224,6 +222,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
 
   @Override
   public void reportUnknownCommit() {
+    contextReads.recordWrites(held);
     branch.reportUnknownCommit();
   }
 

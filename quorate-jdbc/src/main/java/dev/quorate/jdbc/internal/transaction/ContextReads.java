@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.reads.ReadKeys;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadValidator;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class ContextReads implements ReadValidator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ContextReads.class);
+  
 
   private final Participant participant;
   private final TransactionContext context;
@@ -29,8 +31,11 @@ public final class ContextReads implements ReadValidator {
   private final EarlierBranches earlierBranches = new EarlierBranches();
   private final Set<TableName> assignedTables = ConcurrentHashMap.newKeySet();
 
-  /** A lock of a branch that has written, which the transaction holds until its whole undo. */
-  private volatile @Nullable LockKey writtenKey;
+  /** Those of the branches that may have committed a write. */
+  private final LockSet writtenLocks = new LockSet();
+
+  private @Nullable Thread rollbackInitiator;
+  private @Nullable PendingUndo undo;
 
   private ContextReads(Participant participant, TransactionContext context) {
     this.participant = participant;
@@ -43,33 +48,28 @@ public final class ContextReads implements ReadValidator {
             participant.resource(), () -> new ContextReads(participant, context));
   }
 
-  /**
-   * Precedes every statement. Otherwise code that handles a rollback would read the values that it
-   * has just discarded, and could save them again in another local transaction.
-   */
-  public static void awaitUndoOfThread(Participant participant, SessionHolder holder)
-      throws SQLException {
-    TransactionContext rolledBack = TransactionContext.getLastRolledBack();
-    if (rolledBack == null || holder.isInTransaction()) {
+  @Override
+  public synchronized void recordRollback(Thread initiator) {
+    rollbackInitiator = initiator;
+    if (writtenLocks.isEmpty()) {
       return;
+    } else if (undo == null) {
+      undo = new PendingUndo(participant.resource(), this);
+      participant.pendingUndos().startTracking(undo);
     }
-    ContextReads reads = forContext(participant, rolledBack);
-    LockKey key = reads.writtenKey;
-    if (key != null) {
-      reads.writtenKey = null;
-      if (!holder.isPinned()) {
-        holder.releaseSession();
-      }
-      try {
-        participant.resource().check(List.of(key), List.of(), participant.lockWaitTimeout());
-      } catch (QuorateException failure) {
-        LOGGER.debug("Waiting for the undo of transaction {} failed", rolledBack, failure);
-      }
+    participant.pendingUndos().addInitiator(undo, initiator);
+  }
+
+  /** Follows the local commit of a branch with {@code locks}, even if its result is unknown. */
+  synchronized void recordWrites(LockSet locks) {
+    writtenLocks.addAll(locks);
+    if (rollbackInitiator != null) {
+      recordRollback(rollbackInitiator);
     }
   }
 
-  void recordWrittenKey(LockKey key) {
-    writtenKey = key;
+  synchronized boolean hasWrittenRowsOf(ReadKeys keys) {
+    return keys.matchesWriter(writtenLocks);
   }
 
   TransactionContext getContext() {

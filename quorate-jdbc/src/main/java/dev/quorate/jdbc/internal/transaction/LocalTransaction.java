@@ -238,6 +238,7 @@ public final class LocalTransaction {
       throw failure;
     }
     releaseFollowers(Outcome.COMMITTED);
+    reads.recordCommit();
     endTransaction(debitOutcome == Outcome.COMMITTED ? BranchVote.PREPARED : getCommitVote());
     holder.recordTransactionEnd();
   }
@@ -409,9 +410,10 @@ public final class LocalTransaction {
   }
 
   /** Ends the transaction at once, which frees its locks before the application reacts. */
-  void abort(Exception cause) {
+  public void abort(Exception cause) {
     if (!isEnded) {
       abortCause = cause;
+      reads.recordFailure();
       try {
         holder.rollBackSession();
       } catch (SQLException rollbackFailure) {

@@ -28,6 +28,8 @@ public record Participant(
     PoolQueue poolQueue,
     ContendedRows contendedRows,
     HotRows hotRows,
+    PendingUndos pendingUndos,
+    RecentQueries recentQueries,
     Catalog catalog,
     CatalogReader outsideReader,
     Planner planner,

@@ -18,6 +18,10 @@ final class PendingReads {
     reads.add(read);
   }
 
+  synchronized boolean containsRead(RecordedRead read) {
+    return reads.contains(read);
+  }
+
   synchronized List<RecordedRead> listReads() {
     reads.removeIf(RecordedRead::isComplete);
     return new ArrayList<>(reads);

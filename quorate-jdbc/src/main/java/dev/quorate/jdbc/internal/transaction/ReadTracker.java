@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
@@ -25,6 +28,9 @@ public final class ReadTracker {
   private final Participant participant;
   private final SessionHolder holder;
   private final PendingReads ownReads = new PendingReads();
+  private final PendingReads threadReads = new PendingReads();
+  private final Map<ReadKeys, Set<LockKey>> threadReadRows = new HashMap<>();
+  private final List<Runnable> commitActions = new ArrayList<>(0);
   private final Set<ReadPlan> plans = new HashSet<>();
   private final Set<ReadKey> overwrittenKeys = new HashSet<>();
   private final Set<ReadKey> rereadKeys = new HashSet<>();
@@ -100,6 +106,26 @@ public final class ReadTracker {
         overwrittenKeys.add(key);
       }
     }
+  }
+
+  /** Adds the part of an earlier query of the thread that has read the overwritten {@code rows}. */
+  void addEarlierRead(@Nullable RecordedRead original, Snapshot snapshot, ReadKeys keys, Set<LockKey> rows, RecordedRead.Repetition query) {
+    boolean isCovered = original != null && (original.isComplete() || original.isClaimed() || ownReads.containsRead(original));
+    // A replay writes the rows again.
+    Set<LockKey> addedRows = threadReadRows.computeIfAbsent(keys, absent -> new HashSet<>());
+    List<LockKey> unlockedRows = rows.stream().filter(row -> !rereadKeys.contains(ReadKey.ofLock(row)) && !addedRows.contains(row)).toList();
+    if (!isCovered && !unlockedRows.isEmpty()) {
+      addedRows.addAll(unlockedRows);
+      threadReads.addRead(RecordedRead.createForKeys(snapshot, keys.limitToRows(unlockedRows), query));
+    }
+  }
+
+  void addCommitAction(Runnable action) {
+    commitActions.add(action);
+  }
+
+  void recordCommit() {
+    commitActions.forEach(Runnable::run);
   }
 
   /** Makes the reads of {@code tables} depend on undecided debits, which they otherwise ignore. */
@@ -200,6 +226,7 @@ public final class ReadTracker {
   void mergeExcessReads(boolean isReplayable) throws SQLException {
     if (!isReplayable) {
       ownReads.mergeExcessReads(holder);
+      threadReads.mergeExcessReads(holder);
     }
     if (contextReads != null) {
       contextReads.getEndedReads().mergeExcessReads(holder);
@@ -208,6 +235,7 @@ public final class ReadTracker {
 
   List<RecordedRead> listReads() {
     List<RecordedRead> reads = ownReads.listReads();
+    reads.addAll(threadReads.listReads());
     if (contextReads != null) {
       reads.addAll(contextReads.getEndedReads().listReads());
     }
@@ -256,8 +284,10 @@ public final class ReadTracker {
    * transaction of their own, because they would take the replay's snapshot ahead of its locks.
    */
   void repeatEndedReads() throws SQLException {
-    List<RecordedRead> reads =
-        contextReads == null ? List.of() : contextReads.getEndedReads().listReads();
+    List<RecordedRead> reads = threadReads.listReads();
+    if (contextReads != null) {
+      reads.addAll(contextReads.getEndedReads().listReads());
+    }
     if (reads.stream().noneMatch(RecordedRead::isStale)) {
       return;
     }
@@ -274,6 +304,10 @@ public final class ReadTracker {
   /** Leaves the remaining reads to the context, if there is one. */
   void endTransaction() {
     isEnded = true;
+    commitActions.clear();
+    if (hasWrite || hasFailure || contextReads != null) {
+      ownReads.listReads().forEach(RecordedRead::markClaimed);
+    }
     if (contextReads != null) {
       contextReads.endTransaction(ownReads);
     }

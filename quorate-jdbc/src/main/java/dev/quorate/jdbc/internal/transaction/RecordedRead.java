@@ -27,7 +27,7 @@ public final class RecordedRead {
   /** Runs a query again, outside the local transaction that it belongs to. */
   public interface Repetition {
     /** Follows the end of that transaction. A large result can no longer be compared. */
-    void limitMemory();
+    default void limitMemory() {}
 
     /** Returns whether a new run on {@code holder} certainly gives the application's result. */
     boolean hasSameResult(SessionHolder holder) throws SQLException;
@@ -66,7 +66,39 @@ public final class RecordedRead {
   private boolean mayLoseValidation;
   private boolean awaitsCredits;
   private int creditWaitCount;
+  private boolean isClaimed;
   private int changeCount;
+
+  /** Returns the read of {@code keys} by an earlier {@code query}, which ran after {@code snapshot}. */
+  static RecordedRead createForKeys(Snapshot snapshot, ReadKeys keys, Repetition query) {
+    RecordedRead read = new RecordedRead();
+    read.snapshot = snapshot;
+    read.addKeys(keys);
+    read.setRepetition(holder -> {
+      read.beginRun(holder);
+      read.addKeys(keys);
+      return query.hasSameResult(holder);
+    });
+    return read;
+  }
+
+  /** Notes that it belongs to a transaction that has failed, or that fails if it is stale. */
+  synchronized void markClaimed() {
+    isClaimed = true;
+  }
+
+  synchronized boolean isClaimed() {
+    return isClaimed;
+  }
+
+  synchronized Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns whether a new run on {@code holder} certainly gives the application's result. */
+  synchronized boolean repeatQuery(SessionHolder holder) throws SQLException {
+    return repetition != null && repetition.hasSameResult(holder);
+  }
 
   /** Precedes each run of the step, and forgets the previous one. */
   public synchronized void beginRun(SessionHolder holder) {
@@ -273,7 +305,7 @@ public final class RecordedRead {
     }
     boolean isSame = false;
     try {
-      isSame = repetition != null && repetition.hasSameResult(holder);
+      isSame = repeatQuery(holder);
     } finally {
       if (!isSame) {
         status = ReadStatus.STALE;

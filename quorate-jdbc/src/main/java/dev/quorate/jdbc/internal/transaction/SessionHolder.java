@@ -203,7 +203,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   }
 
   /** Returns the session for a statement that may begin a transaction, and with it a snapshot. */
-  Session prepareSnapshot() throws SQLException {
+  public Session prepareSnapshot() throws SQLException {
     Session current = getSession();
     // In SQLite, an open result keeps its snapshot for the connection's later transactions.
     boolean keepsSnapshot =

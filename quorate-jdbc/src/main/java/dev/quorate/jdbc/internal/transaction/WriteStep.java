@@ -2,6 +2,8 @@ package dev.quorate.jdbc.internal.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
@@ -250,6 +252,8 @@ public final class WriteStep implements Step {
     effect = null;
     boolean isOverwrite = false;
     boolean readsOtherRows = false;
+    boolean assignsValues = false;
+    Set<TableName> writtenTables = new HashSet<>();
     boolean isCaptured = true;
     hasRepeatableResult = true;
     Session session = capture.getSession();
@@ -264,6 +268,8 @@ public final class WriteStep implements Step {
         group.entries.forEach(entry -> statementReads.add(read.addStatement(readPlan, entry)));
         tracker.recordCounterAssignment(readPlan.getAssignedCounterTables());
         isOverwrite |= isOverwrite(planned);
+        assignsValues |= assignsValues(planned);
+        writtenTables.add(plan.getTable().getName());
         readsOtherRows |= !readPlan.readsOnlyLockedRows();
         isCaptured &= !readPlan.hasUncapturedWrites();
         if (planned.statement() instanceof Insert insert) {
@@ -298,6 +304,7 @@ public final class WriteStep implements Step {
     }
     LockSet locks = capture.getLocks();
     tracker.recordWrittenRows(locks.getWriteKeys(), isOverwrite);
+    participant.recentQueries().recordWrite(tracker, capture, writtenTables, locks, assignsValues);
     effect =
         new Effect(
             locks.getWriteKeys(),
@@ -362,6 +369,15 @@ public final class WriteStep implements Step {
     return planned.statement() instanceof Modification modification
         && modification.assignments().stream()
             .anyMatch(assignment -> assignment.value() instanceof Operand.Delta);
+  }
+
+  /** Returns whether it can give a column of an existing row a value from the application. */
+  private static boolean assignsValues(PlannedStatement planned) {
+    if (planned.statement() instanceof Insert insert) {
+      return insert.conflictAction() != ConflictAction.FAIL && insert.conflictAction() != ConflictAction.SKIP;
+    }
+    return !(planned.statement() instanceof Modification modification)
+        || modification.assignments().stream().anyMatch(assignment -> !(assignment.value() instanceof Operand.Delta));
   }
 
   private static boolean isOverwrite(PlannedStatement planned) {

@@ -1,0 +1,132 @@
+package dev.quorate.jdbc.servers;
+
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CompletableFuture;
+import java.sql.Connection;
+import java.util.concurrent.CountDownLatch;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import dev.quorate.client.GlobalTransaction;
+import java.util.List;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import dev.quorate.client.TransactionRolledBackException;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** A value that a rollback discards is not read by its initiator, and not saved by any thread. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class ReadAfterRollbackTest extends UndecidedWriteTest {
+  private static final String DEBIT = "UPDATE stock SET quantity = quantity - 3 WHERE id = ";
+  private static final String READ = "SELECT quantity FROM stock WHERE id = ";
+
+  private final ExecutorService phaseTwoExecutor = Executors.newSingleThreadExecutor();
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return super.createOptions().setPhaseTwoExecutor(phaseTwoExecutor);
+  }
+
+  @AfterEach
+  void stopExecutor() {
+    phaseTwoExecutor.shutdownNow();
+  }
+
+  @Test
+  void readFailsUntilEveryRollbackOfItsThreadIsUndone() throws Exception {
+    createStock();
+    GlobalTransaction first = beginWriter(DEBIT + 1);
+    GlobalTransaction second = beginWriter(DEBIT + 2);
+    CountDownLatch resumption = pausePhaseTwo();
+    first.getContext().markRollbackOnly();
+    assertThatThrownBy(first.commitAsync()::join).hasCauseInstanceOf(TransactionRolledBackException.class);
+    second.close();
+    try (Connection connection = openConnection(); Statement statement = connection.createStatement()) {
+      assertThat(queryString(connection, READ + 3)).isEqualTo("30");
+      statement.setQueryTimeout(1);
+      assertThatThrownBy(() -> statement.executeQuery(READ + 1)).hasMessageContaining(first.toString());
+      resumption.countDown();
+      assertThat(queryString(connection, READ + 1)).isEqualTo("10");
+      assertThat(queryString(connection, READ + 2)).isEqualTo("20");
+    }
+  }
+
+  @Test
+  void readWaitsForBranchWhoseCommitResultIsUnknown() throws Exception {
+    createStock();
+    wrapped.rollBack(beginWriter(DEBIT + 1));
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    CountDownLatch resumption = pausePhaseTwo();
+    wrapped.getInstance().getPausePoint().loseReplyOnce(() -> readQuantities().contains("7"));
+    assertThat(catchSqlFailure(() -> wrapped.execute(transaction, DEBIT + 1)).getSQLState()).startsWith("08");
+    transaction.rollback();
+    try (Connection connection = openConnection()) {
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(resumption::countDown);
+      assertThat(queryString(connection, READ + 1)).isEqualTo("10");
+    }
+  }
+
+  @Test
+  void finishedUndoDoesNotMakeItsThreadWaitForALaterHolder() throws Exception {
+    createStock();
+    wrapped.rollBack(beginWriter(DEBIT + 1));
+    wrapped.executeAsync(wrapped.beginTransaction(), DEBIT + 1).join();
+    wrapped.getInstance().setCoordinatorInterceptor((method, arguments, invocation) -> {
+      assertThat(method.getName()).isNotEqualTo("check");
+      return invocation.call();
+    });
+    try (Connection connection = openConnection()) {
+      assertThat(queryString(connection, READ + 1)).isEqualTo("7");
+    }
+  }
+
+  @Test
+  void otherThreadCannotSaveUndoneValueInALaterTransaction() throws Exception {
+    createStock();
+    try (Connection connection = openConnection()) {
+      for (String query : List.of(READ + 1, "SELECT MIN(quantity) FROM stock")) {
+        for (boolean isAutoCommit : List.of(true, false)) {
+          GlobalTransaction writer = wrapped.beginTransaction();
+          wrapped.executeAsync(writer, DEBIT + 1).join();
+          connection.setAutoCommit(isAutoCommit);
+          String save = "UPDATE stock SET quantity = " + queryString(connection, query) + " WHERE id = 1";
+          connection.setAutoCommit(true);
+          CompletableFuture.runAsync(writer::rollback).join();
+          assertSerializationFailure(() -> executeSql(connection, save));
+          assertThat(readQuantities()).containsExactly("10", "20", "30");
+          assertThat(queryString(connection, query)).isEqualTo("10");
+          executeSql(connection, "UPDATE stock SET quantity = 10 WHERE id = 1");
+        }
+      }
+    }
+  }
+
+  @Test
+  void undoThatLeavesTheEarlierResultUnchangedFailsNoWrite() throws Exception {
+    createStock();
+    try (Connection connection = openConnection()) {
+      assertThat(queryString(connection, READ + 1)).isEqualTo("10");
+      GlobalTransaction writer = wrapped.beginTransaction();
+      wrapped.executeAsync(writer, DEBIT + 1).join();
+      wrapped.rollBack(writer);
+      executeSql(connection, "UPDATE stock SET quantity = 5 WHERE id = 1");
+      assertThat(readQuantities()).containsExactly("5", "20", "30");
+    }
+  }
+
+  private Connection openConnection() throws SQLException {
+    return wrapped.getInstance().getDataSource().getConnection();
+  }
+
+  private CountDownLatch pausePhaseTwo() {
+    CountDownLatch resumption = new CountDownLatch(1);
+    var unused = phaseTwoExecutor.submit(() -> resumption.await(1, TimeUnit.MINUTES));
+    return resumption;
+  }
+}
