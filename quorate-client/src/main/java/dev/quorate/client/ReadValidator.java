@@ -11,6 +11,8 @@ public interface ReadValidator {
    */
   void validateReads() throws Exception;
 
-  /** Notes that {@code initiator} has rolled back, or that its commit has failed. Must not block. */
+  /**
+   * Notes that {@code initiator} has rolled back, or that its commit has failed. Must not block.
+   */
   default void recordRollback(Thread initiator) {}
 }

@@ -24,7 +24,8 @@ public interface Resource extends AutoCloseable {
   CompletableFuture<Boolean> areUnlockedAsync(Collection<LockKey> keys);
 
   /**
-   * Finds whether {@code transactionId} holds or reserves any key of this resource, by a linearizable read. After a rollback it does until its undo is applied.
+   * Finds whether {@code transactionId} holds or reserves any key of this resource, by a
+   * linearizable read. After a rollback it does until its undo is applied.
    */
   CompletableFuture<Boolean> hasLocksAsync(long transactionId);
 

@@ -1,7 +1,6 @@
 package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
-import java.util.concurrent.CompletableFuture;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.protocol.TransactionIds;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -39,7 +39,6 @@ public final class TransactionContext {
 
   private static final int MAX_ROLLBACK_REASON_LENGTH = 128;
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
-  
 
   private final long transactionId;
   private final OptionalLong signature;
@@ -118,7 +117,8 @@ public final class TransactionContext {
   }
 
   /**
-   * For the initiator: returns the result of {@code commit}, whose failure first reaches each {@link ReadValidator} as a rollback of the calling thread.
+   * For the initiator: returns the result of {@code commit}, whose failure first reaches each
+   * {@link ReadValidator} as a rollback of the calling thread.
    */
   public CompletableFuture<Void> trackCommit(CompletableFuture<Void> commit) {
     if (readValidators.isEmpty()) {
@@ -126,17 +126,19 @@ public final class TransactionContext {
     }
     Thread initiator = Thread.currentThread();
     CompletableFuture<Void> result = new CompletableFuture<>();
-    var unused = commit.whenComplete((value, failure) -> {
-      if (failure == null) {
-        result.complete(value);
-      } else {
-        try {
-          readValidators.values().forEach(validator -> validator.recordRollback(initiator));
-        } finally {
-          result.completeExceptionally(failure);
-        }
-      }
-    });
+    var unused =
+        commit.whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(null);
+              } else {
+                try {
+                  readValidators.values().forEach(validator -> validator.recordRollback(initiator));
+                } finally {
+                  result.completeExceptionally(failure);
+                }
+              }
+            });
     return result;
   }
 

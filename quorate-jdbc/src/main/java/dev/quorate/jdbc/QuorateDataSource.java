@@ -1,7 +1,5 @@
 package dev.quorate.jdbc;
 
-import dev.quorate.jdbc.internal.transaction.PendingUndos;
-import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.Resource;
 import dev.quorate.jdbc.internal.capture.Planner;
@@ -19,7 +17,9 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.transaction.ContendedRows;
 import dev.quorate.jdbc.internal.transaction.HotRows;
 import dev.quorate.jdbc.internal.transaction.Participant;
+import dev.quorate.jdbc.internal.transaction.PendingUndos;
 import dev.quorate.jdbc.internal.transaction.PoolQueue;
+import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.ResourceName;
 import java.io.PrintWriter;

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.servers;
 
-import java.sql.SQLException;
-import java.util.concurrent.Callable;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;

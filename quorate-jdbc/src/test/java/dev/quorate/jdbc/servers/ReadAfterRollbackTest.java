@@ -1,24 +1,25 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.CompletableFuture;
-import java.sql.Connection;
-import java.util.concurrent.CountDownLatch;
-import dev.quorate.jdbc.DataSourceOptions;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import dev.quorate.client.GlobalTransaction;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.sql.SQLException;
-import java.sql.Statement;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import dev.quorate.client.TransactionRolledBackException;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.TransactionRolledBackException;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A value that a rollback discards is not read by its initiator, and not saved by any thread. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -45,12 +46,15 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
     GlobalTransaction second = beginWriter(DEBIT + 2);
     CountDownLatch resumption = pausePhaseTwo();
     first.getContext().markRollbackOnly();
-    assertThatThrownBy(first.commitAsync()::join).hasCauseInstanceOf(TransactionRolledBackException.class);
+    assertThatThrownBy(first.commitAsync()::join)
+        .hasCauseInstanceOf(TransactionRolledBackException.class);
     second.close();
-    try (Connection connection = openConnection(); Statement statement = connection.createStatement()) {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
       assertThat(queryString(connection, READ + 3)).isEqualTo("30");
       statement.setQueryTimeout(1);
-      assertThatThrownBy(() -> statement.executeQuery(READ + 1)).hasMessageContaining(first.toString());
+      assertThatThrownBy(() -> statement.executeQuery(READ + 1))
+          .hasMessageContaining(first.toString());
       resumption.countDown();
       assertThat(queryString(connection, READ + 1)).isEqualTo("10");
       assertThat(queryString(connection, READ + 2)).isEqualTo("20");
@@ -64,7 +68,8 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
     GlobalTransaction transaction = wrapped.beginTransaction();
     CountDownLatch resumption = pausePhaseTwo();
     wrapped.getInstance().getPausePoint().loseReplyOnce(() -> readQuantities().contains("7"));
-    assertThat(catchSqlFailure(() -> wrapped.execute(transaction, DEBIT + 1)).getSQLState()).startsWith("08");
+    assertThat(catchSqlFailure(() -> wrapped.execute(transaction, DEBIT + 1)).getSQLState())
+        .startsWith("08");
     transaction.rollback();
     try (Connection connection = openConnection()) {
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(resumption::countDown);
@@ -77,10 +82,13 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
     createStock();
     wrapped.rollBack(beginWriter(DEBIT + 1));
     wrapped.executeAsync(wrapped.beginTransaction(), DEBIT + 1).join();
-    wrapped.getInstance().setCoordinatorInterceptor((method, arguments, invocation) -> {
-      assertThat(method.getName()).isNotEqualTo("check");
-      return invocation.call();
-    });
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              assertThat(method.getName()).isNotEqualTo("check");
+              return invocation.call();
+            });
     try (Connection connection = openConnection()) {
       assertThat(queryString(connection, READ + 1)).isEqualTo("7");
     }
@@ -95,7 +103,8 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
           GlobalTransaction writer = wrapped.beginTransaction();
           wrapped.executeAsync(writer, DEBIT + 1).join();
           connection.setAutoCommit(isAutoCommit);
-          String save = "UPDATE stock SET quantity = " + queryString(connection, query) + " WHERE id = 1";
+          String save =
+              "UPDATE stock SET quantity = " + queryString(connection, query) + " WHERE id = 1";
           connection.setAutoCommit(true);
           CompletableFuture.runAsync(writer::rollback).join();
           assertSerializationFailure(() -> executeSql(connection, save));

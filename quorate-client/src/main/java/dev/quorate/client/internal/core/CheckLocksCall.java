@@ -17,7 +17,6 @@ import dev.quorate.protocol.wire.Status;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An unlogged, linearizable check of keys and reads. */
@@ -92,6 +91,7 @@ final class CheckLocksCall<T> extends FutureCall<T> {
             reply.getLockedKeyIndexesList().stream()
                 .map(index -> new LockKey(request.getKeys(index)))
                 .collect(toUnmodifiableSet()),
-            LockConversions.convertReadResults(reply, request.getReadsCount())), reply.getStatus() == Status.LOCK_CONFLICT);
+            LockConversions.convertReadResults(reply, request.getReadsCount())),
+        reply.getStatus() == Status.LOCK_CONFLICT);
   }
 }

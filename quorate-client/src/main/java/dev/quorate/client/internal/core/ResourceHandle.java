@@ -1,9 +1,9 @@
 package dev.quorate.client.internal.core;
 
-import dev.quorate.client.ErrorCode;
-import dev.quorate.client.QuorateException;
 import dev.quorate.client.Branch;
 import dev.quorate.client.CheckResult;
+import dev.quorate.client.ErrorCode;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.Resource;
 import dev.quorate.client.TransactionContext;
@@ -14,7 +14,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 
 /** The implementation of {@link Resource}. */
 final class ResourceHandle implements Resource {
@@ -62,15 +61,25 @@ final class ResourceHandle implements Resource {
             keys,
             List.of(),
             LockConversions.NO_WAIT,
-            (result, hasConflict) -> !hasConflict).submit(null);
+            (result, hasConflict) -> !hasConflict)
+        .submit(null);
   }
 
   @Override
   public CompletableFuture<Boolean> hasLocksAsync(long transactionId) {
     if (isClosed()) {
-      return CompletableFuture.failedFuture(new QuorateException(ErrorCode.CLOSED, "Resource " + route.name() + " is closed"));
+      return CompletableFuture.failedFuture(
+          new QuorateException(ErrorCode.CLOSED, "Resource " + route.name() + " is closed"));
     }
-    return new CheckLocksCall<>(dispatcher, route, List.of(), List.of(), LockConversions.NO_WAIT, (result, hasConflict) -> hasConflict).setHolder(transactionId).submit(null);
+    return new CheckLocksCall<>(
+            dispatcher,
+            route,
+            List.of(),
+            List.of(),
+            LockConversions.NO_WAIT,
+            (result, hasConflict) -> hasConflict)
+        .setHolder(transactionId)
+        .submit(null);
   }
 
   @Override
@@ -87,7 +96,8 @@ final class ResourceHandle implements Resource {
   public CompletableFuture<CheckResult> checkAsync(
       Collection<LockKey> keys, List<ReadSet> reads, Duration maxWait) {
     int waitMs = LockConversions.convertWaitToMs("maxWait", maxWait);
-    return new CheckLocksCall<>(dispatcher, route, keys, reads, waitMs, (result, hasConflict) -> result)
+    return new CheckLocksCall<>(
+            dispatcher, route, keys, reads, waitMs, (result, hasConflict) -> result)
         .submit(null);
   }
 

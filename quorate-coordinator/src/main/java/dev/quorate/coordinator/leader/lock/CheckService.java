@@ -66,7 +66,8 @@ public final class CheckService {
     }
     LockTable locks = resource.state.getLocks();
     Check check =
-        new Check(nextCheckId++, context.nowMs + waitMs, request, message, locks, resource, validation);
+        new Check(
+            nextCheckId++, context.nowMs + waitMs, request, message, locks, resource, validation);
     if (waitMs == 0 || !validation.hasDependencies() || validation.isAnyReadStale()) {
       finishCheck(check);
     } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
@@ -121,9 +122,11 @@ public final class CheckService {
         reply.addLockedKeyIndexes(index);
       }
     }
-    boolean isLocked = reply.getLockedKeyIndexesCount() > 0
- || (check.resource().state.find(message.getHolderTransactionId()) instanceof Participation holder
- && holder.writeKeys().length + holder.reservationKeys().length > 0);
+    boolean isLocked =
+        reply.getLockedKeyIndexesCount() > 0
+            || (check.resource().state.find(message.getHolderTransactionId())
+                    instanceof Participation holder
+                && holder.writeKeys().length + holder.reservationKeys().length > 0);
     check.request().reply(reply.setStatus(isLocked ? Status.LOCK_CONFLICT : Status.OK));
   }
 }

@@ -108,7 +108,15 @@ final class WriteExecutor {
                       + " AS "
                       + ImageFormat.SEPARATOR_LABEL);
             }
-            sql.appendText(selections.toString()).appendFragment(", ", returningList, parameters);
+            // MariaDB accepts an unqualified asterisk only at the start of the list.
+            boolean needsTableName =
+                session.getDialect().hasDiagnosticsArea() && returningList.text().startsWith("*");
+            String prefix =
+                needsTableName
+                    ? session.getDialect().quoteIdentifier(table.getName().name()) + "."
+                    : "";
+            sql.appendText(selections.toString())
+                .appendFragment(", " + prefix, returningList, parameters);
             return session.executeQuery(sql, reader);
           };
       outcome =

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import dev.quorate.protocol.MarkHashes;
-import dev.quorate.client.ReadKey;
 import dev.quorate.client.Mark;
+import dev.quorate.client.ReadKey;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.MarkHashes;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -65,8 +65,14 @@ public final class LockSet {
     if (pattern != MarkHashes.EVERY_TABLE && !MarkHashes.isTable(pattern)) {
       return marks.contains(new Mark(pattern));
     }
-    return marks.stream().mapToLong(Mark::hash).filter(MarkHashes::isTable).anyMatch(
-        mark -> pattern == MarkHashes.EVERY_TABLE || (MarkHashes.getTableId(pattern) == MarkHashes.getTableId(mark) && pattern != mark));
+    return marks.stream()
+        .mapToLong(Mark::hash)
+        .filter(MarkHashes::isTable)
+        .anyMatch(
+            mark ->
+                pattern == MarkHashes.EVERY_TABLE
+                    || (MarkHashes.getTableId(pattern) == MarkHashes.getTableId(mark)
+                        && pattern != mark));
   }
 
   public LockSet withoutMarks() {

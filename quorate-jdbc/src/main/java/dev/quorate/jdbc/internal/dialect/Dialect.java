@@ -366,6 +366,9 @@ public interface Dialect {
     return Optional.empty();
   }
 
+  /** Adjusts or refuses the settings of a physical connection under which a capture would fail. */
+  default void prepareNewConnection(Connection connection) throws SQLException {}
+
   /** Returns whether the driver lacks a statement cache, so that the wrapper keeps one. */
   default boolean needsStatementCache() {
     return false;

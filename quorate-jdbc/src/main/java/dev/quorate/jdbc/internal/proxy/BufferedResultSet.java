@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.BufferedRows.Cell;
 import dev.quorate.jdbc.internal.session.BufferedRows.ColumnDescription;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.transaction.ReceivedColumns;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
@@ -17,16 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class BufferedResultSet extends JdbcProxy {
   private final BufferedRows buffer;
   private final Statement statement;
+  private final SessionSupplier sessions;
   private final ReceivedColumns received;
   private int rowIndex = -1;
   private boolean wasNull;
   private boolean isClosed;
 
-  BufferedResultSet(BufferedRows buffer, Statement statement) {
-    this(buffer, statement, new ReceivedColumns());
-  }
-
-  BufferedResultSet(BufferedRows buffer, Statement statement, ReceivedColumns received) {
+  BufferedResultSet(
+      BufferedRows buffer,
+      Statement statement,
+      SessionSupplier sessions,
+      ReceivedColumns received) {
+    this.sessions = sessions;
     this.received = received;
     this.buffer = buffer;
     this.statement = statement;
@@ -77,12 +80,11 @@ final class BufferedResultSet extends JdbcProxy {
     int columnIndex = findColumn(arguments.getValue(0));
     received.addColumn(columnIndex);
     Cell cell = buffer.rows().get(rowIndex).get(columnIndex);
-    wasNull = cell.value() == null;
-    Class<?> type =
-        arguments.size() > 1 && arguments.getValue(1) instanceof Class<?> requested
-            ? requested
-            : getter.getReturnType();
-    return CellConverter.convertCell(cell, type);
+    Object value =
+        CellConverter.convertCell(
+            sessions, buffer.columns().get(columnIndex), cell, getter, arguments);
+    wasNull = cell.isNull() || value == null;
+    return value;
   }
 
   private int findColumn(@Nullable Object indexOrLabel) throws SQLException {

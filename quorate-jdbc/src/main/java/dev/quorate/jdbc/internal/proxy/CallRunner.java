@@ -9,9 +9,9 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.Scripts;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
+import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.BatchUpdateException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one call, each with the diagnostics of the one before it. */
-record CallRunner(StatementRouter router, Connection connectionProxy) {
+record CallRunner(StatementRouter router) {
   /** What one statement or batch produced. */
   record Result(Execution execution, @Nullable SQLWarning warnings) {}
 
@@ -32,8 +32,6 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
     if (statements.isEmpty()
         || !dialect.acceptsScripts(router.connection().getHolder().getSession().getConnection())) {
       results.add(runStatement(command));
-    } else if (dialect.runsScriptAtomically() && router.connection().isAutoCommit()) {
-      runInTransaction(statements, command.parameters(), results);
     } else {
       runStatements(statements, command.parameters(), results);
     }
@@ -96,28 +94,19 @@ record CallRunner(StatementRouter router, Connection connectionProxy) {
     return new Result(execution, diagnostics.takeWarnings());
   }
 
-  private void runInTransaction(
-      List<SqlFragment> statements, Parameters parameters, Collection<Result> results)
-      throws SQLException {
-    connectionProxy.setAutoCommit(false);
-    try {
-      runStatements(statements, parameters, results);
-      connectionProxy.commit();
-    } finally {
-      try {
-        connectionProxy.rollback();
-      } finally {
-        connectionProxy.setAutoCommit(true);
-      }
-    }
-  }
-
   private void runStatements(
       List<SqlFragment> statements, Parameters parameters, Collection<Result> results)
       throws SQLException {
-    for (SqlFragment statement : statements) {
-      results.add(
-          runStatement(new Command(statement.text(), parameters.selectArguments(statement))));
+    LogicalConnection connection = router.connection();
+    try {
+      for (SqlFragment statement : statements) {
+        connection.beginImplicitTransaction();
+        results.add(
+            runStatement(new Command(statement.text(), parameters.selectArguments(statement))));
+      }
+      connection.endImplicitTransaction(TransactionControl.Kind.COMMIT);
+    } finally {
+      connection.endImplicitTransaction(TransactionControl.Kind.ROLLBACK);
     }
   }
 

@@ -1,120 +1,156 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.proxy.JdbcProxy.Arguments;
 import dev.quorate.jdbc.internal.session.BufferedRows.Cell;
-import java.io.ByteArrayInputStream;
-import java.io.StringReader;
+import dev.quorate.jdbc.internal.session.BufferedRows.ColumnDescription;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
 import java.lang.reflect.Array;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.Blob;
-import java.sql.Date;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
-import java.sql.Time;
-import java.sql.Timestamp;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.util.Locale;
-import java.util.Set;
-import java.util.UUID;
+import java.sql.Types;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The conversions of a result set's getters, from the driver's object and text of a value. */
+/**
+ * Answers a getter for a buffered value. Conversions depend on the driver and its properties, so
+ * the driver does all but those between integers, on the result of a query that returns the value
+ * again.
+ */
 final class CellConverter {
-  private static final Set<String> TRUE_TEXTS = Set.of("t", "true", "y", "yes", "1");
+  private static final Map<Class<?>, Function<BigDecimal, Object>> INTEGER_CONVERSIONS =
+      Map.of(
+          Long.class,
+          BigDecimal::longValueExact,
+          Integer.class,
+          BigDecimal::intValueExact,
+          Short.class,
+          BigDecimal::shortValueExact,
+          BigInteger.class,
+          BigDecimal::toBigIntegerExact,
+          BigDecimal.class,
+          number -> number);
 
   private CellConverter() {}
 
-  static @Nullable Object convertCell(Cell cell, Class<?> type) throws SQLException {
+  static @Nullable Object convertCell(
+      SessionSupplier sessions,
+      ColumnDescription column,
+      Cell cell,
+      Method getter,
+      Arguments arguments)
+      throws SQLException {
+    Object option = arguments.size() > 1 ? arguments.getValue(1) : null;
+    Class<?> type = option instanceof Class<?> requested ? requested : getter.getReturnType();
+    Class<?> boxedType = java.lang.invoke.MethodType.methodType(type).wrap().returnType();
     Object value = cell.value();
-    if (value == null) {
+    if (cell.isNull()) {
       return type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null;
-    } else if (type.isInstance(value)) {
-      return value;
+    } else if (type == String.class) {
+      return cell.text();
+    } else if (option == null || option instanceof Class) {
+      Function<BigDecimal, Object> conversion = INTEGER_CONVERSIONS.get(boxedType);
+      if (boxedType.isInstance(value)) {
+        return value;
+      } else if (conversion != null
+          && (Parameters.normalizeValue(value) instanceof Long || value instanceof BigInteger)) {
+        try {
+          return conversion.apply(new BigDecimal(String.valueOf(value)));
+        } catch (ArithmeticException overflow) {
+          throw new SQLDataException(
+              "Column " + column.label() + " is out of range for " + type.getName(),
+              "22003",
+              overflow);
+        }
+      }
     }
-    try {
-      return convertValue(value, String.valueOf(cell.text()), type);
-    } catch (ArithmeticException | IllegalArgumentException | DateTimeException failure) {
-      throw new SQLDataException(
-          "A value of " + value.getClass().getName() + " is not a valid " + type.getName(),
-          "22018",
-          failure);
+    return convertByDriver(sessions.getSession(), column, cell, getter, arguments);
+  }
+
+  private static @Nullable Object convertByDriver(
+      Session session, ColumnDescription column, Cell cell, Method getter, Arguments arguments)
+      throws SQLException {
+    Dialect dialect = session.getDialect();
+    // SQLite's values have types, and its columns have none.
+    boolean isSqlite = dialect.getSingleWriter().isPresent();
+    Object value =
+        cell.value() instanceof Blob blob
+            ? blob.getBytes(1, Math.toIntExact(blob.length()))
+            : cell.value();
+    Object parameter =
+        isSqlite || value instanceof byte[] || value instanceof Boolean ? value : cell.text();
+    String expression =
+        isSqlite
+            ? "?"
+            : "CAST(? AS "
+                + (dialect.hasDiagnosticsArea()
+                    ? formatMysqlType(column)
+                    : formatPostgresqlType(dialect, column.typeName()))
+                + ")";
+    if (dialect.hasDiagnosticsArea()
+        && column.typeName().equals("BIT")
+        && value instanceof byte[] bits) {
+      parameter = new BigInteger(1, bits).toString();
+    } else if (dialect.hasDiagnosticsArea() && column.typeName().equals("YEAR")) {
+      // MariaDB has no cast to YEAR, which the drivers read as a number or as its first day.
+      Class<?> type =
+          arguments.getValue(arguments.size() - 1) instanceof Class<?> requested
+              ? requested
+              : getter.getReturnType();
+      expression =
+          type.isPrimitive() || Number.class.isAssignableFrom(type)
+              ? "CAST(? AS SIGNED)"
+              : "MAKEDATE(?, 1)";
+      if (type == java.sql.Date.class && value instanceof java.sql.Date) {
+        return value; // MariaDB's driver ignores the calendar here.
+      }
+    }
+    try (PreparedStatement query =
+        session.getConnection().prepareStatement("SELECT " + expression + " AS cell")) {
+      query.setObject(1, parameter);
+      try (ResultSet row = query.executeQuery()) {
+        row.next();
+        return JdbcProxy.callDelegate(
+            row,
+            getter,
+            arguments.replaceValue(
+                0, arguments.getValue(0) instanceof String ? "cell" : (Object) 1));
+      }
     }
   }
 
-  private static Object convertValue(Object value, String text, Class<?> type) throws SQLException {
-    return switch (type.getSimpleName().toLowerCase(Locale.ROOT)) {
-      case "string" -> text;
-      case "long" -> toDecimal(value, text).toBigInteger().longValueExact();
-      case "int", "integer" -> toDecimal(value, text).toBigInteger().intValueExact();
-      case "short" -> toDecimal(value, text).toBigInteger().shortValueExact();
-      case "byte" -> toDecimal(value, text).toBigInteger().byteValueExact();
-      case "double" ->
-          value instanceof Number number ? number.doubleValue() : Double.parseDouble(text);
-      case "float" -> value instanceof Number number ? number.floatValue() : Float.parseFloat(text);
-      case "bigdecimal" -> toDecimal(value, text);
-      case "biginteger" -> toDecimal(value, text).toBigInteger();
-      case "boolean" ->
-          (value instanceof Number || value instanceof Boolean)
-              ? toDecimal(value, text).signum() != 0
-              : TRUE_TEXTS.contains(text.toLowerCase(Locale.ROOT));
-      case "byte[]" -> toBytes(value, text);
-      case "inputstream" -> new ByteArrayInputStream(toBytes(value, text));
-      case "reader" -> new StringReader(text);
-      case "uuid" -> UUID.fromString(text);
-      case "timestamp" -> toTimestamp(value, text);
-      case "instant" -> toTimestamp(value, text).toInstant();
-      case "offsetdatetime" -> toTimestamp(value, text).toInstant().atOffset(ZoneOffset.UTC);
-      case "localdatetime" -> toLocalDateTime(value, text);
-      case "localdate" -> toLocalDateTime(value, text).toLocalDate();
-      case "date" -> Date.valueOf(toLocalDateTime(value, text).toLocalDate());
-      case "localtime" -> LocalTime.parse(text);
-      case "time" -> Time.valueOf(LocalTime.parse(text));
-      default -> throw new IllegalArgumentException("There is no such conversion");
+  /** pgJDBC quotes only the name of a type outside the search path. */
+  private static String formatPostgresqlType(Dialect dialect, String name) {
+    return switch (name) {
+      case "smallserial" -> "int2";
+      case "serial" -> "int4";
+      case "bigserial" -> "int8";
+      default -> name.matches("\"[^\"]+\"\\.\"[^\"]+\"") ? name : dialect.quoteIdentifier(name);
     };
   }
 
-  private static BigDecimal toDecimal(Object value, String text) {
-    if (value instanceof Boolean flag) {
-      return flag ? BigDecimal.ONE : BigDecimal.ZERO;
-    }
-    return new BigDecimal(value instanceof Number ? value.toString() : text);
-  }
-
-  private static byte[] toBytes(Object value, String text) throws SQLException {
-    if (value instanceof Blob blob) {
-      return blob.getBytes(1, Math.toIntExact(blob.length()));
-    }
-    return value instanceof byte[] bytes ? bytes : text.getBytes(UTF_8);
-  }
-
-  private static Timestamp toTimestamp(Object value, String text) {
-    if (value instanceof Timestamp timestamp) {
-      return timestamp;
-    } else if (value instanceof OffsetDateTime time) {
-      return Timestamp.from(time.toInstant());
-    }
-    // The SQLite driver stores a timestamp as milliseconds since the epoch.
-    return value instanceof Number epochMs
-        ? Timestamp.from(Instant.ofEpochMilli(epochMs.longValue()))
-        : Timestamp.valueOf(toLocalDateTime(value, text));
-  }
-
-  /** Prefers the text, which no daylight-saving gap of the JVM's time zone has shifted. */
-  private static LocalDateTime toLocalDateTime(Object value, String text) {
-    if (text.matches("\\d{4}-\\d\\d-\\d\\d")) {
-      return LocalDate.parse(text).atStartOfDay();
-    }
-    return value instanceof Number || text.matches(".*[+-]\\d\\d(:\\d\\d)?")
-        ? toTimestamp(
-                value instanceof String ? OffsetDateTime.parse(text.replace(' ', 'T')) : value, "")
-            .toLocalDateTime()
-        : LocalDateTime.parse(text.replace(' ', 'T'));
+  private static String formatMysqlType(ColumnDescription column) {
+    return switch (column.jdbcType()) {
+      case Types.BIT -> "UNSIGNED";
+      case Types.BOOLEAN, Types.TINYINT, Types.SMALLINT, Types.INTEGER, Types.BIGINT ->
+          column.typeName().contains("UNSIGNED") ? "UNSIGNED" : "SIGNED";
+      case Types.DECIMAL, Types.NUMERIC -> "DECIMAL(65, " + column.scale() + ")";
+      case Types.REAL, Types.FLOAT, Types.DOUBLE -> "DOUBLE";
+      case Types.DATE -> "DATE";
+      case Types.TIME -> "TIME(6)";
+      case Types.TIMESTAMP -> "DATETIME(6)";
+      case Types.BINARY, Types.VARBINARY, Types.LONGVARBINARY, Types.BLOB ->
+          column.typeName().equals("BIT") ? "UNSIGNED" : "BINARY";
+      default -> "CHAR";
+    };
   }
 }

@@ -1,8 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import java.time.Duration;
-import java.sql.SQLTransactionRollbackException;
-import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.capture.LockingReadPlan;
 import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
@@ -20,6 +17,7 @@ import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.LocalTransaction;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.ReadTracker;
+import dev.quorate.jdbc.internal.transaction.RecentQueries;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
@@ -27,6 +25,8 @@ import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTransactionRollbackException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -153,7 +153,8 @@ record DirectRunner(
     }
     RecentQueries recentQueries = connection.getParticipant().recentQueries();
     if (!needsTransaction) {
-      ValidatedStep recorded = new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
+      ValidatedStep recorded =
+          new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
       getHolder().prepareSnapshot();
       recorded.beginRun();
       recorded.getRead().skipRows();
@@ -175,7 +176,8 @@ record DirectRunner(
       reads.markRepeatable();
     }
     try {
-      ValidatedStep validated = new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
+      ValidatedStep validated =
+          new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
       router.runStep(validated, usedNames);
       recentQueries.addQuery(plan, commands.get(0).parameters(), validated.getRead());
     } catch (SQLException failure) {
@@ -195,7 +197,9 @@ record DirectRunner(
       timeout = participant.lockWaitTimeout();
     }
     try {
-      participant.pendingUndos().prepareQuery(getHolder(), plan, commands.get(0).parameters(), timeout);
+      participant
+          .pendingUndos()
+          .prepareQuery(getHolder(), plan, commands.get(0).parameters(), timeout);
     } catch (SQLTransactionRollbackException failure) {
       if (!getConnection().isAutoCommit()) {
         getConnection().getTransaction().abort(failure);

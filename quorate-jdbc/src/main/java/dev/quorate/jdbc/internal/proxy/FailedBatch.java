@@ -4,33 +4,38 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * A batch that has failed, and that the wrapper has rolled back as a whole. In autocommit mode, the
- * drivers of MariaDB and MySQL keep some of its entries, and their settings decide which.
+ * drivers keep some of its entries, and their settings decide which.
  */
 record FailedBatch(StatementRouter router, List<Command> commands) {
   /** Outside a global transaction, applies the entries that the driver keeps. Returns its error. */
   SQLException applyKeptEntries(SQLException failure) throws SQLException {
     LogicalConnection connection = router.connection();
     Dialect dialect = connection.getParticipant().sessions().getDialect();
-    FailureKind kind = dialect.classifyFailure(failure);
-    if (commands.size() == 1
-        || !connection.isAutoCommit()
-        || TransactionContext.getCurrent() != null
-        || !dialect.hasDiagnosticsArea()
-        || (kind != FailureKind.DUPLICATE_KEY && kind != FailureKind.CONSTRAINT)
+    if (!mayKeepEntries(failure)
+        || commands.stream()
+            .map(Command::sql)
+            .distinct()
+            .anyMatch(sql -> TransactionControl.mayCommit(sql, dialect.getSyntax()))
         || dialect.wasRollbackIncomplete(
             connection.getHolder().getSession().getConnectionForSettings())) {
       return failure;
+    } else if (dialect.getSingleWriter().isPresent()) {
+      // SQLite's driver commits each entry, and stops at the first failure.
+      return StatementRouter.createBatchFailure(
+          failure, router.executeSeparately(commands).updateCounts());
     }
     try {
       runAndRollBack(connection.getHolder().getSession());
@@ -49,6 +54,49 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
     }
   }
 
+  /**
+   * Returns whether the driver would run the entries that follow a failed one at {@code
+   * failedIndex}.
+   */
+  boolean continuesAfter(int failedIndex, SQLException failure) throws SQLException {
+    LogicalConnection connection = router.connection();
+    if (!mayKeepEntries(failure)
+        || !connection.getParticipant().sessions().getDialect().hasDiagnosticsArea()) {
+      return false;
+    }
+    try (Statement probe = connection.getHolder().getSession().getConnection().createStatement()) {
+      for (int index = 0; index < commands.size(); index++) {
+        probe.addBatch(index == failedIndex ? "SIGNAL SQLSTATE '45000'" : "DO 0");
+      }
+      probe.executeBatch();
+      return false;
+    } catch (BatchUpdateException expected) {
+      int[] counts = expected.getUpdateCounts();
+      return counts.length > failedIndex + 1 && counts[failedIndex + 1] != Statement.EXECUTE_FAILED;
+    }
+  }
+
+  /** Returns whether the database has rejected one entry of a local batch in autocommit mode. */
+  private boolean mayKeepEntries(SQLException failure) {
+    LogicalConnection connection = router.connection();
+    Dialect dialect = connection.getParticipant().sessions().getDialect();
+    FailureKind kind = dialect.classifyFailure(failure);
+    return commands.size() > 1
+        && connection.isAutoCommit()
+        && TransactionContext.getCurrent() == null
+        && (kind == FailureKind.DUPLICATE_KEY
+            || kind == FailureKind.CONSTRAINT
+            || (failure.getErrorCode() > 0
+                && !(failure instanceof SQLTimeoutException)
+                && !isCancellation(failure)
+                && (kind == FailureKind.STATEMENT || kind == FailureKind.SCHEMA)));
+  }
+
+  private static boolean isCancellation(SQLException failure) {
+    return "70100".equals(failure.getSQLState())
+        || String.valueOf(failure.getMessage()).startsWith("[SQLITE_INTERRUPT]");
+  }
+
   private void applyEntries(List<Command> entries) throws SQLException {
     DirectStep direct = router.executeCommands(entries, true).directStep();
     if (direct != null) {
@@ -57,6 +105,10 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
   }
 
   private void runAndRollBack(Session session) throws SQLException {
+    if (session.getDialect().runsScriptAtomically()) {
+      // pgJDBC counts the entries before its last synchronization as kept only in autocommit mode.
+      session.beginWithSql("BEGIN");
+    }
     session.beginRead();
     Connection connection = session.getConnection();
     try (Statement statement =

@@ -6,6 +6,8 @@ import dev.quorate.jdbc.RowKey;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
+import dev.quorate.jdbc.internal.sql.ParsedStatement.Direct;
+import dev.quorate.jdbc.internal.sql.SavepointCommand;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.StatementParser;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
@@ -35,6 +37,14 @@ public final class LogicalConnection extends JdbcProxy {
 
   /** Whether BEGIN has suspended autocommit mode for one transaction. */
   private boolean resumesAutoCommit;
+
+  /** Whether that transaction ends with the current call. */
+  private boolean isImplicitTransaction;
+
+  private boolean hasUsedTables;
+
+  /** Empty unless the first of these savepoints has begun the transaction, as it can in SQLite. */
+  private final List<String> savepointNames = new ArrayList<>(0);
 
   /** The global transaction in which the open local one began, if that is known. */
   private @Nullable TransactionContext enclosingContext = TransactionContext.getCurrent();
@@ -137,6 +147,7 @@ public final class LogicalConnection extends JdbcProxy {
   }
 
   void runUncommittedStep(Step step, boolean precedesCommit) throws SQLException {
+    hasUsedTables |= !(step instanceof DirectStep);
     hasWriteOutsideContext |=
         enclosingContext != null
             && step.getAccess() == Step.Access.WRITE
@@ -153,6 +164,10 @@ public final class LogicalConnection extends JdbcProxy {
   void applyControl(TransactionControl.Kind kind) throws SQLException {
     switch (kind) {
       case BEGIN -> {
+        if (hasUsedTables && participant.sessions().getDialect().canProcedureCommitCaller()) {
+          commit(); // As MariaDB and MySQL do.
+        }
+        isImplicitTransaction = false;
         resumesAutoCommit |= isAutoCommit;
         isAutoCommit = false;
       }
@@ -162,6 +177,73 @@ public final class LogicalConnection extends JdbcProxy {
       case DISABLE_AUTOCOMMIT -> setAutoCommit(false);
       case SAVEPOINT, OTHER -> throw new IllegalArgumentException("kind is " + kind);
     }
+  }
+
+  /**
+   * In autocommit mode, begins the transaction that PostgreSQL gives the statements of one call.
+   */
+  void beginImplicitTransaction() throws SQLException {
+    if (isAutoCommit && participant.sessions().getDialect().runsScriptAtomically()) {
+      applyControl(TransactionControl.Kind.BEGIN);
+      isImplicitTransaction = true;
+    }
+  }
+
+  boolean isInImplicitTransaction() {
+    return isImplicitTransaction;
+  }
+
+  /** Does nothing if that transaction has ended, or if BEGIN has made it explicit. */
+  void endImplicitTransaction(TransactionControl.Kind kind) throws SQLException {
+    if (isImplicitTransaction) {
+      applyControl(kind);
+    }
+  }
+
+  /**
+   * Follows a statement before which the server has committed, and so ended the effect of BEGIN.
+   */
+  void recordImplicitCommit() throws SQLException {
+    if (resumesAutoCommit) {
+      commit();
+    }
+  }
+
+  /**
+   * Runs the savepoint statement of {@code runner}, which may begin or commit a transaction of
+   * SQLite.
+   */
+  StatementRouter.Execution runSavepointCommand(DirectRunner runner) throws SQLException {
+    Dialect dialect = participant.sessions().getDialect();
+    if (dialect.getSingleWriter().isEmpty() || (!isAutoCommit && savepointNames.isEmpty())) {
+      return runner.runCommand(Direct.Kind.SESSION);
+    }
+    SavepointCommand command =
+        SavepointCommand.parseCommand(runner.commands().get(0).sql(), dialect.getSyntax());
+    String name = command.name();
+    boolean isCreation = command.isCreation();
+    if (isCreation) {
+      applyControl(TransactionControl.Kind.BEGIN);
+    }
+    StatementRouter.Execution execution;
+    try {
+      execution = runner.runCommand(Direct.Kind.SESSION);
+    } catch (SQLException failure) {
+      if (savepointNames.isEmpty()) {
+        rollback();
+      }
+      throw failure;
+    }
+    if (isCreation) {
+      savepointNames.add(name);
+    } else if (savepointNames.contains(name)) {
+      int keptCount = savepointNames.lastIndexOf(name) + (command.isRelease() ? 0 : 1);
+      savepointNames.subList(keptCount, savepointNames.size()).clear();
+      if (keptCount == 0) {
+        commit();
+      }
+    }
+    return execution;
   }
 
   /** Accounts for a statement that failed before it could run, and returns {@code refusal}. */
@@ -322,7 +404,9 @@ public final class LogicalConnection extends JdbcProxy {
   }
 
   private void setAutoCommit(boolean isEnabled) throws SQLException {
-    if (isEnabled) {
+    if (isEnabled && resumesAutoCommit) {
+      return; // The mode does not change, so the transaction of BEGIN stays open.
+    } else if (isEnabled) {
       commit();
     } else if (isAutoCommit) {
       enclosingContext = TransactionContext.getCurrent();
@@ -336,6 +420,9 @@ public final class LogicalConnection extends JdbcProxy {
     transaction = null;
     enclosingContext = null;
     hasWriteOutsideContext = false;
+    hasUsedTables = false;
+    isImplicitTransaction = false;
+    savepointNames.clear();
     isAutoCommit |= resumesAutoCommit;
     resumesAutoCommit = false;
     return ending;

@@ -6,7 +6,10 @@ import dev.quorate.jdbc.internal.proxy.StatementRouter.Execution;
 import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.StatementParser;
+import dev.quorate.jdbc.internal.transaction.ReceivedColumns;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.lang.reflect.Method;
 import java.sql.CallableStatement;
@@ -183,8 +186,7 @@ final class LogicalStatement extends JdbcProxy {
 
   private CallRunner createRunner(Statement proxy, KeyRequest keyRequest) {
     return new CallRunner(
-        new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest),
-        connectionProxy);
+        new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest));
   }
 
   /** Makes the result at {@link #resultIndex} the current one, and returns its count. */
@@ -194,12 +196,23 @@ final class LogicalStatement extends JdbcProxy {
     long count = current.updateCounts().get(0);
     DirectStep direct = current.directStep();
     if (current.returnedRows() != null) {
-      resultSet = new BufferedResultSet(current.returnedRows(), proxy).createProxy(ResultSet.class);
+      resultSet = openBuffer(current.returnedRows(), proxy, new ReceivedColumns());
     } else if (direct != null && direct.getResults().hasRows()) {
       resultSet = direct.getResults().createProxy(ResultSet.class);
     }
     updateCount = resultSet == null ? count : -1;
     return count;
+  }
+
+  private ResultSet openBuffer(BufferedRows rows, Statement proxy, ReceivedColumns received) {
+    SessionSupplier sessions =
+        () -> {
+          if (connection.isClosed()) {
+            throw createClosedError("connection");
+          }
+          return connection.getHolder().getSession();
+        };
+    return new BufferedResultSet(rows, proxy, sessions, received).createProxy(ResultSet.class);
   }
 
   private Command createCommand(Arguments arguments) throws SQLException {
@@ -219,7 +232,12 @@ final class LogicalStatement extends JdbcProxy {
 
   private void handleCommand(Method method, Arguments arguments) throws SQLException {
     switch (method.getName()) {
-      case "addBatch" -> batch.add(createCommand(arguments));
+      case "addBatch" -> {
+        if (options.hasNamedParameters()) {
+          throw SqlErrors.createRefusal("a batch with named parameters; set them by index");
+        }
+        batch.add(createCommand(arguments));
+      }
       case "clearBatch" -> batch.clear();
       case "clearParameters" -> parameters.clearParameters();
       case "clearWarnings" -> {
@@ -264,13 +282,10 @@ final class LogicalStatement extends JdbcProxy {
         }
         yield resultSet != null;
       }
-      case "getGeneratedKeys" -> {
-        BufferedResultSet keys =
-            execution == null || execution.generatedKeys() == null
-                ? new BufferedResultSet(BufferedRows.EMPTY, proxy)
-                : new BufferedResultSet(execution.generatedKeys(), proxy, execution.receivedKeys());
-        yield keys.createProxy(ResultSet.class);
-      }
+      case "getGeneratedKeys" ->
+          execution == null || execution.generatedKeys() == null
+              ? openBuffer(BufferedRows.EMPTY, proxy, new ReceivedColumns())
+              : openBuffer(execution.generatedKeys(), proxy, execution.receivedKeys());
       case "getWarnings" -> warnings != null ? warnings : callPhysicalStatement(method, arguments);
       case "getResultSetType" -> options.resultSetType();
       case "getResultSetConcurrency" -> ResultSet.CONCUR_READ_ONLY;

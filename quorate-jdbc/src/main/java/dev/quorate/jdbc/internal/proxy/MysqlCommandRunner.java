@@ -35,6 +35,9 @@ final class MysqlCommandRunner {
   /** ER_DBACCESS_DENIED_ERROR. */
   private static final int ACCESS_DENIED = 1044;
 
+  /** ER_PARSE_ERROR. */
+  private static final int PARSE_ERROR = 1064;
+
   /** ER_UNKNOWN_STMT_HANDLER. */
   private static final int UNKNOWN_STATEMENT = 1243;
 
@@ -56,6 +59,20 @@ final class MysqlCommandRunner {
 
   /** Runs the statement of {@code runner}, whose effect is that of {@code sql}. */
   Execution runCommand(DirectRunner runner, String sql) throws SQLException {
+    boolean hasCommitted = TransactionControl.causesImplicitCommit(sql, dialect.getSyntax());
+    try {
+      return dispatchCommand(runner, sql);
+    } catch (SQLException failure) {
+      hasCommitted &= failure.getErrorCode() > 0 && failure.getErrorCode() != PARSE_ERROR;
+      throw failure;
+    } finally {
+      if (hasCommitted) {
+        connection.recordImplicitCommit();
+      }
+    }
+  }
+
+  private Execution dispatchCommand(DirectRunner runner, String sql) throws SQLException {
     MysqlCommand command = MysqlCommand.parseCommand(sql, dialect.getSyntax());
     return switch (command.kind()) {
       case TRUNCATE -> truncateTable(runner, sql, command);

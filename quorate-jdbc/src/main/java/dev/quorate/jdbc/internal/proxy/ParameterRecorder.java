@@ -10,14 +10,11 @@ import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
-import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
-import java.util.Calendar;
-import java.util.Date;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +44,7 @@ final class ParameterRecorder {
     arguments.set(parameterIndex - 1, createArgument(setter, call));
   }
 
+  @SuppressWarnings("ReferenceEquality") // It detects a value that was not copied.
   private static Argument createArgument(Method setter, Arguments call) throws SQLException {
     Object value = call.getValue(1);
     if (value instanceof Long number && setter.getName().equals("setLong")) {
@@ -56,29 +54,19 @@ final class ParameterRecorder {
       return new Argument(Parameters.UNKNOWN_VALUE, createBinding(setter, call, copies));
     }
     // The application may reuse a mutable value before a batch or a replay binds it.
-    Object copy = copyValue(LobCopies.copyIfLob(value));
+    Object copy = ParameterCopies.copyValue(LobCopies.copyIfLob(value));
     Arguments copiedCall =
-        call.size() == 3 ? call.replaceValue(2, copyValue(call.getValue(2))) : call;
+        call.size() == 3 ? call.replaceValue(2, ParameterCopies.copyValue(call.getValue(2))) : call;
     Object knownValue =
         setter.getName().equals("setNull") || copy == null
             ? null
             : isSentUnchanged(call, copy)
                 ? Parameters.normalizeValue(copy)
                 : Parameters.UNKNOWN_VALUE;
-    return new Argument(knownValue, createBinding(setter, copiedCall, () -> copy));
-  }
-
-  @SuppressWarnings("JavaUtilDate") // The temporal classes of JDBC extend it.
-  private static @Nullable Object copyValue(@Nullable Object value) {
-    if (value != null && value.getClass().isArray()) {
-      int length = Array.getLength(value);
-      Object copy = Array.newInstance(value.getClass().getComponentType(), length);
-      System.arraycopy(value, 0, copy, 0, length);
-      return copy;
-    } else if (value instanceof Calendar calendar) {
-      return calendar.clone();
-    }
-    return value instanceof Date date ? date.clone() : value;
+    Binding binding = createBinding(setter, copiedCall, () -> copy);
+    return new Argument(
+        knownValue,
+        value != null && copy == value ? ParameterCopies.guardBinding(binding, value) : binding);
   }
 
   private static Binding createBinding(

@@ -91,6 +91,15 @@ record StatementOptions(
     return getNumber("QueryTimeout").intValue();
   }
 
+  boolean hasNamedParameters() {
+    return settings.values().stream()
+        .map(Setting::setter)
+        .anyMatch(
+            setter ->
+                setter.getDeclaringClass() == CallableStatement.class
+                    && setter.getName().startsWith("set"));
+  }
+
   boolean limitsRows() {
     return getNumber("MaxRows").longValue() > 0;
   }

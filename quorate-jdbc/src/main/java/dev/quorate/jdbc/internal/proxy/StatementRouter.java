@@ -16,7 +16,6 @@ import dev.quorate.jdbc.internal.sql.SessionEffects;
 import dev.quorate.jdbc.internal.sql.SessionUse;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.CallCheckingStep;
-import dev.quorate.jdbc.internal.transaction.ContextReads;
 import dev.quorate.jdbc.internal.transaction.HotDebit;
 import dev.quorate.jdbc.internal.transaction.Participant;
 import dev.quorate.jdbc.internal.transaction.ReceivedColumns;
@@ -158,18 +157,34 @@ record StatementRouter(
     }
   }
 
-  private Execution executeSeparately(List<Command> commands) throws SQLException {
+  Execution executeSeparately(List<Command> commands) throws SQLException {
     List<Long> updateCounts = new ArrayList<>();
-    for (Command command : commands) {
-      try {
-        Execution part = executeCommands(List.of(command), true);
-        updateCounts.addAll(part.updateCounts);
-        if (part.directStep != null) {
-          part.directStep.closeCursor();
+    SQLException firstFailure = null;
+    int keptCount = 0;
+    try {
+      for (Command command : commands) {
+        connection.beginImplicitTransaction();
+        try {
+          Execution part = executeCommands(List.of(command), true);
+          updateCounts.addAll(part.updateCounts);
+          if (part.directStep != null) {
+            part.directStep.closeCursor();
+          }
+        } catch (SQLException failure) {
+          if (!new FailedBatch(this, commands).continuesAfter(updateCounts.size(), failure)) {
+            throw createBatchFailure(failure, updateCounts.subList(0, keptCount));
+          }
+          firstFailure = firstFailure == null ? failure : firstFailure;
+          updateCounts.add((long) Statement.EXECUTE_FAILED);
         }
-      } catch (SQLException failure) {
-        throw createBatchFailure(failure, updateCounts);
+        keptCount = connection.isInImplicitTransaction() ? keptCount : updateCounts.size();
       }
+      connection.endImplicitTransaction(TransactionControl.Kind.COMMIT);
+    } finally {
+      connection.endImplicitTransaction(TransactionControl.Kind.ROLLBACK);
+    }
+    if (firstFailure != null) {
+      throw createBatchFailure(firstFailure, updateCounts);
     }
     return new Execution(updateCounts, null, null, null);
   }
@@ -286,7 +301,7 @@ record StatementRouter(
   private Execution executeControl(TransactionControl control, Command command)
       throws SQLException {
     if (control.kind() == TransactionControl.Kind.SAVEPOINT) {
-      return createDirectRunner(List.of(command), List.of(), false).runCommand(Direct.Kind.SESSION);
+      return connection.runSavepointCommand(createDirectRunner(List.of(command), List.of(), false));
     }
     connection.applyControl(control.kind());
     return control.modes().isEmpty()

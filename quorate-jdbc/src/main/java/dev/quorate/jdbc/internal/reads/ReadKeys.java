@@ -1,11 +1,11 @@
 package dev.quorate.jdbc.internal.reads;
 
-import java.util.Collection;
-import dev.quorate.protocol.LockKey;
-import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.protocol.LockKey;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

@@ -146,7 +146,8 @@ public final class ReadPlan {
   }
 
   /** Returns keys that cover any result of a query. */
-  public ReadKeys computeQueryKeys(SessionSupplier sessions, Parameters parameters) throws SQLException {
+  public ReadKeys computeQueryKeys(SessionSupplier sessions, Parameters parameters)
+      throws SQLException {
     KeyComputation computation = new KeyComputation(sessions, parameters, null);
     computation.addReads(reads.others);
     if (reads.target != null) {

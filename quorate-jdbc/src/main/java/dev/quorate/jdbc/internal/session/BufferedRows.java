@@ -20,7 +20,11 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
       String label, int jdbcType, String typeName, int precision, int scale) {}
 
   /** One value as the driver's {@code getObject} and {@code getString} return it. */
-  public record Cell(@Nullable Object value, @Nullable String text) {}
+  public record Cell(@Nullable Object value, @Nullable String text) {
+    public boolean isNull() {
+      return value == null && text == null;
+    }
+  }
 
   /** Returns an empty buffer for the columns of {@code source} from {@code firstIndex} on. */
   public static BufferedRows describeColumns(ResultSet source, int firstIndex) throws SQLException {
@@ -60,7 +64,12 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
   public void addCurrentRow(ResultSet source, int firstIndex) throws SQLException {
     List<Cell> cells = new ArrayList<>(columns.size());
     for (int index = firstIndex; index < firstIndex + columns.size(); index++) {
-      Object value = source.getObject(index);
+      Object value;
+      try {
+        value = source.getObject(index);
+      } catch (SQLException unconvertible) {
+        value = null; // As for a money value of 1,000. Only a getter of this column fails.
+      }
       cells.add(new Cell(value, source.getString(index)));
     }
     rows.add(cells);

@@ -52,6 +52,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
   private final DefinitionLocks definitionLocks;
   private final boolean isPoolAutoCommit;
   private boolean commitsByAutoCommit;
+  private boolean needsExplicitCommit;
   private boolean isAutoCommit;
 
   /** Whether SQL has left autocommit mode, which the pool and the driver may still assume. */
@@ -193,11 +194,18 @@ public final class Session implements SqlExecutor, AutoCloseable {
   }
 
   boolean commitsByAutoCommit() {
-    return commitsByAutoCommit;
+    return commitsByAutoCommit && (hasBegunWithSql || !needsExplicitCommit);
+  }
+
+  /**
+   * Follows SQL that may be SET TRANSACTION, whose effect MySQL ends only with a COMMIT statement.
+   */
+  public void requireExplicitCommit() {
+    needsExplicitCommit = true;
   }
 
   /** Begins a transaction by {@code sql}, which leaves autocommit mode in the driver's stead. */
-  void beginWithSql(String sql) throws SQLException {
+  public void beginWithSql(String sql) throws SQLException {
     setAutoCommit(true);
     state = State.READING;
     hasBegunWithSql = true;
@@ -250,7 +258,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
     if (!dialect.canCommitWithUndo() && !hasBegunWithSql) {
       return UndoCommit.NONE;
     }
-    return commitsByAutoCommit ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
+    return commitsByAutoCommit() ? UndoCommit.ENABLE_AUTOCOMMIT : UndoCommit.COMMIT;
   }
 
   /** Follows a successful undo insert, which has committed as {@link #getUndoCommit} says. */
@@ -283,7 +291,7 @@ public final class Session implements SqlExecutor, AutoCloseable {
       executeUpdate(new SqlBuilder("COMMIT"));
     } else if (hasBegunWithSql) {
       executeSql(requireNonNull(dialect.getDefinitionProbes()).getCommitSql());
-    } else if (commitsByAutoCommit) {
+    } else if (commitsByAutoCommit()) {
       // Restoring the pool's mode commits, which saves MySQL a round trip.
       setAutoCommit(true);
     } else {

@@ -172,6 +172,7 @@ public final class SessionSource {
       return known;
     }
 
+    dialect.prepareNewConnection(connection);
     if (knownConnections.size() >= MAX_KNOWN_CONNECTION_COUNT) {
       knownConnections.clear();
     }

@@ -116,6 +116,9 @@ final class StatementSender {
       if (queryTimeoutSeconds > 0) {
         statement.setQueryTimeout(queryTimeoutSeconds);
       }
+      if (statement.getFetchSize() != 0) {
+        statement.setFetchSize(0); // Later rows would be fetched after the next statement has run.
+      }
       script.bindAll(statement);
       activeStatement = statement;
       int updateCount;

@@ -17,6 +17,11 @@ public record TransactionControl(Kind kind, String modes) {
   private static final Pattern DATA_CHANGE =
       Pattern.compile("(?:INSERT|REPLACE|UPDATE|DELETE|MERGE|WITH) ");
 
+  private static final Pattern IMPLICIT_COMMIT =
+      Pattern.compile(
+          "(?:(?:CREATE|DROP) (?!(?:OR REPLACE )?TEMPORARY |PREPARE )|(?:ALTER|RENAME|TRUNCATE|GRANT|REVOKE|LOCK|FLUSH|OPTIMIZE|REPAIR|CHECK|INSTALL|UNINSTALL"
+              + "|SET PASSWORD|ANALYZE (?:LOCAL |NO_WRITE_TO_BINLOG )?TABLES?) )");
+
   /** The forms, as patterns over upper-case tokens that each end with a space. */
   public enum Kind {
     BEGIN(
@@ -45,6 +50,12 @@ public record TransactionControl(Kind kind, String modes) {
   public static boolean mayCommit(String sql, SqlSyntax syntax) {
     String words = joinTokens(sql, syntax);
     return words == null || !DATA_CHANGE.matcher(words).lookingAt();
+  }
+
+  /** Returns whether MariaDB and MySQL commit once they have parsed {@code sql}. */
+  public static boolean causesImplicitCommit(String sql, SqlSyntax syntax) {
+    String words = joinTokens(sql, syntax);
+    return words != null && IMPLICIT_COMMIT.matcher(words).lookingAt();
   }
 
   /** Classifies a statement that {@link StatementParser} does not support; null for any other. */

@@ -1,20 +1,17 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.reads.ReadKeys;
-import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadValidator;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.protocol.LockKey;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The reads of one transaction context in one database. Those that outlive their local transaction
@@ -22,7 +19,6 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class ContextReads implements ReadValidator {
-  
 
   private final Participant participant;
   private final TransactionContext context;

@@ -1,15 +1,16 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.quorate.client.ErrorCode;
-import java.util.concurrent.ExecutionException;
 import dev.quorate.client.QuorateException;
-import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.client.Resource;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+
 /** The undo of one rolled-back transaction in one database, polled until it is applied. */
 final class PendingUndo {
   private static final long MAX_POLL_DELAY_MS = 1_000;
@@ -40,7 +41,8 @@ final class PendingUndo {
 
   /** Returns whether {@code snapshot} follows the rollback, and may precede the undo. */
   boolean wasPendingAt(Snapshot snapshot) {
-    return snapshot.timeNanos() - rollbackNanos > 0 && !(isApplied() && completionNanos.join() - snapshot.timeNanos() <= 0);
+    return snapshot.timeNanos() - rollbackNanos > 0
+        && !(isApplied() && completionNanos.join() - snapshot.timeNanos() <= 0);
   }
 
   boolean affectsRead(ReadKeys keys) {
@@ -48,16 +50,22 @@ final class PendingUndo {
   }
 
   void pollLocks() {
-    var unused = resource.hasLocksAsync(branches.getContext().getTransactionId()).whenComplete((hasLocks, failure) -> {
-      if (failure == null && !hasLocks) {
-        completionNanos.complete(System.nanoTime());
-      } else if (failure instanceof QuorateException refusal && refusal.getCode() == ErrorCode.CLOSED) {
-        completionNanos.completeExceptionally(refusal);
-      } else {
-        long delayMs = Math.min(MAX_POLL_DELAY_MS, 1 + getAge().toMillis() / 4);
-        CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run).execute(this::pollLocks);
-      }
-    });
+    var unused =
+        resource
+            .hasLocksAsync(branches.getContext().getTransactionId())
+            .whenComplete(
+                (hasLocks, failure) -> {
+                  if (failure == null && !hasLocks) {
+                    completionNanos.complete(System.nanoTime());
+                  } else if (failure instanceof QuorateException refusal
+                      && refusal.getCode() == ErrorCode.CLOSED) {
+                    completionNanos.completeExceptionally(refusal);
+                  } else {
+                    long delayMs = Math.min(MAX_POLL_DELAY_MS, 1 + getAge().toMillis() / 4);
+                    CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run)
+                        .execute(this::pollLocks);
+                  }
+                });
   }
 
   /** Returns whether the undo is applied. It waits without a connection if that is possible. */

@@ -1,13 +1,11 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.TableNameCheck;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -15,8 +13,10 @@ import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -109,14 +109,25 @@ public final class ReadTracker {
   }
 
   /** Adds the part of an earlier query of the thread that has read the overwritten {@code rows}. */
-  void addEarlierRead(@Nullable RecordedRead original, Snapshot snapshot, ReadKeys keys, Set<LockKey> rows, RecordedRead.Repetition query) {
-    boolean isCovered = original != null && (original.isComplete() || original.isClaimed() || ownReads.containsRead(original));
+  void addEarlierRead(
+      @Nullable RecordedRead original,
+      Snapshot snapshot,
+      ReadKeys keys,
+      Set<LockKey> rows,
+      RecordedRead.Repetition query) {
+    boolean isCovered =
+        original != null
+            && (original.isComplete() || original.isClaimed() || ownReads.containsRead(original));
     // A replay writes the rows again.
     Set<LockKey> addedRows = threadReadRows.computeIfAbsent(keys, absent -> new HashSet<>());
-    List<LockKey> unlockedRows = rows.stream().filter(row -> !rereadKeys.contains(ReadKey.ofLock(row)) && !addedRows.contains(row)).toList();
+    List<LockKey> unlockedRows =
+        rows.stream()
+            .filter(row -> !rereadKeys.contains(ReadKey.ofLock(row)) && !addedRows.contains(row))
+            .toList();
     if (!isCovered && !unlockedRows.isEmpty()) {
       addedRows.addAll(unlockedRows);
-      threadReads.addRead(RecordedRead.createForKeys(snapshot, keys.limitToRows(unlockedRows), query));
+      threadReads.addRead(
+          RecordedRead.createForKeys(snapshot, keys.limitToRows(unlockedRows), query));
     }
   }
 

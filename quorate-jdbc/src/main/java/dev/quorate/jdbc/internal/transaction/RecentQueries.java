@@ -1,29 +1,31 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.util.ArrayDeque;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import dev.quorate.protocol.LockKey;
-import dev.quorate.jdbc.internal.catalog.LockSet;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
-import java.sql.SQLException;
+import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SessionSupplier;
-import java.util.Set;
+import dev.quorate.protocol.LockKey;
 import java.lang.ref.SoftReference;
-import dev.quorate.jdbc.internal.dialect.TableName;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Each thread's latest plain queries in one database. A later local transaction of the thread that overwrites one of their rows may store what they returned, and so validates that row's read.
+ * Each thread's latest plain queries in one database. A later local transaction of the thread that
+ * overwrites one of their rows may store what they returned, and so validates that row's read.
  */
 public final class RecentQueries {
   private static final int MAX_QUERY_COUNT = 32;
@@ -32,7 +34,8 @@ public final class RecentQueries {
   private static final Duration MAX_AGE = Duration.ofSeconds(30);
 
   /** Latest first. */
-  private final Cache<Thread, Deque<Query>> queriesByThread = Caffeine.newBuilder().executor(Runnable::run).weakKeys().expireAfterAccess(MAX_AGE).build();
+  private final Cache<Thread, Deque<Query>> queriesByThread =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().expireAfterAccess(MAX_AGE).build();
 
   private static final class Query {
     final ReadPlan plan;
@@ -73,7 +76,8 @@ public final class RecentQueries {
   /** Follows a successful query. */
   public void addQuery(ReadPlan plan, Parameters parameters, RecordedRead read) {
     if (!plan.getReadTables().isEmpty()) {
-      Deque<Query> queries = queriesByThread.get(Thread.currentThread(), absent -> new ArrayDeque<>());
+      Deque<Query> queries =
+          queriesByThread.get(Thread.currentThread(), absent -> new ArrayDeque<>());
       queries.addFirst(new Query(plan, parameters, read));
       if (queries.size() > MAX_QUERY_COUNT) {
         queries.removeLast();
@@ -82,9 +86,16 @@ public final class RecentQueries {
   }
 
   /**
-   * Follows a write of {@code tables} that has taken {@code locks}. With {@code assignsValues}, gives {@code tracker} the latest read of each written row, unless that is validated anyway.
+   * Follows a write of {@code tables} that has taken {@code locks}. With {@code assignsValues},
+   * gives {@code tracker} the latest read of each written row, unless that is validated anyway.
    */
-  void recordWrite(ReadTracker tracker, SessionSupplier sessions, Set<TableName> tables, LockSet locks, boolean assignsValues) throws SQLException {
+  void recordWrite(
+      ReadTracker tracker,
+      SessionSupplier sessions,
+      Set<TableName> tables,
+      LockSet locks,
+      boolean assignsValues)
+      throws SQLException {
     Deque<Query> queries = queriesByThread.getIfPresent(Thread.currentThread());
     if (queries == null) {
       return;
@@ -98,10 +109,17 @@ public final class RecentQueries {
         continue;
       }
       ReadKeys keys = query.getKeys(sessions);
-      Set<LockKey> namedRows = remainingRows.stream().filter(row -> keys.getKeys().contains(ReadKey.ofLock(row))).collect(Collectors.toSet());
-      boolean matchesMark = !query.isRejected && keys.getKeys().stream().anyMatch(key -> key instanceof ReadKey.MarkPattern && locks.matchesRead(key));
+      Set<LockKey> namedRows =
+          remainingRows.stream()
+              .filter(row -> keys.getKeys().contains(ReadKey.ofLock(row)))
+              .collect(Collectors.toSet());
+      boolean matchesMark =
+          !query.isRejected
+              && keys.getKeys().stream()
+                  .anyMatch(key -> key instanceof ReadKey.MarkPattern && locks.matchesRead(key));
       Set<LockKey> rows = new HashSet<>(matchesMark ? remainingRows : namedRows);
-      // A query that does not name a row may not have returned it, and hides only its own earlier runs.
+      // A query that does not name a row may not have returned it, and hides only its own earlier
+      // runs.
       remainingRows.removeAll(namedRows);
       rows.removeIf(query.supersededRows::contains);
       if (!laterQueries.add(List.of(query.plan, keys.getKeys())) || rows.isEmpty()) {

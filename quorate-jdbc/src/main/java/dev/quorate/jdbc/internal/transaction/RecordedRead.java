@@ -69,16 +69,19 @@ public final class RecordedRead {
   private boolean isClaimed;
   private int changeCount;
 
-  /** Returns the read of {@code keys} by an earlier {@code query}, which ran after {@code snapshot}. */
+  /**
+   * Returns the read of {@code keys} by an earlier {@code query}, which ran after {@code snapshot}.
+   */
   static RecordedRead createForKeys(Snapshot snapshot, ReadKeys keys, Repetition query) {
     RecordedRead read = new RecordedRead();
     read.snapshot = snapshot;
     read.addKeys(keys);
-    read.setRepetition(holder -> {
-      read.beginRun(holder);
-      read.addKeys(keys);
-      return query.hasSameResult(holder);
-    });
+    read.setRepetition(
+        holder -> {
+          read.beginRun(holder);
+          read.addKeys(keys);
+          return query.hasSameResult(holder);
+        });
     return read;
   }
 

@@ -275,6 +275,10 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   /** Keeps the physical connection until the logical one closes, and reads its namespace again. */
   public void markSessionModified() throws SQLException {
     isSessionModified = true;
+    Session current = session;
+    if (current != null) {
+      current.requireExplicitCommit();
+    }
     refreshNamespace();
   }
 

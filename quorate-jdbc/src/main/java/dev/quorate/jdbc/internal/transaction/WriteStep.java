@@ -2,8 +2,6 @@ package dev.quorate.jdbc.internal.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
-import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.capture.ConcurrentInsertException;
@@ -13,6 +11,7 @@ import dev.quorate.jdbc.internal.capture.Planner.PlannedStatement;
 import dev.quorate.jdbc.internal.capture.WriteResult;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.reads.StatementRead;
 import dev.quorate.jdbc.internal.session.BufferedRows;
@@ -32,6 +31,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -374,10 +374,12 @@ public final class WriteStep implements Step {
   /** Returns whether it can give a column of an existing row a value from the application. */
   private static boolean assignsValues(PlannedStatement planned) {
     if (planned.statement() instanceof Insert insert) {
-      return insert.conflictAction() != ConflictAction.FAIL && insert.conflictAction() != ConflictAction.SKIP;
+      return insert.conflictAction() != ConflictAction.FAIL
+          && insert.conflictAction() != ConflictAction.SKIP;
     }
     return !(planned.statement() instanceof Modification modification)
-        || modification.assignments().stream().anyMatch(assignment -> !(assignment.value() instanceof Operand.Delta));
+        || modification.assignments().stream()
+            .anyMatch(assignment -> !(assignment.value() instanceof Operand.Delta));
   }
 
   private static boolean isOverwrite(PlannedStatement planned) {

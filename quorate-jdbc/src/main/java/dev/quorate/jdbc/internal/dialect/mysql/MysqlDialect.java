@@ -18,6 +18,8 @@ import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -125,6 +127,22 @@ final class MysqlDialect implements Dialect {
     // The drivers track the current database, so USE alone would leave them inconsistent.
     connection.setCatalog(namespace);
     Queries.executeSql(connection, "USE " + quoteName(namespace));
+  }
+
+  @Override
+  public void prepareNewConnection(Connection connection) throws SQLException {
+    // Connector/J implements maxRows with this variable, and an explicit LIMIT overrides it.
+    String limit = Queries.queryString(connection, "SELECT @@sql_select_limit LIMIT 1");
+    try (Statement statement = connection.createStatement()) {
+      if (statement.getMaxRows() > 0 || new BigInteger(limit).bitLength() < Integer.SIZE) {
+        throw SqlErrors.createRefusal(
+            "a connection with sql_select_limit "
+                + limit
+                + " and maxRows "
+                + statement.getMaxRows()
+                + ", which would truncate row images; use Statement.setMaxRows");
+      }
+    }
   }
 
   @Override

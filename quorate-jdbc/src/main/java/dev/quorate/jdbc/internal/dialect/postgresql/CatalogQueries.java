@@ -7,13 +7,16 @@ import java.util.List;
 
 /** Runs catalog queries whose estimated cost would make the server compile them, for seconds. */
 final class CatalogQueries {
-  /** The transaction may be the application's, so the setting is restored. */
+  /**
+   * The transaction may be the application's, so the setting is restored. In autocommit mode, some
+   * driver properties give each statement its own transaction.
+   */
   @SuppressWarnings("InlineFormatString")
   private static final String SCRIPT_FORMAT =
       """
       SELECT set_config('quorate.jit', current_setting('jit'), true), set_config('jit', 'off', true);
       %s;
-      SELECT set_config('jit', current_setting('quorate.jit'), true)\
+      SELECT set_config('jit', COALESCE(NULLIF(current_setting('quorate.jit'), ''), current_setting('jit')), true)\
       """;
 
   private CatalogQueries() {}

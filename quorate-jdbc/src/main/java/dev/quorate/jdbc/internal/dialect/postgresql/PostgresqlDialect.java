@@ -124,6 +124,22 @@ final class PostgresqlDialect implements Dialect {
     writeSetting(connection, "search_path", namespace.substring(separatorIndex + 1));
   }
 
+  /** With prepareThreshold=-1, pgJDBC mixes up the result formats of a script's statements. */
+  @Override
+  public void prepareNewConnection(Connection connection) throws SQLException {
+    Connection driver = connection.unwrap(Connection.class);
+    Class<?> type = driver.getClass();
+    try {
+      if (type.getName().equals("org.postgresql.jdbc.PgConnection")
+          && (int) type.getMethod("getPrepareThreshold").invoke(driver) < 0) {
+        type.getMethod("setPrepareThreshold", int.class).invoke(driver, 1);
+        type.getMethod("setForceBinary", boolean.class).invoke(driver, false);
+      }
+    } catch (ReflectiveOperationException failure) {
+      throw new SQLException("Replacing a negative prepareThreshold by 1 failed", failure);
+    }
+  }
+
   @Override
   public Optional<TableName> resolveTable(
       Connection connection, @Nullable Identifier schema, Identifier name) throws SQLException {
