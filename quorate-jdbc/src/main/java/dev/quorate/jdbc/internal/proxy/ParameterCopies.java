@@ -26,7 +26,7 @@ final class ParameterCopies {
   private ParameterCopies() {}
 
   /** Returns {@code value} itself if it is immutable or cannot be copied. */
-  @SuppressWarnings("JavaUtilDate") // The temporal classes of JDBC extend it.
+  @SuppressWarnings({"JavaUtilDate", "UnnecessaryStringBuilder"}) // A copy keeps its class.
   static @Nullable Object copyValue(@Nullable Object value) throws SQLException {
     if (value == null || isImmutable(value)) {
       return value;

@@ -18,9 +18,7 @@ final class PendingReads {
     reads.add(read);
   }
 
-  synchronized boolean containsRead(RecordedRead read) {
-    return reads.contains(read);
-  }
+  
 
   synchronized List<RecordedRead> listReads() {
     reads.removeIf(RecordedRead::isComplete);

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class ReadTracker {
   private final Participant participant;
   private final SessionHolder holder;
   private final PendingReads ownReads = new PendingReads();
+  private final AtomicBoolean areReadsClaimed = new AtomicBoolean(true);
   private final PendingReads threadReads = new PendingReads();
   private final Map<ReadKeys, Set<LockKey>> threadReadRows = new HashMap<>();
   private final List<Runnable> commitActions = new ArrayList<>(0);
@@ -117,7 +119,7 @@ public final class ReadTracker {
       RecordedRead.Repetition query) {
     boolean isCovered =
         original != null
-            && (original.isComplete() || original.isClaimed() || ownReads.containsRead(original));
+            && (original.isComplete() || original.isClaimed() );
     // A replay writes the rows again.
     Set<LockKey> addedRows = threadReadRows.computeIfAbsent(keys, absent -> new HashSet<>());
     List<LockKey> unlockedRows =
@@ -178,6 +180,7 @@ public final class ReadTracker {
     RecordedRead read = step.getRead();
     if (read != null) {
       read.collectPlans(plans);
+      read.setClaimFlag(areReadsClaimed);
       if (!read.isComplete()) {
         ownReads.addRead(read);
       }
@@ -316,9 +319,7 @@ public final class ReadTracker {
   void endTransaction() {
     isEnded = true;
     commitActions.clear();
-    if (hasWrite || hasFailure || contextReads != null) {
-      ownReads.listReads().forEach(RecordedRead::markClaimed);
-    }
+    areReadsClaimed.set(hasWrite || hasFailure || contextReads != null);
     if (contextReads != null) {
       contextReads.endTransaction(ownReads);
     }

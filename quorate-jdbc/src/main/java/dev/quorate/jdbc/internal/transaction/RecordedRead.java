@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,7 @@ public final class RecordedRead {
   private boolean mayLoseValidation;
   private boolean awaitsCredits;
   private int creditWaitCount;
-  private boolean isClaimed;
+  private @Nullable AtomicBoolean isClaimed;
   private int changeCount;
 
   /**
@@ -85,13 +86,13 @@ public final class RecordedRead {
     return read;
   }
 
-  /** Notes that it belongs to a transaction that has failed, or that fails if it is stale. */
-  synchronized void markClaimed() {
-    isClaimed = true;
+  /** {@code flag} is set while its transaction is open, has failed, or validates its reads. */
+  synchronized void setClaimFlag(AtomicBoolean flag) {
+    isClaimed = flag;
   }
 
   synchronized boolean isClaimed() {
-    return isClaimed;
+    return isClaimed != null && isClaimed.get();
   }
 
   synchronized Snapshot getSnapshot() {
