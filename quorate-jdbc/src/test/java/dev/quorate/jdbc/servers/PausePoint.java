@@ -27,6 +27,8 @@ final class PausePoint {
   private volatile CompletableFuture<Void> resumed = new CompletableFuture<>();
 
   private volatile boolean countsOnlyCommits;
+
+  @SuppressWarnings("ThreadLocalUsage") // A condition applies to one instance.
   private final ThreadLocal<Callable<Boolean>> replyLossCondition = new ThreadLocal<>();
 
   DataSource wrapDataSource(DataSource pool) {

@@ -18,8 +18,6 @@ final class PendingReads {
     reads.add(read);
   }
 
-  
-
   synchronized List<RecordedRead> listReads() {
     reads.removeIf(RecordedRead::isComplete);
     return new ArrayList<>(reads);

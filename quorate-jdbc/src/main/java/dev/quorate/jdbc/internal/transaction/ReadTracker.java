@@ -117,9 +117,7 @@ public final class ReadTracker {
       ReadKeys keys,
       Set<LockKey> rows,
       RecordedRead.Repetition query) {
-    boolean isCovered =
-        original != null
-            && (original.isComplete() || original.isClaimed() );
+    boolean isCovered = original != null && (original.isComplete() || original.isClaimed());
     // A replay writes the rows again.
     Set<LockKey> addedRows = threadReadRows.computeIfAbsent(keys, absent -> new HashSet<>());
     List<LockKey> unlockedRows =

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,13 @@ final class MysqlCatalog {
     List<String> primaryKey = List.of();
     List<List<String>> uniqueKeys = new ArrayList<>();
     for (List<IndexPart> parts : CatalogRows.groupRows(indexParts, IndexPart::indexName)) {
+      if (parts.stream().anyMatch(part -> String.valueOf(part.expression()).endsWith(" array)"))) {
+        refusalReason =
+            "the values of its unique multi-valued index "
+                + parts.get(0).indexName()
+                + " cannot be locked";
+        continue;
+      }
       List<String> key = parts.stream().map(part -> addKeyColumn(part, columns)).toList();
       if (parts.get(0).indexName().equals("PRIMARY")) {
         primaryKey = parts.stream().map(part -> requireNonNull(part.columnName())).toList();
@@ -473,11 +481,16 @@ final class MysqlCatalog {
             row -> List.of(row.getString(3), row.getString(4), row.getString(5)),
             constraint.childTable());
     parts.removeIf(part -> !part.get(0).equals(constraint.name()));
+    // A key that was created before its parent keeps its own spelling of the columns.
+    Map<String, String> parentNames = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (ColumnRow column : readColumns(connection, constraint.parentTable())) {
+      parentNames.put(column.name(), column.name());
+    }
     return new ForeignKey(
         constraint.childTable(),
         parts.stream().map(part -> part.get(1)).toList(),
         constraint.parentTable(),
-        parts.stream().map(part -> part.get(2)).toList(),
+        parts.stream().map(part -> parentNames.getOrDefault(part.get(2), part.get(2))).toList(),
         constraint.deleteAction(),
         constraint.updateAction());
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * depend on options and time zones.
  */
 final class MysqlCodecs {
+  /** In a row comparison, MySQL gives a bare prepared parameter the signed range. */
+  private static final String UNSIGNED_PLACEHOLDER = "CAST(CAST(? AS DECIMAL(20)) AS UNSIGNED)";
+
   static final String UTF8_PARAMETER = "CONVERT(CAST(? AS BINARY) USING utf8mb4)";
   private static final SqlTemplate CAST_TO_UNSIGNED = new SqlTemplate("CAST({} AS UNSIGNED)");
 
@@ -69,8 +72,7 @@ final class MysqlCodecs {
     }
     return switch (type.name()) {
       case "bit" ->
-          IntegerCodec.createUnsigned(
-              CAST_TO_UNSIGNED, "CAST(CAST(? AS DECIMAL(20)) AS UNSIGNED)", type.precision());
+          IntegerCodec.createUnsigned(CAST_TO_UNSIGNED, UNSIGNED_PLACEHOLDER, type.precision());
       case "year" -> new IntegerCodec(CAST_TO_UNSIGNED, "?", 1901, 2155);
       case "decimal" ->
           new DecimalCodec(
@@ -106,7 +108,10 @@ final class MysqlCodecs {
     SqlTemplate selection =
         type.name().equals("tinyint") ? new SqlTemplate("({} + 0)") : SqlTemplate.IDENTITY;
     return type.isUnsigned()
-        ? IntegerCodec.createUnsigned(selection, "?", type.getIntegerBitCount())
+        ? IntegerCodec.createUnsigned(
+            selection,
+            type.getIntegerBitCount() == Long.SIZE ? UNSIGNED_PLACEHOLDER : "?",
+            type.getIntegerBitCount())
         : IntegerCodec.createSigned(selection, type.getIntegerBitCount());
   }
 

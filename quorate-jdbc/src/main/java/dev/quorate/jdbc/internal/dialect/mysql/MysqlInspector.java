@@ -77,9 +77,12 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
     boolean hasReplica =
         product == ServerProduct.MARIADB
             ? hasStatus(connection, "= 'Slaves_connected' AND variable_value <> '0'")
-            : hasRow(
-                connection,
-                "SELECT 1 FROM information_schema.processlist WHERE command LIKE 'Binlog Dump%'");
+            // information_schema.processlist fails if any statement has a four-byte character.
+            : Queries.queryRows(
+                    connection,
+                    "SHOW PROCESSLIST",
+                    row -> row.getString("Command").startsWith("Binlog Dump"))
+                .contains(true);
     return hasReplica
         ? Optional.of("it has a replica, and semi-synchronous replication is off")
         : Optional.empty();
