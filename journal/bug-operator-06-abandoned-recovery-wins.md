@@ -15,6 +15,6 @@ epoch halts both sides, and between two such epochs only a leader supersedes. A 
 | Random terms | Routes, home terms and the databases' fencing all need the order |
 
 **Costs.** Raft messages have format 2 and 8 more bytes. Archives take disk space until they are deleted. A recovery on a clock that is behind an earlier recovery, of which no running node knows, gets a term
-that databases refuse, and must be repeated.
+that databases refuse, and must be repeated. Between two survivors that never had a second voter, or two epochs that both have a leader, the clocks decide which log is archived.
 
-**Tests.** `ForcedRecoveryTest.abandonedRecoveryYieldsToLaterOne`, `abandonedRecoveryWithFastClockHaltsUntilOperatorChooses`, `supersededLogIsArchived`; `OfflineRecoveryTest.secondRecoveryFromTheSameStateReissuesNoId`.
+**Tests.** `RandomRecoveryTest`; `ForcedRecoveryTest.abandonedRecoveryYieldsToLaterOne`, `abandonedRecoveryWithFastClockHaltsUntilOperatorChooses`, `supersededLogIsArchived`; `OfflineRecoveryTest.secondRecoveryFromTheSameStateReissuesNoId`.

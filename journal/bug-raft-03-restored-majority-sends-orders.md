@@ -16,6 +16,7 @@ Found by models, testing: raft/03 and K38.
 **Costs.** One HMAC per turn of a leader and 18 bytes per reply frame. After an election, phase two starts one empty batch, one claim and one commit later.
 
 **What remains.** A block-level restore gives the nodes the same input as a restart. Until a witness connects, the group issues the ids that followed the snapshot again. They get no branch in a database with a later checkpoint
-once an instance has claimed it.
+once an instance has claimed it. `WitnessedPositionTest.restoredGroupWithoutWitnessReissuesNoId` is expected to fail. Not tried: each leader could log a minimum id from
+its wall clock, but one fast clock would then put the ids ahead of the point at which a forced recovery restarts them.
 
 **Tests.** `WitnessedPositionTest`, `DatabaseBindingTest.restoredLogSendsNoOrderToDatabaseWithLaterCheckpoint`, `WireFuzzTest.survivesArbitraryTermsAndIndexes`.

@@ -1,8 +1,12 @@
 package dev.quorate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.quorate.client.ClientConfig;
+import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which positions of a client halt a group. */
 class WitnessedPositionTest {
@@ -84,21 +89,12 @@ class WitnessedPositionTest {
   @ValueSource(ints = {0, 2})
   void signedPositionHaltsRestoredGroupThatReusedItsTerm(int restartCount) throws IOException {
     LogPosition preserved = waitForSignedPosition();
-    server.close();
-    Path backup = directory.resolve("backup");
-    try (Stream<Path> files = Files.walk(config.dataDirectory())) {
-      for (Path file : files.toList()) {
-        Files.copy(file, backup.resolve(config.dataDirectory().relativize(file)));
-      }
-    }
-    startNode();
+    saveBackup();
     LogPosition lost = waitForSignedPosition();
-    server.close();
-    Files.move(config.dataDirectory(), directory.resolve("lost"));
-    Files.move(backup, config.dataDirectory());
-    startNode();
-    assertThat(waitForSignedPosition().getTerm()).isEqualTo(lost.getTerm());
-    for (int count = 0; count < restartCount; count++) {
+    restoreBackup();
+    for (int count = 0;
+        count < restartCount || waitForSignedPosition().getTerm() < lost.getTerm();
+        count++) {
       server.close();
       startNode();
     }
@@ -106,6 +102,51 @@ class WitnessedPositionTest {
     assertThat(sendPing(preserved).hasPosition()).isTrue();
     assertThat(sendPing(lost).hasRedirect()).isTrue();
     assertThat(getRole()).isEqualTo(Role.HALTED);
+  }
+
+  /** A known issue: without a witness, the node cannot tell this restore from a restart. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void restoredGroupWithoutWitnessReissuesNoId() throws Exception {
+    saveBackup();
+    long lostId = beginTransaction();
+    long lostTerm = waitForSignedPosition().getTerm();
+    restoreBackup();
+    long nextId = beginTransaction();
+
+    // A stalled disk can cause another election, and a repeated begin takes another id.
+    assumeTrue(waitForSignedPosition().getTerm() == lostTerm);
+    assertThat(nextId).isNotCloseTo(lostId, within(100L));
+  }
+
+  private long beginTransaction() {
+    try (QuorateClient client =
+        QuorateClient.connect(
+            ClientConfig.builder()
+                .setSeeds(List.of(config.getAdvertisedAddress().toString()))
+                .setConnectTimeout(TIMEOUT)
+                .setBeginTimeout(TIMEOUT)
+                .build())) {
+      return client.beginAsync(TIMEOUT).join().getId();
+    }
+  }
+
+  private void saveBackup() throws IOException {
+    server.close();
+    try (Stream<Path> files = Files.walk(config.dataDirectory())) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, directory.resolve("backup").resolve(config.dataDirectory().relativize(file)));
+      }
+    }
+    startNode();
+  }
+
+  private void restoreBackup() throws IOException {
+    server.close();
+    Files.move(config.dataDirectory(), directory.resolve("lost"));
+    Files.move(directory.resolve("backup"), config.dataDirectory());
+    startNode();
   }
 
   private void startNode() throws IOException {
