@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.OfflineRecovery.StoredReplica;
 import dev.quorate.server.admin.ClusterStatus;
 import dev.quorate.server.admin.MembershipAdmin;
@@ -90,6 +91,31 @@ class OfflineRecoveryTest {
     driver.commitTransactions(20);
 
     assertThat(driver.getCommittedIds()).hasSize(lostIds.size() + 20);
+  }
+
+  @Test
+  void groupIsRecoveredFromArchiveOfSupersededLog() throws Exception {
+    cluster.killNode(1);
+    driver.commitTransactions(1);
+    int groupId = TransactionIds.getGroupId(driver.getCommittedIds().iterator().next());
+    recovery.recoverGroups(List.of(0, 1), Map.of());
+    cluster.startNode(1);
+    cluster.waitUntil(
+        status ->
+            status.isFullyReplicated()
+                && status.groups().stream().allMatch(group -> group.term() > 1_000));
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.killNode(nodeId);
+    }
+
+    NodeConfig node = cluster.getConfig(2);
+    Path previousDirectory = Files.move(node.dataDirectory(), directory.resolve("previous"));
+    Files.move(
+        previousDirectory.resolve("superseded/group-" + groupId + "-1"), node.dataDirectory());
+    new OfflineRecovery(node, NodeEnvironment.SYSTEM.disk()).recoverGroups(List.of(0, 1), Map.of());
+    cluster.startNode(2);
+
+    assertAllOutcomesAreCommitted(driver);
   }
 
   @Test
