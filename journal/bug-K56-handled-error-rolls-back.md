@@ -11,3 +11,4 @@ and a commit. Accepting the first commits the second without its write, which is
 nothing. A savepoint inside one local transaction handles an error without failing the branch.
 
 **Test.** `SessionEquivalenceTest#replayRepeatsHandledError` has the savepoint.
+`SessionKnownIssueTest#writeFollowsHandledErrorInAutocommitMode` is expected to fail.

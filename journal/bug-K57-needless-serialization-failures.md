@@ -12,3 +12,4 @@ or stored `currval`, or has run a statement that cannot be analysed. It must rel
 shown to equal the first.
 
 **Test.** `LockingReadTest#effectOnSessionIsNotRepeated`, `SessionEquivalenceTest#generatedKeyIsReadableWithoutConflictAndAfterNextInsert`.
+`SessionKnownIssueTest#transactionWithSessionLockWaitsForGlobalLock` is expected to fail.

@@ -17,3 +17,7 @@ undone update does. The simulator and the memory participant still defer credits
 
 **Test.** `CreditEquivalenceTest#randomStatementsGiveResultsOfBareDriver`, which fails on bee8636 on all four databases. It has no
 concurrent threads; it asserts that each credit is in the row before the commit.
+
+**Measurement.** One pair of simultaneous runs of `black-box-check/run-locally --jpa` at 100 transfers/s, with its faults, on 32 cores with a
+load average of about 110: bee8636 committed 3,682 transactions and d949bc1 2,829. That includes every fix between them; the share of credits
+was not isolated.

@@ -15,3 +15,4 @@ reservation, so two of them would wait for each other.
 
 **Test.** `UndoneDependencyTest#resultThatDiffersFromRestoredRowsIsNeverStored` finds on the bare driver which writes change each query, and
 undoes those under a reader. Also `callThatOnlyReadsUndoneDebitFails`.
+`SessionKnownIssueTest#guardOfDebitWaitsForAmountThatUndoReturns` is expected to fail.

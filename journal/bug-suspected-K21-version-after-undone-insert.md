@@ -17,3 +17,4 @@ which would have to wait for the coordinator, against the promise that a plain r
 delete and an insert. A key that is never used twice avoids it.
 
 **Test.** The script `suspected/known-K21` has the case of one thread.
+`SessionKnownIssueTest#saveOfUndoneInsertOnAnotherThreadMatchesNoLaterRow` is expected to fail.

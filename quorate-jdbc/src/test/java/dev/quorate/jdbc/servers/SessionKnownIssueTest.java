@@ -1,0 +1,97 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The open limits of reads, reservations and replays. The README lists them as known issues. */
+@MethodSource("listEngines")
+final class SessionKnownIssueTest extends UndecidedWriteTest {
+  private static final String DEBIT =
+      "UPDATE stock SET quantity = quantity - 10 WHERE id = 1 AND quantity >= 10";
+
+  static List<Engine> listEngines() {
+    return List.of(Engine.POSTGRESQL);
+  }
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return super.createOptions()
+        .addReservableColumn("stock", "quantity", 0)
+        .addVersionColumn("wallet", "version");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void saveOfUndoneInsertOnAnotherThreadMatchesNoLaterRow() throws Exception {
+    database.execute("CREATE TABLE wallet (id INT PRIMARY KEY, cents INT, version INT)");
+    GlobalTransaction writer = beginWriter("INSERT INTO wallet VALUES (1, 500, 0)");
+    List<String> versions = new ArrayList<>();
+    startReader(
+            Scope.LOCAL,
+            connection ->
+                versions.add(queryString(connection, "SELECT version FROM wallet WHERE id = 1")))
+        .join();
+    wrapped.rollBack(writer);
+    beginWriter("INSERT INTO wallet VALUES (1, 20, 0)").commit();
+    startReader(
+            Scope.LOCAL,
+            connection ->
+                executeSql(
+                    connection,
+                    "UPDATE wallet SET cents = 495, version = version + 1 WHERE id = 1 AND version = "
+                        + versions.get(0)))
+        .join();
+    assertThat(database.queryRows("SELECT cents FROM wallet")).containsExactly("20");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void guardOfDebitWaitsForAmountThatUndoReturns() throws Exception {
+    createStock();
+    runAfterUndo(DEBIT, Scope.GLOBAL, connection -> executeSql(connection, DEBIT));
+    assertThat(readQuantities()).containsExactly("0", "20", "30");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void writeFollowsHandledErrorInAutocommitMode() throws Exception {
+    createStock();
+    ConnectionAction action =
+        connection -> {
+          try {
+            executeSql(connection, "INSERT INTO stock VALUES (1, 0, 0)");
+          } catch (SQLException duplicate) {
+            executeSql(connection, DEBIT);
+          }
+        };
+    assertThat(catchThrowable(startReader(Scope.GLOBAL, action)::join)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void transactionWithSessionLockWaitsForGlobalLock() throws Exception {
+    createStock();
+    String write = "UPDATE stock SET quantity = 5 WHERE id = 1";
+    runAfterUndo(
+        write,
+        Scope.LOCAL,
+        inTransaction(
+            connection -> {
+              executeSql(connection, "SELECT pg_advisory_lock_shared(1)");
+              executeSql(connection, write);
+            }));
+    assertThat(readQuantities()).containsExactly("5", "20", "30");
+  }
+}
