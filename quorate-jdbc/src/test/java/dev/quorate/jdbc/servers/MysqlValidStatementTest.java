@@ -3,7 +3,10 @@ package dev.quorate.jdbc.servers;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Clob;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -42,6 +45,24 @@ final class MysqlValidStatementTest extends EngineTest {
               "INSERT INTO page VALUES (1, 1, 0), (1, 18446744073709551615, 0), (1, 9223372036854775808, 0)");
       prepared.assertUndone("page", "UPDATE page SET state = 1 WHERE state = 0");
     }
+  }
+
+  @Test
+  void clobOfTheDriverIsAValidParameter() throws Exception {
+    database.execute("CREATE TABLE document (id INT PRIMARY KEY, body LONGTEXT)");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO document VALUES (?, ?)")) {
+      for (String content : List.of("", "invoice")) {
+        Clob clob = connection.createClob();
+        clob.setString(1, content);
+        insert.setInt(1, content.length());
+        insert.setClob(2, clob);
+        insert.executeUpdate();
+      }
+    }
+    assertThat(database.queryRows("SELECT body FROM document ORDER BY id"))
+        .containsExactly("", "invoice");
   }
 
   /** MariaDB has no multi-valued index. */

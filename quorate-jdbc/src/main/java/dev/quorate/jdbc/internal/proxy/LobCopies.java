@@ -38,9 +38,11 @@ final class LobCopies {
 
   private LobCopies() {}
 
-  static @Nullable Object copyIfLob(@Nullable Object value) throws SQLException {
+  /** MariaDB's Clob is also a Blob, so the setter's {@code parameterType} decides. */
+  static @Nullable Object copyIfLob(@Nullable Object value, Class<?> parameterType)
+      throws SQLException {
     try {
-      if (value instanceof Blob blob) {
+      if (value instanceof Blob blob && (parameterType == Blob.class || !(value instanceof Clob))) {
         return new BlobCopy(blob.length(), blob.getBinaryStream().readAllBytes());
       } else if (value instanceof Clob clob) {
         StringWriter text = new StringWriter();

@@ -54,7 +54,8 @@ final class ParameterRecorder {
       return new Argument(Parameters.UNKNOWN_VALUE, createBinding(setter, call, copies));
     }
     // The application may reuse a mutable value before a batch or a replay binds it.
-    Object copy = ParameterCopies.copyValue(LobCopies.copyIfLob(value));
+    Object copy =
+        ParameterCopies.copyValue(LobCopies.copyIfLob(value, setter.getParameterTypes()[1]));
     Arguments copiedCall =
         call.size() == 3 ? call.replaceValue(2, ParameterCopies.copyValue(call.getValue(2))) : call;
     Object knownValue =

@@ -1,0 +1,34 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Reads whose values escape validation. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class ReadKnownIssueTest extends UndecidedWriteTest {
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoneValueThatPassesToAnotherThreadIsNotSaved() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    try (Connection reader = wrapped.getInstance().getDataSource().getConnection()) {
+      String quantity = queryString(reader, "SELECT quantity FROM stock WHERE id = 1");
+      wrapped.rollBack(writer);
+      startReader(
+              Scope.LOCAL,
+              connection ->
+                  executeSql(
+                      connection, "UPDATE stock SET quantity = " + quantity + " WHERE id = 1"))
+          .exceptionally(refusal -> null)
+          .join();
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+}
