@@ -14,6 +14,7 @@ import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
 
 /**
  * Runs a branch's undo inside a savepoint before the branch commits, if the definitions of its
@@ -43,7 +44,13 @@ public final class UndoTrial {
     Dialect.SessionReset reset = session.getDialect().configureUndoTrial(session.getConnection());
     try {
       session.executeSql(SAVEPOINT);
-      applyUndo(session, schema, record);
+      try {
+        applyUndo(session, schema, record, /* reordersRows= */ false);
+      } catch (SQLFeatureNotSupportedException firstRefusal) {
+        // As in phase two, only the second attempt needs to read the related tables.
+        session.executeSql("ROLLBACK TO " + SAVEPOINT);
+        applyUndo(session, schema, record, /* reordersRows= */ true);
+      }
       session.executeSql("ROLLBACK TO " + SAVEPOINT);
       session.executeSql("RELEASE " + SAVEPOINT);
     } finally {
@@ -51,15 +58,15 @@ public final class UndoTrial {
     }
   }
 
-  private static void applyUndo(Session session, Schema schema, UndoRecord record)
-      throws SQLException {
+  private static void applyUndo(
+      Session session, Schema schema, UndoRecord record, boolean reordersRows) throws SQLException {
     try {
       UndoPlanner.UndoPlan plan =
           UndoPlanner.planUndo(session, schema, record, /* skipsMissingCounters= */ false);
       if (!plan.report().isEmpty()) {
         throw new UndoConflictException(plan.report().formatSummary());
       }
-      OrderApplier.applyPlan(session, plan, /* reordersRows= */ true, /* verifiesRows= */ true);
+      OrderApplier.applyPlan(session, plan, reordersRows, /* verifiesRows= */ true);
       if (session.getDialect().getConstraintControl() == ConstraintControl.POSTGRESQL) {
         session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
       } else if (session.getDialect().getSingleWriter().isPresent()
