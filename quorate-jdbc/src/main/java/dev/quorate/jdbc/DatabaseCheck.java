@@ -46,7 +46,10 @@ final class DatabaseCheck implements CatalogReader {
     this.options = options;
     dialect = Dialects.findProvider(connection.getMetaData()).createDialect(connection);
     schema =
-        new Catalog(dialect, DatabaseSetup.createDeclarations(connection, options)).getSchema();
+        new Catalog(
+                dialect,
+                DatabaseSetup.createDeclarations(connection.getMetaData().getUserName(), options))
+            .getSchema();
     schemaPattern = dialect.getHomeSchema().replaceAll("[\\\\_%]", "\\\\$0");
   }
 

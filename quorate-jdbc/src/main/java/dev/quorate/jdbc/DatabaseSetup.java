@@ -47,7 +47,7 @@ record DatabaseSetup(
     Dialect dialect;
     PoolDefaults poolDefaults;
     DatabaseGuard guard;
-    Declarations declarations;
+    String userName;
     try (Connection connection = pool.getConnection()) {
       boolean isAutoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
@@ -64,7 +64,7 @@ record DatabaseSetup(
         guard.monitorDurability(pool, dialect);
       }
       ensureTables(connection, provider, dialect, options.createsTables());
-      declarations = createDeclarations(connection, options);
+      userName = connection.getMetaData().getUserName();
       poolDefaults =
           new PoolDefaults(
               dialect.readNamespace(connection),
@@ -75,7 +75,8 @@ record DatabaseSetup(
     }
     SessionSource sessions = new SessionSource(pool, dialect, options.idleTransactionTimeout());
     ResourceTable resourceTable = new ResourceTable(dialect, name.value(), client.getClusterId());
-    Catalog catalog = new Catalog(dialect, declarations);
+    // The data source of phase two may share the pool's only connection, which is free here.
+    Catalog catalog = new Catalog(dialect, createDeclarations(userName, options));
     try (Session session = sessions.openSession()) {
       catalog.getVerifiedSchema(session);
       resourceTable.verifyResource(session);
@@ -129,22 +130,19 @@ record DatabaseSetup(
     return missingNames;
   }
 
-  /** Returns the data source of phase two if its account is not that of {@code connection}. */
+  /** Returns the data source of phase two if its account is not {@code userName}. */
   private static @Nullable DataSource findOtherAccount(
-      Connection connection, DataSourceOptions options) throws SQLException {
+      @Nullable String userName, DataSourceOptions options) throws SQLException {
     DataSource source = options.phaseTwoDataSource();
     if (source == null) {
       return null;
     }
     try (Connection other = source.getConnection()) {
-      return Objects.equals(
-              other.getMetaData().getUserName(), connection.getMetaData().getUserName())
-          ? null
-          : source;
+      return Objects.equals(other.getMetaData().getUserName(), userName) ? null : source;
     }
   }
 
-  static Declarations createDeclarations(Connection connection, DataSourceOptions options)
+  static Declarations createDeclarations(@Nullable String userName, DataSourceOptions options)
       throws SQLException {
     List<String> excludedTables = new ArrayList<>(options.excludedTables());
     excludedTables.addAll(TABLE_NAMES);
@@ -164,6 +162,6 @@ record DatabaseSetup(
         excludedTables,
         options.tablesWithSafeTriggers(),
         options.safeFunctions(),
-        findOtherAccount(connection, options));
+        findOtherAccount(userName, options));
   }
 }
