@@ -27,8 +27,14 @@ final class CommitStallDetector {
     return Math.max(context.getSettings().getProgressTimeoutMs(), 2 * longestDelayMs);
   }
 
-  /** Runs at each tick of any other role, so that a new leader knows that its disk is slow. */
+  /**
+   * Runs at each tick of any other role, so that a new leader knows that its disk is slow. A write
+   * that other disks have already committed is ignored: another leader would avoid its delay.
+   */
   void recordWriteDelay() {
+    if (context.log().getCommitIndex() > context.log().getDurableIndex()) {
+      return;
+    }
     long nowMs = context.clock().getNowMs();
     long maxDelayMs = MAX_WRITE_DELAY_FACTOR * context.getSettings().getProgressTimeoutMs();
     long delayMs = Math.min(context.log().getWriteDelayMs(nowMs), maxDelayMs);

@@ -94,6 +94,31 @@ class ElectionTest {
     assertThat(measureFailoverMs(seed, fault)).isLessThan(2_000);
   }
 
+  @Property(seed = "74", tries = 5)
+  void earlierDiskStallDoesNotDelayFailover(@ForAll long seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed, ClusterOptions.forFounders(3).withSettings(RaftSettings.DEFAULTS));
+    SimulatedNode stalled = cluster.getNode(1);
+    cluster.startLoad(50, 20);
+    stalled.setFsyncDelayMs(12_000, 12_000);
+    cluster.runFor(11_000);
+    stalled.setFsyncDelayMs(1, 1);
+    cluster.runFor(5_000);
+    cluster.waitForLeader().submit(replica -> replica.transferLeadership(1));
+    cluster.waitUntil("node 1 leads again", stalled::isLeading);
+    cluster.runFor(500);
+
+    disconnectFromNode1(cluster, 3);
+    stalled.setFsyncDelayMs(600_000, 600_000);
+
+    assertThat(
+            cluster.waitUntil(
+                "another node leads",
+                () -> cluster.findLeader().filter(node -> node.getId() > 1).isPresent()))
+        .isLessThan(2_000);
+  }
+
   @Property(seed = "72", tries = 20)
   void leaderWhoseQuorumNeedsAStalledFollowerStepsDown(@ForAll long seed) {
     SimulatedCluster cluster =
