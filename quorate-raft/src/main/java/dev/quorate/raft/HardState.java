@@ -125,6 +125,14 @@ final class HardState {
     }
   }
 
+  /** Confirms the epoch if its only voter may have committed a client's command in it. */
+  void confirmEpochIfServed() {
+    if (confirmedEpoch < epoch && log.mayContainCommandSince(epoch)) {
+      confirmedEpoch = epoch;
+      saveState();
+    }
+  }
+
   void advanceTerm(long newTerm) {
     if (newTerm <= term) {
       throw new IllegalStateException("term %d does not follow term %d".formatted(newTerm, term));

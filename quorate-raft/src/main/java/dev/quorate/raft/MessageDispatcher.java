@@ -79,6 +79,12 @@ final class MessageDispatcher {
     if (message.epoch() == hardState.getEpoch()) {
       return true;
     }
+    if (message.epoch() > hardState.getEpoch()
+        && message.confirmedEpoch() < hardState.getEpoch()
+        && context.isVoter()) {
+      // A survivor may have answered clients after the sender's recovery. Both must then halt.
+      hardState.confirmEpochIfServed();
+    }
     if (isFromConflictingEpoch(message)) {
       haltForConflict(message);
     } else if (message.epoch() < hardState.getEpoch()) {

@@ -94,6 +94,19 @@ final class RaftLog {
     return getTerm(index);
   }
 
+  /**
+   * Returns whether a command with a payload may have a term of at least {@code minTerm}. Any entry
+   * up to the base index may be one.
+   */
+  boolean mayContainCommandSince(long minTerm) {
+    long index = getLastIndex();
+    while (index > getBaseIndex()
+        && (getEntry(index).type() != COMMAND_TYPE || getEntry(index).payload().length == 0)) {
+      index--;
+    }
+    return getTerm(index) >= minTerm;
+  }
+
   LogPosition getLastPosition() {
     return getPosition(getLastIndex());
   }

@@ -5,8 +5,9 @@ package dev.quorate.raft.message;
  *
  * @param senderIncarnation identifies the sender's durable state; it changes when state is lost
  * @param epoch the term of the last forced recovery, or 0. Logs of different epochs are unrelated.
- * @param confirmedEpoch the latest epoch of the sender's log that has had a second voter. The
- *     sender's epoch cannot supersede a log with a higher one.
+ * @param confirmedEpoch the latest epoch of the sender's log that has had a second voter, or that
+ *     had served when it met a conflicting one. The sender's epoch cannot supersede a log with a
+ *     higher one.
  * @param term the sender's current term
  * @param recipientAcknowledgement what the sender remembers of the recipient, which compares it
  *     with its own state to detect an outdated disk

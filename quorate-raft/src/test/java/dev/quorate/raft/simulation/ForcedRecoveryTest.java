@@ -12,6 +12,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Groups that have lost committed entries: how they halt, and how an operator restarts them. */
 @PropertyDefaults(tries = 10, shrinking = ShrinkingMode.OFF)
@@ -160,6 +162,51 @@ class ForcedRecoveryTest {
       assertThat(archived.snapshot().index() + archived.entries().size())
           .isEqualTo(committed.index());
     }
+  }
+
+  @Property(seed = "10")
+  void laterRecoveryHaltsServingSurvivorUntilOperatorChooses(
+      @ForAll long seed, @ForAll boolean keepsServingSurvivor) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    getFounders(cluster).forEach(SimulatedNode::kill);
+    cluster.getInvariants().expectLoss();
+    cluster.getNode(3).forceRecovery();
+    cluster.runFor(100);
+    cluster.getNode(1).forceRecovery();
+    cluster.getNode(3).start();
+    LogPosition committed = cluster.commitEntries(100);
+    cluster.getNode(3).losePower();
+
+    cluster.getNode(3).start();
+    cluster.getNode(1).start();
+    cluster.runFor(2_000);
+
+    assertThat(cluster.getNode(1).getStatus().role()).isEqualTo(Role.HALTED);
+    assertThat(cluster.getNode(3).getStatus().role()).isEqualTo(Role.HALTED);
+    SimulatedNode chosen = cluster.getNode(keepsServingSurvivor ? 3 : 1);
+    chosen.kill();
+    chosen.forceRecovery();
+    chosen.start();
+    cluster.getNode(2).start();
+    ReplicaStatus converged = cluster.waitForConvergence();
+    assertThat(converged.membership().getVoters()).hasSize(3);
+    assertThat(converged.lastIndex() > committed.index()).isEqualTo(keepsServingSurvivor);
+  }
+
+  /** No message shows that node 3 served after the recovery on node 1, and not before it. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void survivorThatServedAfterConfirmedRecoveryHalts() {
+    SimulatedCluster cluster = recoverAfterAbandonedRecovery(1, -1_000);
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::kill);
+    cluster.runFor(100);
+    cluster.getNode(3).start();
+    cluster.commitEntries(10);
+
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::start);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.getNode(3).getStatus().role()).isEqualTo(Role.HALTED);
   }
 
   /** Recovers on node 3, which stays down, and then on node 1, which node 2 joins as a voter. */

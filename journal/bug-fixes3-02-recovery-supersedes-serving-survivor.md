@@ -1,0 +1,17 @@
+# A recovery that never served superseded a survivor that did
+
+Found by a model that tested the fix of operator/06 on the real system (fixes3/02).
+
+**Symptom.** Node 3 was recovered, then node 1. Node 3 started first and served alone. When node 1 started, node 3's decisions were lost without a halt, and a rollback stayed half applied.
+
+**Cause.** Only a second voter confirmed an epoch, so the clocks ordered the two.
+
+**Fix.** A lone survivor with a command in its epoch confirms it on hearing of a higher epoch that lacks it, and both halt. No format changes.
+Cost: a survivor that served before the second recovery halts it too, if it returns before that has a second voter. The operator repeats the recovery.
+
+**Rejected, by reasoning.** Confirming at the first command: both survivors would soon be confirmed, and the higher leader would supersede again.
+
+**What remains.** If the later recovery has a second voter before it meets the survivor, the majority wins and the survivor archives its log. No message shows whether the survivor served before
+the second command, a loss that the operator accepted, or after it. Halting in both cases would let any returning survivor stop a majority. The wall time of its last command could tell them apart; that was not tried.
+
+**Tests.** `ForcedRecoveryTest.laterRecoveryHaltsServingSurvivorUntilOperatorChooses`; `survivorThatServedAfterConfirmedRecoveryHalts` is expected to fail.
