@@ -25,6 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +46,7 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.http.HttpStatus;
+import org.springframework.http.HttpStatusCode;
 import org.springframework.http.ResponseEntity;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
@@ -56,6 +58,7 @@ import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 import org.springframework.web.context.request.async.WebAsyncTask;
+import org.springframework.web.reactive.function.client.ExchangeFilterFunctions;
 import org.springframework.web.reactive.function.client.WebClient;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.function.RouterFunction;
@@ -135,6 +138,11 @@ class CallFaultTest {
     @RequestMapping("/debit/{orderId}")
     String debitWallet(@PathVariable String orderId) {
       return insertDebit(orderId);
+    }
+
+    @RequestMapping("/absent")
+    ResponseEntity<Void> returnNotFound() {
+      return ResponseEntity.notFound().build();
     }
 
     @RequestMapping("/relay/{orderId}")
@@ -373,6 +381,39 @@ class CallFaultTest {
   void manuallyWrappedClientSendsNoHeaderToExternalHost() throws Exception {
     assertThat(transactions.callGlobal(() -> sendRequest("GET", formatExternalUrl())))
         .isEqualTo("null");
+  }
+
+  @Test
+  void clientErrorThatFilterTurnsIntoExceptionCommits() throws Exception {
+    WebClient webClient =
+        TransactionExchangeFilter.addTo(
+                WebClient.builder()
+                    .filter(
+                        ExchangeFilterFunctions.statusError(
+                            HttpStatusCode::is4xxClientError,
+                            response -> new NoSuchElementException())))
+            .build();
+    RestClient restClient =
+        TransactionRequestInterceptor.addTo(
+                RestClient.builder()
+                    .requestInterceptor(
+                        (request, body, execution) -> {
+                          execution.execute(request, body).close();
+                          throw new NoSuchElementException();
+                        }))
+            .build();
+    String url = baseUrl + "/absent";
+
+    transactions.runGlobal(
+        () -> {
+          assertThatThrownBy(() -> webClient.get().uri(url).retrieve().toBodilessEntity().block())
+              .isInstanceOf(NoSuchElementException.class);
+          assertThatThrownBy(() -> restClient.get().uri(url).retrieve().toBodilessEntity())
+              .isInstanceOf(NoSuchElementException.class);
+          sendRequest("GET", baseUrl + "/debit/" + orderId);
+        });
+
+    assertDebitCount(1);
   }
 
   @Test

@@ -28,6 +28,9 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
         TransactionExchangeFilter.class.getName(), TransactionExchangeFilter::captureTransaction);
   }
 
+  private static final ExchangeFilterFunction RESPONSE_OBSERVER =
+      TransactionExchangeFilter::observeResponse;
+
   private final ParticipantHosts hosts;
 
   private record SubscriberBinding(Supplier<TransactionContext.Scope> binding) {}
@@ -47,7 +50,7 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   }
 
   WebClient.Builder enlistBuilder(WebClient.Builder builder) {
-    return builder.filters(filters -> ClientFilters.insertFirst(filters, this));
+    return builder.filters(filters -> ClientFilters.insertFirst(filters, this, RESPONSE_OBSERVER));
   }
 
   @Override
@@ -72,6 +75,7 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
       ClientRequest request, ExchangeFunction next, RemoteCall call) {
     ClientRequest requestWithHeader =
         ClientRequest.from(request)
+            .attribute(RemoteCall.class.getName(), call)
             .headers(
                 headers ->
                     headers.set(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue()))
@@ -85,6 +89,21 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
                     response.headers().asHttpHeaders()::getFirst))
         .doOnTerminate(call::close)
         .doOnCancel(call::close);
+  }
+
+  private static Mono<ClientResponse> observeResponse(
+      ClientRequest request, ExchangeFunction next) {
+    if (!(request.attributes().get(RemoteCall.class.getName()) instanceof RemoteCall call)) {
+      return next.exchange(request);
+    }
+    return next.exchange(request)
+        .doFirst(call::beginAttempt)
+        .doOnNext(
+            response ->
+                call.observeHttpResponse(
+                    request.method().name(),
+                    response.statusCode().value(),
+                    response.headers().asHttpHeaders()::getFirst));
   }
 
   /** An inner subscription keeps its chain's transaction, whichever thread makes it. */

@@ -17,6 +17,9 @@ import org.springframework.web.client.RestTemplate;
 
 /** Propagates the calling thread's global transaction through a RestClient or a RestTemplate. */
 public final class TransactionRequestInterceptor implements ClientHttpRequestInterceptor, Ordered {
+  private static final ClientHttpRequestInterceptor RESPONSE_OBSERVER =
+      TransactionRequestInterceptor::observeResponse;
+
   private final ParticipantHosts hosts;
 
   /** Creates an interceptor that sends the transaction to {@code quorate.participant-hosts}. */
@@ -71,6 +74,7 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
         return execution.execute(request, body);
       }
       request.getHeaders().set(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue());
+      request.getAttributes().put(RemoteCall.class.getName(), call);
       ClientHttpResponse response = execution.execute(request, body);
       call.recordHttpResponse(
           request.getMethod().name(),
@@ -80,6 +84,20 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     }
   }
 
+  private static ClientHttpResponse observeResponse(
+      HttpRequest request, byte[] body, ClientHttpRequestExecution execution) throws IOException {
+    if (!(request.getAttributes().get(RemoteCall.class.getName()) instanceof RemoteCall call)) {
+      return execution.execute(request, body);
+    }
+    call.beginAttempt();
+    ClientHttpResponse response = execution.execute(request, body);
+    call.observeHttpResponse(
+        request.getMethod().name(),
+        response.getStatusCode().value(),
+        response.getHeaders()::getFirst);
+    return response;
+  }
+
   /** A RestTemplate sorts its interceptors. */
   @Override
   public int getOrder() {
@@ -87,6 +105,6 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
   }
 
   private void insertFirst(List<ClientHttpRequestInterceptor> interceptors) {
-    ClientFilters.insertFirst(interceptors, this);
+    ClientFilters.insertFirst(interceptors, this, RESPONSE_OBSERVER);
   }
 }

@@ -15,11 +15,13 @@ public final class RemoteCall implements AutoCloseable {
   /** A response header with the method of a request that no participant has redirected. */
   public static final String REQUEST_METHOD_HEADER = "Quorate-Request-Method";
 
+  private static final int MIN_CLIENT_ERROR_STATUS = 400;
   private static final int MIN_SERVER_ERROR_STATUS = 500;
 
   private final TransactionContext context;
   private final OutgoingCall call;
   private final PendingWork work;
+  private volatile @Nullable Runnable clientErrorRecorder;
 
   public RemoteCall(TransactionContext context) {
     this.context = context;
@@ -50,8 +52,26 @@ public final class RemoteCall implements AutoCloseable {
         headers.apply(TransactionContext.RECEIPT_HEADER));
   }
 
+  /**
+   * Notes a response before the application's filters see it. If they turn a 4xx status into an
+   * exception, {@link #close} records this response.
+   */
+  public void observeHttpResponse(
+      String requestMethod, int httpStatus, Function<String, @Nullable String> headers) {
+    clientErrorRecorder =
+        httpStatus < MIN_CLIENT_ERROR_STATUS || isServerError(httpStatus)
+            ? null
+            : () -> recordHttpResponse(requestMethod, httpStatus, headers);
+  }
+
+  /** Discards the observed response, because a filter sends the request again. */
+  public void beginAttempt() {
+    clientErrorRecorder = null;
+  }
+
   public void recordResponse(
       int httpStatus, boolean hasRollbackOnlyHeader, @Nullable String receipt) {
+    clientErrorRecorder = null;
     if (hasRollbackOnlyHeader || isServerError(httpStatus)) {
       context.markRollbackOnly(
           isServerError(httpStatus)
@@ -88,6 +108,10 @@ public final class RemoteCall implements AutoCloseable {
   /** Ends the call. Without a response it is a failure. */
   @Override
   public void close() {
+    Runnable recorder = clientErrorRecorder;
+    if (recorder != null) {
+      recorder.run();
+    }
     call.close();
     work.endWork();
   }
