@@ -23,8 +23,12 @@ final class TestInstance extends TestClient {
   final ResourceName resource;
 
   TestInstance(TestCluster cluster, int groupId) {
+    this(cluster, groupId, "stock");
+  }
+
+  TestInstance(TestCluster cluster, int groupId, String resourcePrefix) {
     super(cluster, groupId);
-    resource = findName("stock", groupId);
+    resource = findName(resourcePrefix, groupId);
     attach(resource.value());
   }
 
