@@ -100,13 +100,9 @@ public final class AdminService {
         core.listGroupTerms());
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
   private CompletableFuture<Boolean> revokeCertificate(String serialNumber) {
-    return loops.callOnLoop(
-        0,
-        core -> {
-          core.revokeCertificate(serialNumber);
-          return true;
-        });
+    return loops.callOnLoop(0, core -> core.revokeCertificate(serialNumber)).thenCompose(isStored -> isStored);
   }
 
   private CompletableFuture<Boolean> forgetNode(int nodeId) {

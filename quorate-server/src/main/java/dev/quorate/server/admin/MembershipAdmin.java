@@ -1,5 +1,6 @@
 package dev.quorate.server.admin;
 
+import java.util.Collections;
 import dev.quorate.raft.MembershipChangeResult;
 import dev.quorate.server.config.Zones;
 import java.io.IOException;
@@ -39,10 +40,24 @@ public final class MembershipAdmin {
         0, new AdminRequest.DescribeCluster(), ClusterDescription.class, result -> true);
   }
 
-  /** Tells a leader, which reaches a majority. Other nodes learn it from their peers. */
+  /**
+   * Tells every reachable node, and returns once a majority of all nodes has stored the revocation.
+   * The others learn it from their peers.
+   */
   public void revokeCertificate(String serialNumber) throws IOException {
     var request = new AdminRequest.RevokeCertificate(serialNumber);
-    var _ = leaders.callLeader(0, request, Boolean.class, result -> true);
+    Retries.retryUntilTimeout(
+        stepTimeout,
+        () -> {
+          ClusterStatus status = client.getClusterStatus();
+          int storedCount = Collections.frequency(client.callReachableNodes(status, request, Boolean.class), true);
+          if (2 * storedCount <= status.nodes().size()) {
+            throw new IOException(
+                "Only %d of %d nodes confirmed the revocation; repeat it when a majority runs"
+                    .formatted(storedCount, status.nodes().size()));
+          }
+          return storedCount;
+        });
   }
 
   /** Gives the running node {@code nodeId} its share of the replicas. */

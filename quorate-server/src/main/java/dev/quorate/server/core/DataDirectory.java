@@ -1,5 +1,9 @@
 package dev.quorate.server.core;
 
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Membership;
@@ -11,7 +15,6 @@ import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.Zones;
-import dev.quorate.server.wire.DirectoryOrBuilder;
 import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.wire.NodeRecord;
 import java.io.Closeable;
@@ -32,6 +35,10 @@ public final class DataDirectory implements Closeable {
   private final Executor background;
   private final Consumer<IOException> failureHandler;
   private final List<ReplicaOptions> initialReplicas;
+  private final RevocationSync revocationSync;
+
+  /** Guards changes of {@link #metadata}. Unlike this object's monitor, it is never held for I/O. */
+  private final Object metadataLock = new Object();
 
   private volatile NodeMetadata metadata;
   private boolean isClosed;
@@ -45,6 +52,7 @@ public final class DataDirectory implements Closeable {
     this.storage = storage;
     this.background = background;
     this.failureHandler = failureHandler;
+    revocationSync = new RevocationSync(config.nodeId(), config.tls() != null);
     metadata = readMetadata(config, storage);
     initialReplicas = computeInitialReplicas(config, metadata, List.copyOf(storage.getGroupIds()));
   }
@@ -128,28 +136,52 @@ public final class DataDirectory implements Closeable {
     return metadata.getRevokedSerialNumbersList();
   }
 
-  /** Stores changed nodes and revocations in the background. Only one loop may call it. */
-  void saveRecords(DirectoryOrBuilder records) {
-    NodeMetadata updated =
-        metadata.toBuilder()
-            .clearNodes()
-            .addAllNodes(records.getNodesList())
-            .clearRevokedSerialNumbers()
-            .addAllRevokedSerialNumbers(records.getRevokedSerialNumbersList())
-            .build();
-    if (!updated.equals(metadata)) {
-      metadata = updated;
-      background.execute(this::writeLatestMetadata);
+  public RevocationSync getRevocationSync() {
+    return revocationSync;
+  }
+
+  /** Puts {@code revocations} into effect, and stores new ones in the background. */
+  void addRevocations(List<String> revocations) {
+    if (!revocations.isEmpty()) {
+      updateMetadata(
+          builder -> {
+            Set<String> merged = new TreeSet<>(builder.getRevokedSerialNumbersList());
+            merged.addAll(revocations);
+            return builder.clearRevokedSerialNumbers().addAllRevokedSerialNumbers(merged);
+          });
     }
   }
 
-  private synchronized void writeLatestMetadata() {
+  /** Stores changed nodes in the background. Only one loop may call it. */
+  void saveNodes(List<NodeRecord> nodes) {
+    updateMetadata(builder -> builder.clearNodes().addAllNodes(nodes));
+  }
+
+  /** Completes with true once all earlier changes are durable, or false if the node stops. */
+  CompletableFuture<Boolean> syncMetadata() {
+    return CompletableFuture.supplyAsync(this::writeLatestMetadata, background);
+  }
+
+  private void updateMetadata(UnaryOperator<NodeMetadata.Builder> change) {
+    synchronized (metadataLock) {
+      NodeMetadata updated = change.apply(metadata.toBuilder()).build();
+      if (updated.equals(metadata)) {
+        return;
+      }
+      metadata = updated;
+    }
+    background.execute(this::writeLatestMetadata);
+  }
+
+  private synchronized boolean writeLatestMetadata() {
     try {
       if (!isClosed) {
         storage.writeMetadata(metadata.toByteString());
       }
+      return !isClosed;
     } catch (IOException e) {
       failureHandler.accept(e);
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import java.util.concurrent.CompletableFuture;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
@@ -50,6 +51,8 @@ public final class LoopCore {
   private final MessageRouter router;
   private final RequestQueue requestQueue;
   private final LeaderBalancer balancer;
+  private final RevocationSync revocationSync;
+  private final long startTimeMs;
 
   private final List<HostedGroup> groups = new ArrayList<>();
   private final @Nullable HostedGroup[] groupsById;
@@ -86,6 +89,12 @@ public final class LoopCore {
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();
     lastFlushMs = nextMaintenanceMs;
+    startTimeMs = nextMaintenanceMs;
+    revocationSync = dataDirectory.getRevocationSync();
+    // A node with neither a peer nor a replica has an empty disk, and is not a cluster of one.
+    if (!dataDirectory.listInitialReplicas().isEmpty()) {
+      revocationSync.checkMajority(directory.listPeerIds());
+    }
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
@@ -132,7 +141,7 @@ public final class LoopCore {
         }
       }
       case PeerMessage.Relay relay -> router.forwardToLeader(relay.message());
-      case PeerMessage.Gossip gossip -> router.handleGossip(gossip);
+      case PeerMessage.Gossip gossip -> handleGossip(gossip);
     }
   }
 
@@ -237,9 +246,15 @@ public final class LoopCore {
     return false;
   }
 
-  /** Tells the cluster to refuse the certificate with {@code serialNumber}. */
-  public void revokeCertificate(String serialNumber) {
-    router.broadcast(Directory.newBuilder().addRevokedSerialNumbers(serialNumber).build());
+  /**
+   * Makes this node refuse the certificate with {@code serialNumber}; gossip tells the others.
+   *
+   * @return completes with whether this node has stored the revocation durably
+   */
+  public CompletableFuture<Boolean> revokeCertificate(String serialNumber) {
+    router.sendToLocalLoops(Directory.newBuilder().addRevokedSerialNumbers(serialNumber).build());
+    dataDirectory.addRevocations(List.of(serialNumber));
+    return dataDirectory.syncMetadata();
   }
 
   /** Returns the nodes that are part of the cluster, by id. */
@@ -329,6 +344,26 @@ public final class LoopCore {
     return false;
   }
 
+  private void handleGossip(PeerMessage.Gossip gossip) {
+    Directory received = gossip.directory();
+    dataDirectory.addRevocations(received.getRevokedSerialNumbersList());
+    router.handleGossip(gossip);
+    // Only the sender's whole directory has both nodes and routes.
+    if (!revocationSync.isComplete() && received.getNodesCount() > 0 && received.getRoutesCount() > 0) {
+      revocationSync.addSource(gossip.senderNodeId());
+      revocationSync.checkMajority(directory.listPeerIds());
+    }
+  }
+
+  private void continueRevocationSync(long nowMs) {
+    if (loopIndex == 0) {
+      revocationSync.listMissingSources(directory.listPeerIds()).forEach(router::requestDirectory);
+    }
+    for (HostedGroup group : groups) {
+      revocationSync.checkLeader(group.getReplica().getLeaderNodeId(), nowMs - startTimeMs);
+    }
+  }
+
   private void handleRaftMessage(Message message) {
     int groupId = message.groupId();
     if (message.recipientNodeId() != config.nodeId()) {
@@ -370,7 +405,10 @@ public final class LoopCore {
     if (loopIndex == 0) {
       router.runGossipRound();
       router.reportSchedulingDelay();
-      dataDirectory.saveRecords(directory.listAllRecords());
+      dataDirectory.saveNodes(directory.listNodes());
+    }
+    if (!revocationSync.isComplete()) {
+      continueRevocationSync(nowMs);
     }
     groups.forEach(group -> group.runMaintenance(nowMs));
     groups.forEach(this::checkMembership);

@@ -167,8 +167,18 @@ final class MessageRouter {
   /** Sends {@code records} to every loop of this node and to every peer. */
   void broadcast(Directory records) {
     PeerMessage gossip = new PeerMessage.Gossip(nodeId, records);
-    outboxes.forEach(outbox -> outbox.add(gossip));
+    sendToLocalLoops(records);
     directory.listPeerIds().forEach(peerId -> sendToNode(peerId, gossip));
+  }
+
+  void sendToLocalLoops(Directory records) {
+    PeerMessage gossip = new PeerMessage.Gossip(nodeId, records);
+    outboxes.forEach(outbox -> outbox.add(gossip));
+  }
+
+  /** Omits the routes, so that {@code peerId} knows more and answers with its whole directory. */
+  void requestDirectory(int peerId) {
+    sendGossip(peerId, directory.listAllRecords().clearRoutes().setIsComplete(true));
   }
 
   /** Tells the sender of a misdirected message who leads {@code groupId}. */
@@ -203,8 +213,7 @@ final class MessageRouter {
       }
     }
     if (gossip.senderNodeId() != nodeId) {
-      PeerMessage localCopy = new PeerMessage.Gossip(nodeId, received);
-      outboxes.forEach(outbox -> outbox.add(localCopy));
+      sendToLocalLoops(received);
       if (received.getIsComplete()
           && !received.equals(directory.listAllRecords().setIsComplete(true).build())) {
         sendGossip(gossip.senderNodeId(), directory.listAllRecords());

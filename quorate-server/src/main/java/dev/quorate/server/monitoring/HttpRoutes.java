@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides who may read which path. Nothing that is served over HTTP changes any state. */
 public final class HttpRoutes {
+  public static final String HEALTH_PATH = "/health";
+
   private final RunningNode node;
   private final NodeMetrics metrics;
   private final Console console;
@@ -34,7 +36,7 @@ public final class HttpRoutes {
     boolean isOperator = caller instanceof Identity.Operator;
     try {
       return switch (path) {
-        case "/health" -> checkHealth();
+        case HEALTH_PATH -> checkHealth();
         case "/ready" -> checkReadiness();
         case "/metrics" ->
             isOperator || caller instanceof Identity.Monitor

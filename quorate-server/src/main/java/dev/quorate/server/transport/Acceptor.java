@@ -1,5 +1,6 @@
 package dev.quorate.server.transport;
 
+import dev.quorate.server.core.RevocationSync;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.AdminService;
@@ -153,6 +154,11 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     } catch (SSLPeerUnverifiedException e) {
       String reason = "A certificate with a role, from a trusted authority, is required: ";
       refuseConnection(channel, Welcome.newBuilder().setRefusal(reason + e.getMessage()));
+      return;
+    }
+    if (RevocationFilter.isCheckIncomplete(channel.getChannel())
+        && !(identity.orElse(null) instanceof Identity.Node)) {
+      refuseConnection(channel, Welcome.newBuilder().setRefusal(RevocationSync.REFUSAL).setIsRetryable(true));
       return;
     }
     Optional<String> refusal =

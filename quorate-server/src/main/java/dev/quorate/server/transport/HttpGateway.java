@@ -7,6 +7,8 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.server.core.RevocationSync;
+import io.netty.channel.Channel;
 import dev.quorate.server.monitoring.HttpReply;
 import dev.quorate.server.monitoring.HttpRoutes;
 import dev.quorate.server.security.Identity;
@@ -78,7 +80,8 @@ final class HttpGateway {
   }
 
   private CompletableFuture<HttpReply> answerRequest(
-      HttpRequest request, @Nullable SslHandler tls) {
+      HttpRequest request, Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (request.decoderResult().isFailure()) {
       return refuseRequest(HTTP_BAD_REQUEST, "The request is malformed");
     }
@@ -92,6 +95,9 @@ final class HttpGateway {
     }
     Identity caller = tls == null ? new Identity.Operator() : findIdentity(tls);
     String path = new QueryStringDecoder(request.uri()).rawPath();
+    if (!path.equals(HttpRoutes.HEALTH_PATH) && RevocationFilter.isCheckIncomplete(channel)) {
+      return refuseRequest(HTTP_UNAVAILABLE, RevocationSync.REFUSAL);
+    }
     if (!requestPermits.tryAcquire()) {
       return refuseRequest(HTTP_UNAVAILABLE, "Too many requests are in progress");
     }
@@ -142,7 +148,7 @@ final class HttpGateway {
       if (!hasRequest && message instanceof HttpRequest request) {
         hasRequest = true;
         var _ =
-            answerRequest(request, context.pipeline().get(SslHandler.class))
+            answerRequest(request, context.channel())
                 .thenAccept(
                     reply ->
                         context

@@ -1,5 +1,8 @@
 package dev.quorate.server.transport;
 
+import io.netty.channel.Channel;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import dev.quorate.server.security.SerialNumbers;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -17,20 +20,33 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
   /** The list only grows, so its size shows whether it has changed. */
   private final Supplier<List<String>> revokedSerialNumbers;
 
+  private final BooleanSupplier isSyncComplete;
   private int checkedCount;
+  private boolean hasCheckedCompleteList;
 
-  RevocationFilter(SSLEngine engine, Supplier<List<String>> revokedSerialNumbers) {
+  RevocationFilter(SSLEngine engine, Supplier<List<String>> revokedSerialNumbers, BooleanSupplier isSyncComplete) {
+    this.isSyncComplete = isSyncComplete;
     this.engine = engine;
     this.revokedSerialNumbers = revokedSerialNumbers;
   }
 
+  /** Returns whether the latest input of {@code channel} passed a list that may be outdated. */
+  static boolean isCheckIncomplete(Channel channel) {
+    RevocationFilter filter = channel.pipeline().get(RevocationFilter.class);
+    return filter != null && !filter.hasCheckedCompleteList;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object input) {
+    // Read before the list, which is updated before the sync completes.
+    hasCheckedCompleteList = isSyncComplete.getAsBoolean();
     List<String> revoked = revokedSerialNumbers.get();
-    if (revoked.size() != checkedCount && revoked.contains(readSerialNumber())) {
+    if (revoked.size() != checkedCount
+        && findCertificate() instanceof X509Certificate certificate
+        && isRevoked(certificate, revoked)) {
       ReferenceCountUtil.release(input);
       context.fireExceptionCaught(
-          new SSLPeerUnverifiedException("Certificate " + readSerialNumber() + " is revoked"));
+          new SSLPeerUnverifiedException("Certificate " + SerialNumbers.formatNumber(certificate) + " is revoked"));
       var _ = context.close();
     } else {
       checkedCount = revoked.size();
@@ -38,13 +54,22 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Returns an empty string for a health probe, which has no certificate. */
-  private String readSerialNumber() {
+  /** Release 0.2 stored serial numbers without a digest. */
+  private static boolean isRevoked(X509Certificate certificate, List<String> revoked) {
     try {
-      return SerialNumbers.formatNumber(
-          (X509Certificate) engine.getSession().getPeerCertificates()[0]);
+      return revoked.contains(SerialNumbers.formatNumber(certificate))
+          || revoked.contains(SerialNumbers.formatRevocationId(certificate));
+    } catch (GeneralSecurityException malformedCertificate) {
+      return true;
+    }
+  }
+
+  /** Returns null for a health probe, which has no certificate. */
+  private @Nullable X509Certificate findCertificate() {
+    try {
+      return (X509Certificate) engine.getSession().getPeerCertificates()[0];
     } catch (SSLPeerUnverifiedException _) {
-      return "";
+      return null;
     }
   }
 }

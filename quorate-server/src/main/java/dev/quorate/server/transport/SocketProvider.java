@@ -1,5 +1,6 @@
 package dev.quorate.server.transport;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -31,6 +32,7 @@ final class SocketProvider {
   private final ChannelCustomizer customizer;
   private final @Nullable ReloadingCredentials credentials;
   private volatile Supplier<List<String>> revokedSerialNumbers = List::of;
+  private volatile BooleanSupplier isRevocationSyncComplete = () -> false;
 
   SocketProvider(
       int loopCount, ChannelCustomizer customizer, @Nullable ReloadingCredentials credentials) {
@@ -61,7 +63,8 @@ final class SocketProvider {
   }
 
   /** Call it before the first connection. */
-  void setRevocationSource(Supplier<List<String>> source) {
+  void setRevocationSource(Supplier<List<String>> source, BooleanSupplier isSyncComplete) {
+    isRevocationSyncComplete = isSyncComplete;
     revokedSerialNumbers = source;
   }
 
@@ -76,7 +79,7 @@ final class SocketProvider {
       if (isOutgoing) {
         HandshakeQueue.markAsPeer(tls.engine());
       }
-      channel.pipeline().addLast(tls, new RevocationFilter(tls.engine(), revokedSerialNumbers));
+      channel.pipeline().addLast(tls, new RevocationFilter(tls.engine(), revokedSerialNumbers, isRevocationSyncComplete));
     }
   }
 }

@@ -1,0 +1,142 @@
+package dev.quorate.server;
+
+import static dev.quorate.server.CheckoutDriver.TIMEOUT;
+import static dev.quorate.server.RawConnection.createHello;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.quorate.protocol.wire.Hello.Purpose;
+import dev.quorate.protocol.wire.Welcome;
+import dev.quorate.server.admin.MembershipAdmin;
+import dev.quorate.server.config.TlsConfig;
+import dev.quorate.server.security.CertificateAuthority;
+import dev.quorate.server.security.SerialNumbers;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RevocationTest {
+  @TempDir Path directory;
+  private TlsConfig operator;
+  private TlsConfig leaked;
+  private EmbeddedCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    Path certificates = directory.resolve("certificates");
+    CertificateAuthority authority = CertificateAuthority.create(certificates);
+    operator = authority.issueOperatorCertificate("operator");
+    leaked = authority.issueOperatorCertificate("leaked");
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      authority.issueNodeCertificate(nodeId, List.of("127.0.0.1"));
+    }
+    cluster = EmbeddedCluster.start(directory, 3, 1,
+            node -> node.withTls(CertificateAuthority.locateFiles(certificates, "node-" + node.nodeId())), operator);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void nodeThatMissedARevocationNeverAcceptsTheCertificate() throws IOException {
+    cluster.stopNode(3);
+    revokeCertificate(leaked.certificateFile(), TIMEOUT);
+    cluster.killNode(2);
+    cluster.killNode(1);
+    cluster.startNode(3);
+
+    Welcome refusal = sendHello(3, leaked);
+    assertThat(refusal.getIsRetryable()).isTrue();
+    assertThat(refusal.getHeaderKey()).isEmpty();
+    assertThat(getPage(3, leaked, "/api/history")).startsWith("HTTP/1.1 503");
+    assertThat(getPage(3, operator, "/health")).startsWith("HTTP/1.1 200");
+
+    cluster.startNode(2);
+    cluster.waitUntil(status -> status.nodes().getLast().isReachable());
+    assertThatIOException().isThrownBy(() -> sendHello(3, leaked));
+  }
+
+  @Test
+  void revocationIsStoredWhenItIsConfirmed() throws IOException {
+    revokeCertificate(leaked.certificateFile(), TIMEOUT);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.killNode(nodeId);
+    }
+    cluster.startNode(2);
+    cluster.startNode(3);
+
+    cluster.waitUntil(status -> status.nodes().getLast().isReachable());
+    assertThatIOException().isThrownBy(() -> sendHello(3, leaked));
+
+    cluster.killNode(2);
+    assertThatIOException()
+        .isThrownBy(() -> revokeCertificate(leaked.certificateFile(), Duration.ZERO))
+        .withMessageContaining("Only 1 of 3 nodes");
+  }
+
+  @Test
+  void sameSerialNumberOfAnotherIssuerStaysValid() throws Exception {
+    revokeCertificate(writeCertificateWithSerialNumberOf(operator), TIMEOUT);
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(sendHello(nodeId, operator).getRefusal()).isEmpty();
+    }
+    assertThatIOException()
+        .isThrownBy(() -> revokeCertificate(operator.caCertificateFile(), TIMEOUT))
+        .withMessageContaining("ca.pem cannot be revoked");
+  }
+
+  private Path writeCertificateWithSerialNumberOf(TlsConfig original) throws Exception {
+    KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    X500Principal name = new X500Principal("CN=other");
+    BigInteger serialNumber = new BigInteger(SerialNumbers.readNumber(original.certificateFile()), 16);
+    Date date = Date.from(Instant.EPOCH);
+    GeneralName role = new GeneralName(GeneralName.uniformResourceIdentifier, "quorate:operator");
+    return Files.write(
+        directory.resolve("other.der"),
+        new JcaX509v3CertificateBuilder(name, serialNumber, date, date, name, keys.getPublic())
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(role))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+            .getEncoded());
+  }
+
+  private void revokeCertificate(Path certificateFile, Duration timeout) throws IOException {
+    new MembershipAdmin(cluster.getAdminClient(), timeout, _ -> {})
+        .revokeCertificate(SerialNumbers.readRevocationId(certificateFile));
+  }
+
+  private Welcome sendHello(int nodeId, TlsConfig tls) throws IOException {
+    try (RawConnection connection = openConnection(nodeId, tls)) {
+      return connection.sendHello(createHello(Purpose.ADMIN));
+    }
+  }
+
+  private String getPage(int nodeId, TlsConfig tls, String path) throws IOException {
+    try (RawConnection connection = openConnection(nodeId, tls)) {
+      return connection.sendHttpRequest("GET " + path + " HTTP/1.1");
+    }
+  }
+
+  private RawConnection openConnection(int nodeId, TlsConfig tls) throws IOException {
+    return RawConnection.open(cluster.getConfig(nodeId).getAdvertisedAddress(), tls, "TLSv1.3");
+  }
+}
