@@ -42,6 +42,7 @@ groups:
       - alert: QuorateReplicaMissing
         expr: >-
           min by (group) (quorate_follower_reachable) == 0
+          or max by (group) (quorate_missing_voters) > 0
           or max by (group) (quorate_replica_role{role=~"recovering|learner"}) == 1
         for: 5m
         labels: {severity: warning}

@@ -5,6 +5,10 @@ import static dev.quorate.server.CheckoutDriver.configureClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.MembershipAdmin;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
@@ -46,6 +50,38 @@ class MonitoringTest {
     assertThat(Files.readString(MONITORING_FILES.resolve("alerts.yml")))
         .contains("rate(")
         .doesNotContainPattern("\\[(\\d+s|[12]m)]");
+  }
+
+  @Test
+  void nodeWithoutAReplicaIsNotReadyWhileTheGroupHasNoLeader() throws IOException {
+    cluster.close();
+    cluster = EmbeddedCluster.start(directory.resolve("four-nodes"), 4, 1);
+    await().atMost(TIMEOUT).until(() -> getPage(4, "/ready").startsWith("HTTP/1.1 200"));
+
+    cluster.killNode(2);
+    cluster.killNode(3);
+    await().atMost(TIMEOUT).until(() -> getPage(4, "/ready").contains("groups [0]"));
+
+    cluster.startNode(2);
+    await().atMost(TIMEOUT).until(() -> getPage(4, "/ready").startsWith("HTTP/1.1 200"));
+  }
+
+  @Test
+  void groupWithFewerReplicasThanConfiguredIsDegradedUntilARebalance() throws IOException {
+    cluster.close();
+    cluster = EmbeddedCluster.start(directory.resolve("one-replica"), 3, 1, node -> setReplicaCount(node, 1), null);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.killNode(nodeId);
+      cluster.startNode(setReplicaCount(cluster.getConfig(nodeId), 3));
+    }
+
+    ClusterStatus status = cluster.waitUntil(ClusterStatus::isAvailable);
+    assertThat(status.describeHealth()).isEqualTo("degraded");
+    assertThat(status.listProblems().toString()).contains("quorate node rebalance");
+    assertThat(getPage(1, "/metrics")).contains("quorate_missing_voters{group=\"0\"} 2.0");
+
+    new MembershipAdmin(cluster.getAdminClient(), TIMEOUT, _ -> {}).rebalanceReplicas();
+    assertThat(cluster.waitUntil(ClusterStatus::isFullyReplicated).describeHealth()).isEqualTo("healthy");
   }
 
   @Test
@@ -149,6 +185,11 @@ class MonitoringTest {
         .filter(line -> line.startsWith(prefix))
         .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
         .sum();
+  }
+
+  private static NodeConfig setReplicaCount(NodeConfig node, int replicaCount) {
+    ClusterConfig original = node.cluster();
+    return NodeConfig.create(node.nodeId(), node.dataDirectory(), new ClusterConfig(original.id(), original.headerKey(), original.groupCount(), replicaCount, original.nodes()));
   }
 
   private static List<String> findMetricNames(String text) {

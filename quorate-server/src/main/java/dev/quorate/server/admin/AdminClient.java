@@ -121,6 +121,16 @@ public final class AdminClient {
     return evidence;
   }
 
+  /** Asks only the seeds, in parallel, and omits those that do not answer. */
+  public List<NodeStatus> listSeedStatuses() {
+    Map<Address, Answer> answers = new LinkedHashMap<>();
+    queryNodes(seeds, answers);
+    return answers.values().stream()
+        .filter(Answer.Success.class::isInstance)
+        .map(answer -> ((Answer.Success) answer).status())
+        .toList();
+  }
+
   /** Sends {@code request} to the node at {@code address}, once. */
   <R> R sendRequest(Address address, AdminRequest request, Class<R> resultType) throws IOException {
     try (AdminConnection connection = AdminConnection.open(address, tls, timeout)) {
@@ -227,7 +237,7 @@ public final class AdminClient {
         answers.get(address) instanceof Answer.Failure failure
             ? failure.describeCause()
             : "Another node answers at this address";
-    return new NodeStatus(nodeId, address, null, reason, List.of());
+    return new NodeStatus(nodeId, address, null, reason, 0, List.of());
   }
 
   private sealed interface Answer {

@@ -72,8 +72,7 @@ public final class AdminService {
                 new NodeStatus(
                     config.nodeId(),
                     config.getAdvertisedAddress(),
-                    findOwnZone(),
-                    null,
+                    findOwnZone(), null, config.cluster().replicasPerGroup(),
                     replicasByLoop.stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))

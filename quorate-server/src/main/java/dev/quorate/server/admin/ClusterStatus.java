@@ -57,6 +57,13 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
                 "Node %d is no longer unreachable".formatted(node.nodeId())));
       }
     }
+    if (groups.stream().anyMatch(this::hasTooFewMembers)) {
+      problems.add(
+          new Problem(
+              "Fewer replicas than replicas_per_group in %s; run `quorate node rebalance`"
+                  .formatted(describeGroups(this::hasTooFewMembers)),
+              "Every group with a leader has replicas_per_group replicas"));
+    }
     if (problems.isEmpty() && !isFullyReplicated()) {
       problems.add(
           new Problem(
@@ -109,6 +116,11 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
             .filter(replica -> replica.role() == Role.LEADER || replica.role() == Role.FOLLOWER)
             .filter(replica -> !replica.isReplicationDelayed())
             .count();
-    return group.learnerNodeIds().isEmpty() && votingCount == group.voterNodeIds().size();
+    return group.learnerNodeIds().isEmpty() && votingCount == group.voterNodeIds().size() && !hasTooFewMembers(group);
+  }
+
+  private boolean hasTooFewMembers(GroupStatus group) {
+    int memberCount = group.listMemberNodeIds().size();
+    return group.hasLeader() && nodes.stream().anyMatch(node -> memberCount < node.replicasPerGroup());
   }
 }

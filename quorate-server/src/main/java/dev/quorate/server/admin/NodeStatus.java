@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zone null if the node has none or did not answer
  * @param failure why the node did not answer, or null if it did
+ * @param replicasPerGroup the configured number of voters, or 0 if the node did not answer
  */
 public record NodeStatus(
     int nodeId,
     Address address,
     @Nullable String zone,
     @Nullable String failure,
+    int replicasPerGroup,
     List<ReplicaStatus> replicas) {
   public boolean isReachable() {
     return failure == null;

@@ -20,10 +20,12 @@ public final class HttpRoutes {
   private final RunningNode node;
   private final NodeMetrics metrics;
   private final Console console;
+  private final ReadinessProbe readiness;
 
   public HttpRoutes(RunningNode node, HistoryRecorder history) {
     this.node = node;
     this.metrics = new NodeMetrics(node);
+    this.readiness = new ReadinessProbe(node);
     this.console = new Console(node, history);
   }
 
@@ -70,7 +72,7 @@ public final class HttpRoutes {
   }
 
   private HttpReply checkReadiness() throws IOException {
-    List<Integer> groupIds = node.listUnreadyGroupIds();
+    List<Integer> groupIds = readiness.listUnreadyGroupIds();
     return groupIds.isEmpty()
         ? HttpReply.createText(HTTP_OK, "ready")
         : HttpReply.createText(HTTP_UNAVAILABLE, "Not ready in the groups " + groupIds);

@@ -3,6 +3,7 @@ package dev.quorate.server.monitoring;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.quorate.raft.Member;
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.GroupStatistics;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
@@ -101,13 +102,19 @@ final class NodeMetrics {
         replica.commitIndex() - replica.appliedIndex());
   }
 
-  private static void addLeader(MetricSet metrics, Labels group, GroupSample sample) {
+  private void addLeader(MetricSet metrics, Labels group, GroupSample sample) {
     ReplicaStatus replica = sample.replica();
     metrics.addGauge(
         "open_transactions",
         "Transactions without a decision",
         group,
         sample.statistics().openTransactionCount());
+    long voterCount = replica.membership().members().stream().filter(Member::isVoter).count();
+    metrics.addGauge(
+        "missing_voters",
+        "Voters that the group lacks to have replicas_per_group",
+        group,
+        Math.max(0, node.config().cluster().replicasPerGroup() - voterCount));
     for (ReplicaStatus.Follower follower : replica.followers()) {
       Labels labels = group.add("follower", Integer.toString(follower.nodeId()));
       metrics.addGauge(

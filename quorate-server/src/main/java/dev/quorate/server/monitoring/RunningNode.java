@@ -59,29 +59,4 @@ public record RunningNode(
       throw new InterruptedIOException("The node is stopping");
     }
   }
-
-  /** Returns the groups in which this node is not yet the voter that the cluster counts on. */
-  List<Integer> listUnreadyGroupIds() throws IOException {
-    return readEveryLoop(
-        core -> {
-          List<GroupRoute> routes = core.createWelcome().getTopology().getGroupsList();
-          return IntStream.range(0, routes.size())
-              .filter(core::ownsGroup)
-              .filter(groupId -> !isReady(core, groupId, routes.get(groupId)))
-              .boxed()
-              .toList();
-        });
-  }
-
-  private boolean isReady(LoopCore core, int groupId, GroupRoute route) {
-    HostedGroup group = core.findGroup(groupId);
-    if (group == null) {
-      return route.getLeaderNodeId() != 0
-          && !route.getReplicaNodeIdsList().contains(config.nodeId());
-    }
-    ReplicaStatus status = group.getReplica().getStatus();
-    return status.leaderNodeId() != 0
-        && !status.isDiskStalled()
-        && (status.role() == Role.LEADER || status.role() == Role.FOLLOWER);
-  }
 }
