@@ -1,5 +1,6 @@
 package dev.quorate.server.core;
 
+import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
 import dev.quorate.protocol.wire.Topology;
@@ -38,18 +39,28 @@ final class ClusterDirectory {
 
   private @Nullable Topology topology;
 
-  /** A configured address overrides a stored one, so that an operator can move every node. */
-  ClusterDirectory(NodeConfig config, List<NodeRecord> storedNodes) {
+  /**
+   * A peer's configured address overrides the stored one if it was edited since {@code stored} was
+   * written, so that an operator can move every node. Otherwise the stored one is more recent.
+   */
+  ClusterDirectory(NodeConfig config, NodeMetadata stored) {
     nodeId = config.nodeId();
     routes = new RouteRecord[config.cluster().groupCount()];
     Arrays.setAll(routes, groupId -> RouteRecord.newBuilder().setGroupId(groupId).build());
-    storedNodes.forEach(this::putNode);
+    stored.getNodesList().forEach(this::putNode);
     for (NodeEndpoint node : config.cluster().nodes()) {
       NodeRecord.Builder configured =
           nodes.getOrDefault(node.id(), NodeRecord.getDefaultInstance()).toBuilder()
-              .setNodeId(node.id())
-              .setHost(node.address().host())
-              .setPort(node.address().port());
+              .setNodeId(node.id());
+      Address address = node.address();
+      NodeEndpoint known = findEndpoint(node.id());
+      boolean isEdited = !address.toString().equals(stored.getConfiguredAddressesMap().get(node.id()));
+      if (known == null || node.id() == nodeId) {
+        configured.setHost(address.host()).setPort(address.port());
+      } else if (isEdited && !address.equals(known.address())) {
+        // The stored version belongs to the stored address, and would reject a peer's correction.
+        configured.setHost(address.host()).setPort(address.port()).clearVersion();
+      }
       if (node.zone() != null) {
         configured.setZone(node.zone());
       }

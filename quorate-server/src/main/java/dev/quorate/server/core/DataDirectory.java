@@ -1,5 +1,7 @@
 package dev.quorate.server.core;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,8 @@ public final class DataDirectory implements Closeable {
   private final Executor background;
   private final Consumer<IOException> failureHandler;
   private final List<ReplicaOptions> initialReplicas;
+  private final NodeMetadata initialMetadata;
+  private final Map<Integer, String> configuredAddresses = new TreeMap<>();
   private final RevocationSync revocationSync;
 
   /** Guards changes of {@link #metadata}. Unlike this object's monitor, it is never held for I/O. */
@@ -53,7 +57,11 @@ public final class DataDirectory implements Closeable {
     this.background = background;
     this.failureHandler = failureHandler;
     revocationSync = new RevocationSync(config.nodeId(), config.tls() != null);
-    metadata = readMetadata(config, storage);
+    initialMetadata = readMetadata(config, storage);
+    metadata = initialMetadata;
+    for (NodeEndpoint node : config.cluster().nodes()) {
+ configuredAddresses.put(node.id(), node.address().toString());
+}
     initialReplicas = computeInitialReplicas(config, metadata, List.copyOf(storage.getGroupIds()));
   }
 
@@ -121,13 +129,14 @@ public final class DataDirectory implements Closeable {
     return initialReplicas;
   }
 
-  List<NodeRecord> listStoredNodes() {
-    return metadata.getNodesList();
+  /** Returns what was stored when the node started. */
+  NodeMetadata getInitialMetadata() {
+    return initialMetadata;
   }
 
   /** Returns whether the removal of {@code nodeId} is stored. Any thread may call it. */
   public boolean isNodeRemoved(int nodeId) {
-    return listStoredNodes().stream()
+    return metadata.getNodesList().stream()
         .anyMatch(node -> node.getNodeId() == nodeId && node.getIsRemoved());
   }
 
@@ -154,7 +163,7 @@ public final class DataDirectory implements Closeable {
 
   /** Stores changed nodes in the background. Only one loop may call it. */
   void saveNodes(List<NodeRecord> nodes) {
-    updateMetadata(builder -> builder.clearNodes().addAllNodes(nodes));
+    updateMetadata(builder -> builder.clearNodes().addAllNodes(nodes).clearConfiguredAddresses().putAllConfiguredAddresses(configuredAddresses));
   }
 
   /** Completes with true once all earlier changes are durable, or false if the node stops. */

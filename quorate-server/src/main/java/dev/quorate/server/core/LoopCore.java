@@ -84,7 +84,7 @@ public final class LoopCore {
         dataDirectory
             .getStorage()
             .createChannel(task -> runtime.execute(() -> runStorageCallback(task)));
-    directory = new ClusterDirectory(config, dataDirectory.listStoredNodes());
+    directory = new ClusterDirectory(config, dataDirectory.getInitialMetadata());
     directory.mergeRevocations(dataDirectory.listRevokedSerialNumbers());
     router = new MessageRouter(config.nodeId(), layout, directory, runtime, this::handleNewLeader);
     nextMaintenanceMs = runtime.getMonotonicTimeMs();

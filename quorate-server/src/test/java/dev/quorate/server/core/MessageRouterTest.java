@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
@@ -118,7 +119,7 @@ class MessageRouterTest {
     final MessageRouter router;
 
     Node(NodeConfig config) {
-      directory = new ClusterDirectory(config, List.of());
+      directory = new ClusterDirectory(config, NodeMetadata.getDefaultInstance());
       router =
           new MessageRouter(
               config.nodeId(), new LoopLayout(GROUP_COUNT, 1), directory, this, _ -> {});

@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
@@ -37,7 +38,7 @@ class RelayTest {
         IntStream.rangeClosed(1, 4).mapToObj(port -> new Address("localhost", port)).toList();
     NodeConfig config =
         NodeConfig.create(1, Path.of("unused"), ClusterConfig.create(addresses, 1, 3));
-    ClusterDirectory directory = new ClusterDirectory(config, List.of());
+    ClusterDirectory directory = new ClusterDirectory(config, NodeMetadata.getDefaultInstance());
     directory.mergeRoute(
         RouteRecord.newBuilder()
             .setTerm(1)
