@@ -5,16 +5,16 @@ import static dev.quorate.server.CheckoutDriver.configureClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.quorate.server.admin.ClusterStatus;
-import dev.quorate.server.admin.MembershipAdmin;
-import dev.quorate.server.config.ClusterConfig;
-import dev.quorate.server.config.NodeConfig;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.MembershipAdmin;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +69,9 @@ class MonitoringTest {
   @Test
   void groupWithFewerReplicasThanConfiguredIsDegradedUntilARebalance() throws IOException {
     cluster.close();
-    cluster = EmbeddedCluster.start(directory.resolve("one-replica"), 3, 1, node -> setReplicaCount(node, 1), null);
+    cluster =
+        EmbeddedCluster.start(
+            directory.resolve("one-replica"), 3, 1, node -> setReplicaCount(node, 1), null);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.killNode(nodeId);
       cluster.startNode(setReplicaCount(cluster.getConfig(nodeId), 3));
@@ -81,7 +83,8 @@ class MonitoringTest {
     assertThat(getPage(1, "/metrics")).contains("quorate_missing_voters{group=\"0\"} 2.0");
 
     new MembershipAdmin(cluster.getAdminClient(), TIMEOUT, _ -> {}).rebalanceReplicas();
-    assertThat(cluster.waitUntil(ClusterStatus::isFullyReplicated).describeHealth()).isEqualTo("healthy");
+    assertThat(cluster.waitUntil(ClusterStatus::isFullyReplicated).describeHealth())
+        .isEqualTo("healthy");
   }
 
   @Test
@@ -189,7 +192,15 @@ class MonitoringTest {
 
   private static NodeConfig setReplicaCount(NodeConfig node, int replicaCount) {
     ClusterConfig original = node.cluster();
-    return NodeConfig.create(node.nodeId(), node.dataDirectory(), new ClusterConfig(original.id(), original.headerKey(), original.groupCount(), replicaCount, original.nodes()));
+    return NodeConfig.create(
+        node.nodeId(),
+        node.dataDirectory(),
+        new ClusterConfig(
+            original.id(),
+            original.headerKey(),
+            original.groupCount(),
+            replicaCount,
+            original.nodes()));
   }
 
   private static List<String> findMetricNames(String text) {

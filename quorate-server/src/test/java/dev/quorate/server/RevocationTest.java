@@ -47,8 +47,15 @@ class RevocationTest {
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       authority.issueNodeCertificate(nodeId, List.of("127.0.0.1"));
     }
-    cluster = EmbeddedCluster.start(directory, 3, 1,
-            node -> node.withTls(CertificateAuthority.locateFiles(certificates, "node-" + node.nodeId())), operator);
+    cluster =
+        EmbeddedCluster.start(
+            directory,
+            3,
+            1,
+            node ->
+                node.withTls(
+                    CertificateAuthority.locateFiles(certificates, "node-" + node.nodeId())),
+            operator);
   }
 
   @AfterEach
@@ -108,7 +115,8 @@ class RevocationTest {
   private Path writeCertificateWithSerialNumberOf(TlsConfig original) throws Exception {
     KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
     X500Principal name = new X500Principal("CN=other");
-    BigInteger serialNumber = new BigInteger(SerialNumbers.readNumber(original.certificateFile()), 16);
+    BigInteger serialNumber =
+        new BigInteger(SerialNumbers.readNumber(original.certificateFile()), 16);
     Date date = Date.from(Instant.EPOCH);
     GeneralName role = new GeneralName(GeneralName.uniformResourceIdentifier, "quorate:operator");
     return Files.write(

@@ -72,14 +72,17 @@ public sealed interface AdminRequest {
     }
   }
 
-  /** Makes every node refuse a certificate, for good. Answered with whether the recipient has stored that durably.
- *
- * @param serialNumber see {@link dev.quorate.server.security.SerialNumbers#formatRevocationId}
- */
+  /**
+   * Makes every node refuse a certificate, for good. Answered with whether the recipient has stored
+   * that durably.
+   *
+   * @param serialNumber see {@link dev.quorate.server.security.SerialNumbers#formatRevocationId}
+   */
   record RevokeCertificate(String serialNumber) implements Change {
     public RevokeCertificate {
       if (!serialNumber.matches("[0-9a-f]{1,40}(:[0-9a-f]{64})?")) {
-        throw new IllegalArgumentException("serialNumber must be 1 to 40 hexadecimal digits, optionally with a colon and a digest");
+        throw new IllegalArgumentException(
+            "serialNumber must be 1 to 40 hexadecimal digits, optionally with a colon and a digest");
       }
     }
   }

@@ -72,7 +72,9 @@ public final class AdminService {
                 new NodeStatus(
                     config.nodeId(),
                     config.getAdvertisedAddress(),
-                    findOwnZone(), null, config.cluster().replicasPerGroup(),
+                    findOwnZone(),
+                    null,
+                    config.cluster().replicasPerGroup(),
                     replicasByLoop.stream()
                         .flatMap(List::stream)
                         .sorted(Comparator.comparingInt(ReplicaStatus::groupId))
@@ -101,7 +103,9 @@ public final class AdminService {
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
   private CompletableFuture<Boolean> revokeCertificate(String serialNumber) {
-    return loops.callOnLoop(0, core -> core.revokeCertificate(serialNumber)).thenCompose(isStored -> isStored);
+    return loops
+        .callOnLoop(0, core -> core.revokeCertificate(serialNumber))
+        .thenCompose(isStored -> isStored);
   }
 
   private CompletableFuture<Boolean> forgetNode(int nodeId) {

@@ -116,11 +116,14 @@ public record ClusterStatus(String clusterId, List<NodeStatus> nodes, List<Group
             .filter(replica -> replica.role() == Role.LEADER || replica.role() == Role.FOLLOWER)
             .filter(replica -> !replica.isReplicationDelayed())
             .count();
-    return group.learnerNodeIds().isEmpty() && votingCount == group.voterNodeIds().size() && !hasTooFewMembers(group);
+    return group.learnerNodeIds().isEmpty()
+        && votingCount == group.voterNodeIds().size()
+        && !hasTooFewMembers(group);
   }
 
   private boolean hasTooFewMembers(GroupStatus group) {
     int memberCount = group.listMemberNodeIds().size();
-    return group.hasLeader() && nodes.stream().anyMatch(node -> memberCount < node.replicasPerGroup());
+    return group.hasLeader()
+        && nodes.stream().anyMatch(node -> memberCount < node.replicasPerGroup());
   }
 }

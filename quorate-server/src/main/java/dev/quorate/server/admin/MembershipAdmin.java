@@ -1,10 +1,10 @@
 package dev.quorate.server.admin;
 
-import java.util.Collections;
 import dev.quorate.raft.MembershipChangeResult;
 import dev.quorate.server.config.Zones;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,7 +50,9 @@ public final class MembershipAdmin {
         stepTimeout,
         () -> {
           ClusterStatus status = client.getClusterStatus();
-          int storedCount = Collections.frequency(client.callReachableNodes(status, request, Boolean.class), true);
+          int storedCount =
+              Collections.frequency(
+                  client.callReachableNodes(status, request, Boolean.class), true);
           if (2 * storedCount <= status.nodes().size()) {
             throw new IOException(
                 "Only %d of %d nodes confirmed the revocation; repeat it when a majority runs"

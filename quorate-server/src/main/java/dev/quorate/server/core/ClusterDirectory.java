@@ -1,6 +1,5 @@
 package dev.quorate.server.core;
 
-import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.NodeAddress;
 import dev.quorate.protocol.wire.Topology;
@@ -8,6 +7,7 @@ import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.wire.Directory;
+import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.wire.NodeRecord;
 import dev.quorate.server.wire.RouteRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -54,7 +54,8 @@ final class ClusterDirectory {
               .setNodeId(node.id());
       Address address = node.address();
       NodeEndpoint known = findEndpoint(node.id());
-      boolean isEdited = !address.toString().equals(stored.getConfiguredAddressesMap().get(node.id()));
+      boolean isEdited =
+          !address.toString().equals(stored.getConfiguredAddressesMap().get(node.id()));
       if (known == null || node.id() == nodeId) {
         configured.setHost(address.host()).setPort(address.port());
       } else if (isEdited && !address.equals(known.address())) {

@@ -1,11 +1,5 @@
 package dev.quorate.server.core;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import com.google.protobuf.ByteString;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Membership;
@@ -24,8 +18,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -41,7 +41,9 @@ public final class DataDirectory implements Closeable {
   private final Map<Integer, String> configuredAddresses = new TreeMap<>();
   private final RevocationSync revocationSync;
 
-  /** Guards changes of {@link #metadata}. Unlike this object's monitor, it is never held for I/O. */
+  /**
+   * Guards changes of {@link #metadata}. Unlike this object's monitor, it is never held for I/O.
+   */
   private final Object metadataLock = new Object();
 
   private volatile NodeMetadata metadata;
@@ -60,8 +62,8 @@ public final class DataDirectory implements Closeable {
     initialMetadata = readMetadata(config, storage);
     metadata = initialMetadata;
     for (NodeEndpoint node : config.cluster().nodes()) {
- configuredAddresses.put(node.id(), node.address().toString());
-}
+      configuredAddresses.put(node.id(), node.address().toString());
+    }
     initialReplicas = computeInitialReplicas(config, metadata, List.copyOf(storage.getGroupIds()));
   }
 
@@ -163,7 +165,13 @@ public final class DataDirectory implements Closeable {
 
   /** Stores changed nodes in the background. Only one loop may call it. */
   void saveNodes(List<NodeRecord> nodes) {
-    updateMetadata(builder -> builder.clearNodes().addAllNodes(nodes).clearConfiguredAddresses().putAllConfiguredAddresses(configuredAddresses));
+    updateMetadata(
+        builder ->
+            builder
+                .clearNodes()
+                .addAllNodes(nodes)
+                .clearConfiguredAddresses()
+                .putAllConfiguredAddresses(configuredAddresses));
   }
 
   /** Completes with true once all earlier changes are durable, or false if the node stops. */

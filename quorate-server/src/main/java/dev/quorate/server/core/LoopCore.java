@@ -1,6 +1,5 @@
 package dev.quorate.server.core;
 
-import java.util.concurrent.CompletableFuture;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Hello;
@@ -20,6 +19,7 @@ import dev.quorate.server.wire.RouteRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -349,7 +349,9 @@ public final class LoopCore {
     dataDirectory.addRevocations(received.getRevokedSerialNumbersList());
     router.handleGossip(gossip);
     // Only the sender's whole directory has both nodes and routes.
-    if (!revocationSync.isComplete() && received.getNodesCount() > 0 && received.getRoutesCount() > 0) {
+    if (!revocationSync.isComplete()
+        && received.getNodesCount() > 0
+        && received.getRoutesCount() > 0) {
       revocationSync.addSource(gossip.senderNodeId());
       revocationSync.checkMajority(directory.listPeerIds());
     }

@@ -14,7 +14,9 @@ public final class RevocationSync {
       "The node is starting, and has not received the revoked certificates from a majority of the"
           + " nodes";
 
-  /** After this time a group's leader suffices, because its group may be a minority of the nodes. */
+  /**
+   * After this time a group's leader suffices, because its group may be a minority of the nodes.
+   */
   private static final long MAJORITY_TIMEOUT_MS = 1_000;
 
   private final int nodeId;

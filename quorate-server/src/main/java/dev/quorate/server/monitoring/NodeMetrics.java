@@ -3,11 +3,11 @@ package dev.quorate.server.monitoring;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.quorate.raft.Member;
 import dev.quorate.coordinator.Counter;
 import dev.quorate.coordinator.GroupStatistics;
 import dev.quorate.coordinator.GroupStatistics.ResourceStatistics;
 import dev.quorate.coordinator.diagnosis.DurationHistogram;
+import dev.quorate.raft.Member;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.Role;
 import dev.quorate.raft.storage.StorageStatistics;

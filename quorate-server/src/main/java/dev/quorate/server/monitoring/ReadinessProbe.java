@@ -1,31 +1,18 @@
 package dev.quorate.server.monitoring;
 
-import dev.quorate.coordinator.MemoryBudget;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.raft.Role;
-import dev.quorate.raft.storage.StorageStatistics;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.config.Address;
-import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
-import dev.quorate.server.core.LoopDispatcher;
-import dev.quorate.server.security.TlsCredentials;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Finds the groups that keep a node from being ready. It is thread-safe. */
 final class ReadinessProbe {
@@ -47,11 +34,16 @@ final class ReadinessProbe {
   List<Integer> listUnreadyGroupIds() throws IOException {
     List<GroupView> groups = node.readEveryLoop(this::listGroupViews);
     // An announcement never expires, so only the announced leader can tell that it still leads.
-    List<Address> addresses = groups.stream().flatMap(group -> group.leaderAddresses().stream()).toList();
-    Set<Integer> confirmedIds = addresses.isEmpty() ? Set.of() : queryLedGroupIds(addresses, System.nanoTime());
+    List<Address> addresses =
+        groups.stream().flatMap(group -> group.leaderAddresses().stream()).toList();
+    Set<Integer> confirmedIds =
+        addresses.isEmpty() ? Set.of() : queryLedGroupIds(addresses, System.nanoTime());
     return groups.stream()
-        .filter(group -> !group.isReadyLocally()
-                    || (!group.leaderAddresses().isEmpty() && !confirmedIds.contains(group.groupId())))
+        .filter(
+            group ->
+                !group.isReadyLocally()
+                    || (!group.leaderAddresses().isEmpty()
+                        && !confirmedIds.contains(group.groupId())))
         .map(GroupView::groupId)
         .sorted()
         .toList();
@@ -61,12 +53,13 @@ final class ReadinessProbe {
   private synchronized Set<Integer> queryLedGroupIds(List<Address> addresses, long requestNanos) {
     if (requestNanos - queryEndNanos >= 0) {
       ledGroupIds =
-          new AdminClient(addresses, node.credentials().get().orElse(null), RunningNode.ADMIN_TIMEOUT)
+          new AdminClient(
+                  addresses, node.credentials().get().orElse(null), RunningNode.ADMIN_TIMEOUT)
               .listSeedStatuses().stream()
-              .flatMap(status -> status.replicas().stream())
-              .filter(replica -> replica.role() == Role.LEADER)
-              .map(replica -> replica.groupId())
-              .collect(Collectors.toUnmodifiableSet());
+                  .flatMap(status -> status.replicas().stream())
+                  .filter(replica -> replica.role() == Role.LEADER)
+                  .map(replica -> replica.groupId())
+                  .collect(Collectors.toUnmodifiableSet());
       queryEndNanos = System.nanoTime();
     }
     return ledGroupIds;
@@ -84,14 +77,18 @@ final class ReadinessProbe {
     HostedGroup group = core.findGroup(groupId);
     if (group == null) {
       List<Address> leaderAddresses =
-          core.listNodes().stream().filter(peer -> peer.id() == route.getLeaderNodeId()).map(NodeEndpoint::address).toList();
+          core.listNodes().stream()
+              .filter(peer -> peer.id() == route.getLeaderNodeId())
+              .map(NodeEndpoint::address)
+              .toList();
       boolean isMember = route.getReplicaNodeIdsList().contains(node.config().nodeId());
       return new GroupView(groupId, !leaderAddresses.isEmpty() && !isMember, leaderAddresses);
     }
     ReplicaStatus status = group.getReplica().getStatus();
-    boolean isVoting = status.leaderNodeId() != 0
-        && !status.isDiskStalled()
-        && (status.role() == Role.LEADER || status.role() == Role.FOLLOWER);
+    boolean isVoting =
+        status.leaderNodeId() != 0
+            && !status.isDiskStalled()
+            && (status.role() == Role.LEADER || status.role() == Role.FOLLOWER);
     return new GroupView(groupId, isVoting, List.of());
   }
 }

@@ -1,15 +1,11 @@
 package dev.quorate.server.monitoring;
 
 import dev.quorate.coordinator.MemoryBudget;
-import dev.quorate.protocol.wire.GroupRoute;
-import dev.quorate.raft.ReplicaStatus;
-import dev.quorate.raft.Role;
 import dev.quorate.raft.storage.StorageStatistics;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
-import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopDispatcher;
 import dev.quorate.server.security.TlsCredentials;
@@ -23,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * What monitoring reads from a node.

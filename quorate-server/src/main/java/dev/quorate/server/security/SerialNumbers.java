@@ -1,11 +1,11 @@
 package dev.quorate.server.security;
 
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 
 /** The text form of the serial numbers by which certificates are revoked. */
 public final class SerialNumbers {
@@ -16,10 +16,11 @@ public final class SerialNumbers {
   }
 
   /**
-   * Returns {@code SERIAL:DIGEST}, because a serial number is unique only for one issuer. The digest
-   * omits the signature, which the holder can change into another valid one.
+   * Returns {@code SERIAL:DIGEST}, because a serial number is unique only for one issuer. The
+   * digest omits the signature, which the holder can change into another valid one.
    */
-  public static String formatRevocationId(X509Certificate certificate) throws GeneralSecurityException {
+  public static String formatRevocationId(X509Certificate certificate)
+      throws GeneralSecurityException {
     byte[] digest = MessageDigest.getInstance("SHA-256").digest(certificate.getTBSCertificate());
     return formatNumber(certificate) + ":" + HexFormat.of().formatHex(digest);
   }
@@ -31,7 +32,9 @@ public final class SerialNumbers {
       var _ = Identity.read(certificate);
       return formatRevocationId(certificate);
     } catch (GeneralSecurityException e) {
-      throw new IOException(pemFile + " cannot be revoked; to withdraw an authority, rotate it. " + e.getMessage(), e);
+      throw new IOException(
+          pemFile + " cannot be revoked; to withdraw an authority, rotate it. " + e.getMessage(),
+          e);
     }
   }
 

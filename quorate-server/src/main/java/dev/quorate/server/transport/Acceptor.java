@@ -1,12 +1,12 @@
 package dev.quorate.server.transport;
 
-import dev.quorate.server.core.RevocationSync;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.AdminService;
 import dev.quorate.server.config.RuntimeConfig;
 import dev.quorate.server.core.HelloValidator;
 import dev.quorate.server.core.LoopCore;
+import dev.quorate.server.core.RevocationSync;
 import dev.quorate.server.security.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -158,7 +158,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     }
     if (RevocationFilter.isCheckIncomplete(channel.getChannel())
         && !(identity.orElse(null) instanceof Identity.Node)) {
-      refuseConnection(channel, Welcome.newBuilder().setRefusal(RevocationSync.REFUSAL).setIsRetryable(true));
+      refuseConnection(
+          channel, Welcome.newBuilder().setRefusal(RevocationSync.REFUSAL).setIsRetryable(true));
       return;
     }
     Optional<String> refusal =

@@ -8,12 +8,12 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.quorate.server.core.RevocationSync;
-import io.netty.channel.Channel;
 import dev.quorate.server.monitoring.HttpReply;
 import dev.quorate.server.monitoring.HttpRoutes;
 import dev.quorate.server.security.Identity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -79,8 +79,7 @@ final class HttpGateway {
     };
   }
 
-  private CompletableFuture<HttpReply> answerRequest(
-      HttpRequest request, Channel channel) {
+  private CompletableFuture<HttpReply> answerRequest(HttpRequest request, Channel channel) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (request.decoderResult().isFailure()) {
       return refuseRequest(HTTP_BAD_REQUEST, "The request is malformed");

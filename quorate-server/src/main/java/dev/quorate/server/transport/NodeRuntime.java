@@ -80,7 +80,10 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
 
   /** Opens the groups of {@code dataDirectory}, which start to load their state. */
   public void openGroups(DataDirectory dataDirectory) {
-    context.sockets().setRevocationSource(dataDirectory::listRevokedSerialNumbers, dataDirectory.getRevocationSync()::isComplete);
+    context
+        .sockets()
+        .setRevocationSource(
+            dataDirectory::listRevokedSerialNumbers, dataDirectory.getRevocationSync()::isComplete);
     loopThreads.start(dataDirectory);
   }
 

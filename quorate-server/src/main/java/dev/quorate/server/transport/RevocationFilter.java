@@ -1,17 +1,18 @@
 package dev.quorate.server.transport;
 
-import io.netty.channel.Channel;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import dev.quorate.server.security.SerialNumbers;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /** Fails a TLS connection at its first input after the other side's certificate is revoked. */
 final class RevocationFilter extends ChannelInboundHandlerAdapter {
@@ -24,7 +25,10 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
   private int checkedCount;
   private boolean hasCheckedCompleteList;
 
-  RevocationFilter(SSLEngine engine, Supplier<List<String>> revokedSerialNumbers, BooleanSupplier isSyncComplete) {
+  RevocationFilter(
+      SSLEngine engine,
+      Supplier<List<String>> revokedSerialNumbers,
+      BooleanSupplier isSyncComplete) {
     this.isSyncComplete = isSyncComplete;
     this.engine = engine;
     this.revokedSerialNumbers = revokedSerialNumbers;
@@ -46,7 +50,8 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
         && isRevoked(certificate, revoked)) {
       ReferenceCountUtil.release(input);
       context.fireExceptionCaught(
-          new SSLPeerUnverifiedException("Certificate " + SerialNumbers.formatNumber(certificate) + " is revoked"));
+          new SSLPeerUnverifiedException(
+              "Certificate " + SerialNumbers.formatNumber(certificate) + " is revoked"));
       var _ = context.close();
     } else {
       checkedCount = revoked.size();

@@ -1,6 +1,5 @@
 package dev.quorate.server.transport;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -16,6 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,11 @@ final class SocketProvider {
       if (isOutgoing) {
         HandshakeQueue.markAsPeer(tls.engine());
       }
-      channel.pipeline().addLast(tls, new RevocationFilter(tls.engine(), revokedSerialNumbers, isRevocationSyncComplete));
+      channel
+          .pipeline()
+          .addLast(
+              tls,
+              new RevocationFilter(tls.engine(), revokedSerialNumbers, isRevocationSyncComplete));
     }
   }
 }

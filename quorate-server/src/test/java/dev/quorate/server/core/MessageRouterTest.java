@@ -2,11 +2,11 @@ package dev.quorate.server.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.wire.NodeMetadata;
 import dev.quorate.server.wire.RouteRecord;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -36,7 +36,8 @@ class StoredAddressesTest {
   @Test
   void gossipCorrectsAConfiguredAddressThatOverrodeTheStoredOne() {
     ClusterDirectory directory =
-        new ClusterDirectory(createConfig("original"), NodeMetadata.newBuilder().addNodes(MOVED_PEER).build());
+        new ClusterDirectory(
+            createConfig("original"), NodeMetadata.newBuilder().addNodes(MOVED_PEER).build());
     assertThat(getPeerHost(directory)).isEqualTo("original");
 
     directory.mergeNode(MOVED_PEER);
@@ -48,8 +49,14 @@ class StoredAddressesTest {
   private String runNode(String configuredHost, List<NodeRecord> gossip) throws IOException {
     NodeConfig config = createConfig(configuredHost);
     try (DataDirectory data =
-        DataDirectory.open(config, NodeEnvironment.SYSTEM.disk(), new Random(1), Runnable::run,
-            failure -> { throw new UncheckedIOException(failure); })) {
+        DataDirectory.open(
+            config,
+            NodeEnvironment.SYSTEM.disk(),
+            new Random(1),
+            Runnable::run,
+            failure -> {
+              throw new UncheckedIOException(failure);
+            })) {
       ClusterDirectory directory = new ClusterDirectory(config, data.getInitialMetadata());
       gossip.forEach(directory::mergeNode);
       data.saveNodes(directory.listNodes());
@@ -58,8 +65,12 @@ class StoredAddressesTest {
   }
 
   private NodeConfig createConfig(String peerHost) {
-    return NodeConfig.create(1, dataPath,
-        CLUSTER.withNodes(List.of(new NodeEndpoint(1, OWN_ADDRESS), new NodeEndpoint(2, new Address(peerHost, 1)))));
+    return NodeConfig.create(
+        1,
+        dataPath,
+        CLUSTER.withNodes(
+            List.of(
+                new NodeEndpoint(1, OWN_ADDRESS), new NodeEndpoint(2, new Address(peerHost, 1)))));
   }
 
   private static String getPeerHost(ClusterDirectory directory) {
