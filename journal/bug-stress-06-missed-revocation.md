@@ -8,6 +8,7 @@
 
 **Rejected.** Requiring a majority without exception would stop a group whose replicas are a minority of the nodes, and the survivor of a forced recovery.
 So after 1 s the list of a hosted group's leader suffices. A plain timeout would let an isolated node accept the certificate.
+The first version failed `OperatorCommandsTest`, which runs a command in that second, so commands now retry this refusal for 5 s.
 
 **Limits.** A revocation is still missed, until a node that has it is reached, if that leader missed it too, or if a lost disk leaves the first majority without a copy.
 A revoked node certificate is accepted until the list arrives, because the list comes from peers.

@@ -5,6 +5,7 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.config.Address;
+import dev.quorate.server.core.RevocationSync;
 import dev.quorate.server.security.NodeSockets;
 import dev.quorate.server.security.TlsCredentials;
 import java.io.Closeable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A blocking connection from an operator to one node. */
 final class AdminConnection implements Closeable {
   private static final String TLS_HINT = "; check that both sides use TLS, or neither";
+  private static final Duration REVOCATION_SYNC_TIMEOUT = Duration.ofSeconds(5);
   private static final Hello HELLO =
       Hello.newBuilder()
           .setProtocolVersion(Framing.PROTOCOL_VERSION)
@@ -38,9 +40,25 @@ final class AdminConnection implements Closeable {
     }
   }
 
-  /** Connects. {@code timeout} applies to connecting and to each later read. */
+  /**
+   * Connects, and waits for a node that has just started to receive the revocations. {@code
+   * timeout} applies to connecting and to each later read.
+   */
   static AdminConnection open(Address address, @Nullable TlsCredentials tls, Duration timeout)
       throws IOException {
+    try {
+      return connectOnce(address, tls, timeout);
+    } catch (IOException e) {
+      if (!RevocationSync.REFUSAL.equals(e.getMessage())) {
+        throw e;
+      }
+      return Retries.retryUntilTimeout(
+          REVOCATION_SYNC_TIMEOUT, () -> connectOnce(address, tls, timeout));
+    }
+  }
+
+  private static AdminConnection connectOnce(
+      Address address, @Nullable TlsCredentials tls, Duration timeout) throws IOException {
     Socket socket = NodeSockets.openSocket(address, tls, timeout);
     try {
       return new AdminConnection(socket);
