@@ -140,6 +140,12 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
       names.addAll(new RelationScanner(tokens, Set.of()).getReadNames());
     }
     Kind kind = (isCreation || tokens.isKeyword(0, "RENAME")) ? Kind.NEW_NAME : Kind.DEFINITION;
+    if (tokens.isKeyword(typeIndex - 1, "TEMPORARY")) {
+      // Unlike LOCK TABLES, it does not commit, and it changes no real table.
+      return copiesRows && !names.isEmpty() ? new MigrationEffects(Kind.DATA, names) : NONE;
+    } else if (tokens.isKeyword(tokens.size() - 1, "CONCURRENTLY")) {
+      kind = Kind.CONCURRENT;
+    }
     return names.isEmpty() ? NONE : new MigrationEffects(kind, names);
   }
 

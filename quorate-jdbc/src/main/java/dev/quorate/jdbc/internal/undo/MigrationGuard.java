@@ -43,6 +43,9 @@ public final class MigrationGuard {
   private final Set<TableName> tables = new HashSet<>();
   private boolean mayConcernAnyTable;
 
+  /** Under LOCK TABLES, a statement cannot name a missing or unlocked table. */
+  private boolean namesUnlockedTable;
+
   /** {@code recordReader} must see all committed rows, whatever {@code connection} has locked. */
   public MigrationGuard(
       Connection connection,
@@ -63,6 +66,7 @@ public final class MigrationGuard {
       if (resolved != null) {
         dialect.loadTable(connection, resolved).ifPresent(this::addTable);
       }
+      namesUnlockedTable |= resolved == null || !tables.contains(resolved);
     }
   }
 
@@ -86,7 +90,8 @@ public final class MigrationGuard {
       runUnderRowLocks(isInTransaction, statement);
       return;
     }
-    boolean canRunLocked = kind != Kind.CONCURRENT && !(isMysql && kind == Kind.NEW_NAME);
+    boolean canRunLocked =
+        kind != Kind.CONCURRENT && !(isMysql && (kind == Kind.NEW_NAME || namesUnlockedTable));
     while (!tryRunLocked(isInTransaction, canRunLocked ? statement : () -> {})) {
       awaitCurrentWriters();
     }
