@@ -1,0 +1,25 @@
+# Tests that the correctness fixes changed
+
+Models that did not write the changes reviewed most of them; `testing-fixes1.md` to `testing-fixes3.md` have their verdicts.
+
+- ("Name branches in orders, and count a commit's records before deleting them") A commit's records are now counted in one batch and deleted in the next, and `is_first_delivery` is gone: coordinator `PhaseTwoTest#batchOfAPausedInstanceGoesToAnother`, `#failingDatabaseIsProbedSlowlyAndThenDrainedWithSlowStart`, `#blockedOrdersGoToAnotherInstance...`, `#onlyAGrantedBranch...` (ids added); `DatabaseBindingTest#copyThatLacksASettledOrderIsRefused`, `#unreportedVerificationIsRepeated...`, `#verificationOfAFailedBatchIsRepeated`; `DecisionTest`, `MembershipTest` (one more batch). JDBC `PhaseTwoTest#everyDeliveryReportsMissingRecords...` (survivors are now undone); `TccParticipantTest.deliverConfirm` names its branches.
+- ReservationTest (creditCannotBeSpentBeforeCommit, repeatedConfirmAppliesCreditOnce, writeLockAndReservationWaitForEachOther, lockingReadSeesCreditOfSameBranch..., debitMayAlsoAddToCounters..., saveDoesNotRestoreUndoneCredit, deleteDoesNotFollowReadOfUndoneCredit), NonTransactionalWriteTest#newTriggerDoesNotFireForPendingCredit, UndoRecordCommandsTest, black-box-check/check_history.py and check_corruptions.py | Apply credits at once, under the write lock | They asserted deferral. Two now store a 0.2 record with a deferred credit; the checker treats a credit as a write lock
+- `OwnRowTriggerTest.undoRestoresEveryOtherColumn` ("Verify each undo..."): its trigger (depot = OLD.depot + 1) is now refused and asserted so in a new case; the old case uses a deterministic trigger and also compares that column. `VersionColumnTest` declares the triggers of `item` safe, because its counting trigger is now refused.
+- "Check PostgreSQL's stored code...": `RoundTripTest` PostgreSQL counts 2/2/3 -> 3/3/5. `ConcurrentCallChangeTest`, `PostgresqlImplicitCallTest`, `NonTransactionalWriteTest` and one case of `PostgresqlDefinitionTest` are back to dbde1d7, except: functionRevertedBeforeCommitIsDetected warms up with its call and pauses after 1 call on PostgreSQL; the autosave case keeps bee8636's message; hidden calls use a STABLE alias of query_to_xml, which is itself refused now; writeToTableNewerThanSnapshotIsCounted still fails at the commit, not at the statement.
+- `LeastPrivilegeTest.checkWithColumnPrivilegeLocksTableBeforeWrite` pauses after 2 calls instead of 1, since the stored-code check now comes first (same point).
+- ("Keep the values, the order and the leases of actions exact") `TccParticipantTest#swallowedFailureOfTryRollsBackAndIsCancelledRepeatedly` expects 23 cancels instead of 11 (K26), and makes the last 12 due by SQL.
+- RoundTripTest (+1 per borrow), PausePoint (does not count the namespace query of a borrow), LockingReadTest#effectOnSessionIsNotRepeated | Keep a session's keys, variables, schema and snapshot across waits | Each borrow reads the namespace; a user variable is now restored for the replay, so the test asserts one increment instead of 40001
+- ("Keep writes and orders on the bound database and schema") `RoundTripTest#driverThatCanReconnectBeginsTransactionItself` expects one more round trip: such a connection is identified before each commit. `DatabaseBindingTest#idleDatabaseStoresNoCheckpoints` expects one read-only batch per second instead of none (operator2/02).
+- RelayTest.oneMemberRelays... became everyMemberRelays... (expects 2,3,4: the old expectation was the bug raft/06); GroupStateTest unknown version 3 -> 4
+- `FailoverPropertiesTest.failoverOfABusyClientNeedsNoHandshake` ("Verify each call with a receipt..."): it committed a 5 s transaction after 20 s on a mock without deadlines; the client now rolls such a commit back, so the transaction's timeout is 25 s. Assertions unchanged.
+- Script operator/16 expects the previous database to keep `0;100`. Credits are no longer deferred, so it has `0;130` when it is copied, and keeps that; the rebound one gets `100;130` as expected. A copy with that one value changed holds. `DatabaseMoveTest#undoIsAppliedToTheReboundCopyOfAnotherName` replaces it.
+- ("Cover actions and pending orders in the repair commands") `OperatorCommandsTest.insertUndoRecord` also creates `quorate_resource`, since the listing now checks the identity. Coordinator `PhaseTwoTest#conflictKeepsItsLocks...` expects the view's new outcome.
+- DeferredLockTest.insertLeavesItsLocksToTheCommit: the LOCAL scope now expects a wait and the constraint violation (deferral deleted)
+- `LocalTransactionTest.callbacksOfLocalRollbackRunAtOnce...` ("Hold an initiator's response...") asserted the bug spring/17; it is now `...FollowTheDecision...`, and asserts no call before and exactly one after the decision. `EarlyResponseTest.grpcInitiatorReports...` gained a parameter.
+- script mysql/18, case new-unique-index ("Make DDL and migrations wait..."): CREATE UNIQUE INDEX now waits for the undo and then rightly fails on the duplicate that b inserted meanwhile; the case needs `may-fail c` and rows [1,2] after that failure. Covered by `MigrationTest`; its other cases pass.
+- `TccParticipantTest.ordersThatWaitForWorkers...` ("Unbind the transactions...") leaked thread bindings, which the bug protocol/04 used to clear; it now begins them in a scope. Assertions unchanged.
+- BufferedResultSetTest (timestamp test and non-integer conversions removed) | Match the drivers in parameters, getters, scripts and failed batches | the driver now converts; DriverBehaviorPropertyTest.gettersOfReturnedRowsGiveTheSameValues compares these getters with the real drivers
+- ReadKeyTest#debitMatchesOnlyDebitKeysOfItsRow (a read of the counter now matches the debit); FrameworkCheckoutTest and black-box-check/SqliteDatabase (list their table as unversioned); sql-cases version-reused-after-undo (now refused) | Validate reads of debits, ... | K17 and K5
+- black-box-check/check_corruptions.py `delay_begin` ("Delay a begin that the checker judges") corrupted a transaction that check_begin_time may excuse, and failed once so; it now picks the last judged one. Verified on the failing record.
+- (recovery) WireFuzzTest, "Simulate sequences of recoveries, and fuzz positions": the new survivesArbitraryTermsAndIndexes fuzzes positions; the other cases also zero the new term_id and signature fields; survivesDamagedRequestBatches now keeps order reports (stricter).
+- (recovery) MessageCodecTest, ScriptedPeerTest, OfflineRecoveryTest, raft SimulatedNode, "Keep forced recoveries from discarding intact logs": only new constructor and method arguments.
