@@ -47,6 +47,33 @@ class OwnRowTriggerTest extends EngineTest {
         .containsExactly("1,10,11", "2,20,21", "3,30,31");
   }
 
+  @Test
+  void undoRestoresCreationTimeThatInsertAssigns() throws SQLException {
+    database.execute(
+        "ALTER TABLE stock ADD created_at TIMESTAMP NULL, ADD updated_at TIMESTAMP NULL",
+        "UPDATE stock SET created_at = '2020-01-02 03:04:05'");
+    if (engine == Engine.POSTGRESQL) {
+      createTrigger(
+          "IF TG_OP = 'INSERT' THEN NEW.created_at := now(); END IF; NEW.updated_at := now();");
+    } else {
+      createTrigger("SET NEW.updated_at = now();");
+    }
+    database.execute(
+        "CREATE TRIGGER set_creation_time BEFORE INSERT ON stock FOR EACH ROW "
+            + chooseSql("EXECUTE FUNCTION touch()", "SET NEW.created_at = now()"));
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(
+        transaction,
+        "UPDATE stock SET quantity = 1 WHERE id = 1",
+        "INSERT INTO stock (id, quantity, depot) VALUES (4, 0, 1)",
+        "DELETE FROM stock WHERE id = 2");
+    wrapped.rollBack(transaction);
+    assertThat(
+            database.queryRows(
+                "SELECT id, quantity, EXTRACT(YEAR FROM created_at) FROM stock ORDER BY id"))
+        .containsExactly("1,10,2020", "2,20,2020", "3,30,2020");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

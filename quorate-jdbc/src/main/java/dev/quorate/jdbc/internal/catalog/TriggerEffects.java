@@ -51,7 +51,9 @@ public record TriggerEffects(
       onlyAssignColumns &=
           body != null && !body.mayRejectRow() && isSelfContained(connection, dialect, text);
       if (body != null && !timeColumns.containsAll(body.assignedColumns())) {
-        assignDataOnUpdate |= table.readDefinition().updateTriggers().contains(text);
+        assignDataOnUpdate |=
+            table.readDefinition().updateTriggers().contains(text)
+                && !timeColumns.containsAll(body.columnsAssignedOnUpdate());
         areDeterministic &= TriggerBody.isDeterministic(text, dialect.getSyntax(), timeColumns);
       }
       for (int index = 0; body != null && index < table.columns().size(); index++) {

@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
  * What a row trigger may do to the row for which it fires.
  *
  * @param assignedColumns the columns of NEW that it may assign, in lower case
+ * @param columnsAssignedOnUpdate those that it assigns outside {@code IF TG_OP = 'INSERT'}
  * @param mayRejectRow whether it may raise an error, or skip the write
  */
-public record TriggerBody(Set<String> assignedColumns, boolean mayRejectRow) {
+public record TriggerBody(
+    Set<String> assignedColumns, Set<String> columnsAssignedOnUpdate, boolean mayRejectRow) {
   /** The words before a parenthesis whose result depends on neither the time nor the session. */
   private static final Set<String> DETERMINISTIC_CALLS =
       Set.of(
@@ -39,7 +41,8 @@ public record TriggerBody(Set<String> assignedColumns, boolean mayRejectRow) {
       return tokens.size() == 0 || tokens.containsMatch(index -> mayReplaceRow(tokens, index))
           ? null
           : new TriggerBody(
-              findAssignedColumns(tokens),
+              findAssignedColumns(tokens, /* skipsInsertBranches= */ false),
+              findAssignedColumns(tokens, /* skipsInsertBranches= */ true),
               tokens.containsMatch(index -> rejectsRow(tokens, index)));
     } catch (SQLException malformed) {
       return null;
@@ -73,16 +76,31 @@ public record TriggerBody(Set<String> assignedColumns, boolean mayRejectRow) {
     return assignedColumns.contains(name.toLowerCase(Locale.ROOT));
   }
 
-  private static Set<String> findAssignedColumns(Tokens tokens) {
+  private static Set<String> findAssignedColumns(Tokens tokens, boolean skipsInsertBranches) {
     Set<String> names = new HashSet<>();
     for (int index = 0; index < tokens.size(); index = tokens.skipToken(index)) {
-      if (isNewRow(tokens, index)
+      if (skipsInsertBranches && startsInsertBranch(tokens, index)) {
+        // A nested block ends the skip early, which can only add columns.
+        index = tokens.findKeyword(index + 1, "ELSE", "ELSIF", "ELSEIF", "END") - 1;
+      } else if (isNewRow(tokens, index)
           && tokens.isSymbol(index + 1, ".")
           && isTarget(tokens, index, index + 3)) {
         names.add(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT));
       }
     }
     return names;
+  }
+
+  /** Matches PL/pgSQL's {@code IF TG_OP = 'INSERT' THEN}, with optional parentheses. */
+  private static boolean startsInsertBranch(Tokens tokens, int index) {
+    boolean hasParentheses = tokens.isSymbol(index + 1, "(") && tokens.isSymbol(index + 5, ")");
+    int conditionIndex = index + (hasParentheses ? 2 : 1);
+    return tokens.isKeyword(index, "IF", "ELSIF", "ELSEIF")
+        && tokens.isKeyword(conditionIndex, "TG_OP")
+        && tokens.isSymbol(conditionIndex + 1, "=")
+        && tokens.hasType(conditionIndex + 2, Token.Type.STRING)
+        && tokens.getToken(conditionIndex + 2).text().equals("INSERT")
+        && tokens.isKeyword(conditionIndex + (hasParentheses ? 4 : 3), "THEN");
   }
 
   /** Returns whether the name from {@code start} to {@code end} may be assigned. */
