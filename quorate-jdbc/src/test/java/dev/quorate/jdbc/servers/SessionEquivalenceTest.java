@@ -163,6 +163,27 @@ final class SessionEquivalenceTest extends UndecidedWriteTest {
   }
 
   @Test
+  void replayRepeatsInsertThatReadsSerialSequence() throws Exception {
+    database.execute("CREATE TABLE purchase (" + getGeneratedKeyDefinition() + ", customer INT)");
+    String lastKey =
+        chooseSql(
+            "last_insert_rowid()",
+            "currval(pg_get_serial_sequence('purchase', 'id'))",
+            "LAST_INSERT_ID()");
+    ConnectionAction action =
+        connection -> {
+          executeSql(connection, PURCHASE);
+          executeSql(connection, "INSERT INTO stock VALUES (9, %s, 0)".formatted(lastKey));
+          executeSql(connection, CONFLICT);
+        };
+    runAfterUndo(CONFLICT, Scope.GLOBAL, inTransaction(action));
+    assertThat(
+            database.queryRows(
+                "SELECT stock.id, customer FROM stock JOIN purchase ON purchase.id = quantity"))
+        .containsExactly("9,77");
+  }
+
+  @Test
   void replayRepeatsHandledError() throws Exception {
     ConnectionAction action =
         connection -> {

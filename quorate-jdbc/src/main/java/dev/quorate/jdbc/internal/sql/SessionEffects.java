@@ -157,7 +157,10 @@ public record SessionEffects(
     boolean readsSequence =
         function.equals("lastval") || function.equals("currval") || (hasValueFor && !advances);
     int nameIndex = index + (hasValueFor ? 3 : 2);
-    if ((advances || readsSequence) && tokens.isIdentifier(nameIndex)) {
+    // An argument that is a call, such as PostgreSQL's pg_get_serial_sequence, is no sequence name.
+    if ((advances || readsSequence)
+        && tokens.isIdentifier(nameIndex)
+        && !tokens.isSymbol(TableParser.skipName(tokens, nameIndex), "(")) {
       String name = foldWord(tokens, TableParser.skipName(tokens, nameIndex) - 1);
       (advances || advancedSequences.contains(name) ? advancedSequences : readSequences).add(name);
     }
