@@ -8,8 +8,16 @@ import dev.quorate.protocol.Digests;
  * @param server names the database and the process that serves it; no copy has the same text
  * @param endpoint the configured address, which a failover does not change; only its hash is sent
  * @param checkpoint the highest {@link PhaseTwoBatch.Binding#newCheckpoint} that is stored, or 0
+ * @param signedPosition the latest {@link PhaseTwoBatch.Binding#signedPosition} that is stored, or
+ *     empty
  */
-public record DatabaseIdentity(String server, String endpoint, long checkpoint, Role role) {
+public record DatabaseIdentity(
+    String server, String endpoint, long checkpoint, Role role, String signedPosition) {
+  /** Creates the identity of a database that stores no signed position. */
+  public DatabaseIdentity(String server, String endpoint, long checkpoint, Role role) {
+    this(server, endpoint, checkpoint, role, "");
+  }
+
   /** A server's part in replication. */
   public enum Role {
     PRIMARY,

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which database server gets a resource's branches and orders, and the end of a resource. */
 class DatabaseBindingTest {
@@ -283,24 +282,6 @@ class DatabaseBindingTest {
       stock.group.copyState(stock.group);
       stock.group.electLeader();
     }
-  }
-
-  /** A known issue: a checkpoint is unsigned, so it stops only the resource that reports it. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void restoredLogSendsNoOrderAfterAnotherDatabaseShowsLaterCheckpoint() throws IOException {
-    TestInstance wallet = new TestInstance(cluster, 1, "wallet");
-    claimDatabase(wallet, OTHER_SERVER_ID, OTHER_ENDPOINT_ID, 0);
-    long walletCheckpoint = wallet.applyOrders().getNewCheckpoint();
-    cluster.rollBack(wallet.prepare(1));
-    long stockCheckpoint = restoreLogWithPendingUndo();
-    claimDatabase(cluster.connectInstance(1), SERVER_ID, ENDPOINT_ID, stockCheckpoint);
-
-    TestInstance reconnected = new TestInstance(cluster, 1, "wallet");
-    claimDatabase(reconnected, OTHER_SERVER_ID, OTHER_ENDPOINT_ID, walletCheckpoint);
-
-    assertThat(reconnected.applyOrders().getUndosList()).isEmpty();
-    assertThat(reconnected.applyOrders().getUndosList()).isEmpty();
   }
 
   /** Returns the checkpoint that the database stored after the backup of the log. */

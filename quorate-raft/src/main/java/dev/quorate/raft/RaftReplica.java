@@ -169,7 +169,7 @@ final class RaftReplica implements Replica {
   public void haltForWitness(long term, long index) {
     roles.haltGroup(
         term,
-        "a client has seen term %d and index %d, which the leader of term %d lacks"
+        "a client or database has seen term %d and index %d, which the leader of term %d lacks"
             .formatted(term, index, context.getTerm()));
   }
 

@@ -116,7 +116,7 @@ final class DatabaseIdentityTest {
   @Test
   void backupThatIsRestoredUnderAnIdleInstanceTakesNoWrite() throws Exception {
     try (AccountService service = new AccountService(name, database.getUrl())) {
-      createWait().until(() -> !database.dumpTable("quorate_checkpoint").isEmpty());
+      createWait().until(() -> !readCheckpoints().isEmpty());
 
       database.execute("UPDATE quorate_checkpoint SET log_index = 1");
 
@@ -140,8 +140,8 @@ final class DatabaseIdentityTest {
       }
       // The second new checkpoint follows the report of the first.
       for (int count = 0; count < 2; count++) {
-        List<String> checkpoint = database.dumpTable("quorate_checkpoint");
-        createWait().until(() -> !database.dumpTable("quorate_checkpoint").equals(checkpoint));
+        List<String> checkpoint = readCheckpoints();
+        createWait().until(() -> !readCheckpoints().equals(checkpoint));
       }
       transaction.rollback();
       TestCluster.waitUntilIdle(name);
@@ -172,7 +172,7 @@ final class DatabaseIdentityTest {
       service.debitAccount().commit();
       TestCluster.waitUntilIdle(name);
       GlobalTransaction transaction = service.debitAccount();
-      checkpoint = database.queryRows("SELECT log_index FROM quorate_checkpoint").get(0);
+      checkpoint = readCheckpoints().get(0);
       if (commits) {
         transaction.commit();
       } else {
@@ -237,5 +237,10 @@ final class DatabaseIdentityTest {
         JdbcTccStore.open(name, storage.createDataSource("")),
         List.of(),
         TccOptions.DEFAULTS);
+  }
+
+  private List<String> readCheckpoints() throws Exception {
+    return database.queryRows(
+        "SELECT log_index FROM quorate_checkpoint WHERE resource_name NOT LIKE '~%'");
   }
 }

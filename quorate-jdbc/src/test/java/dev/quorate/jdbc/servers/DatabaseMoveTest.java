@@ -30,6 +30,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes and orders reach only the bound database, and the bound schema in it. */
 final class DatabaseMoveTest {
+  private static final String CHECKPOINT_SQL =
+      "SELECT log_index FROM quorate_checkpoint WHERE resource_name NOT LIKE '~%'";
+
   @ParameterizedTest
   @EnumSource(names = {"POSTGRESQL", "MARIADB"})
   void undoIsAppliedToTheReboundCopyOfAnotherName(Engine engine) throws Exception {
@@ -94,7 +97,7 @@ final class DatabaseMoveTest {
     try (WrappedDatabase wrapped = new WrappedDatabase(Engine.SQLITE)) {
       ScratchDatabase database = wrapped.getDatabase();
       createAccount(database.getUrl());
-      WrappedDatabase.createWait().until(() -> !database.dumpTable("quorate_checkpoint").isEmpty());
+      WrappedDatabase.createWait().until(() -> !database.queryRows(CHECKPOINT_SQL).isEmpty());
       wrapped.getInstance().stopClusterDeliveries();
 
       database.execute("UPDATE quorate_checkpoint SET log_index = 1");
@@ -215,8 +218,7 @@ final class DatabaseMoveTest {
     executeSql(administrationUrl, "CREATE DATABASE " + name);
     try (AccountService ignored = new AccountService(name, url)) {
       WrappedDatabase.createWait()
-          .until(
-              () -> !AccountService.queryRows(url, "SELECT 1 FROM quorate_checkpoint").isEmpty());
+          .until(() -> !AccountService.queryRows(url, CHECKPOINT_SQL).isEmpty());
     }
     executeSql(administrationUrl, "CREATE DATABASE phase_two_copy TEMPLATE " + name);
     var copy =

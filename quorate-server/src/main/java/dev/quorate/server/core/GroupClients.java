@@ -2,6 +2,7 @@ package dev.quorate.server.core;
 
 import dev.quorate.coordinator.replica.GroupCoordinator;
 import dev.quorate.coordinator.state.GroupState;
+import dev.quorate.protocol.wire.AttachRequest;
 import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.ReplyBatch;
@@ -136,6 +137,13 @@ final class GroupClients {
     }
     if (batch.hasWitnessedPosition() && !checkPosition(session, batch.getWitnessedPosition())) {
       return false;
+    }
+    for (AttachRequest attach : batch.getAttachesList()) {
+      // An invalid signature is ignored, because only an accepted claim lets a batch replace it.
+      LogPosition stored = attach.getClaim().getPosition();
+      if (coordinator.hasValidSignature(stored) && !checkPosition(session, stored)) {
+        return false;
+      }
     }
     for (OrderReport report : batch.getOrderReportsList()) {
       if (report.getFencingTerm() > replica.getTerm()) {

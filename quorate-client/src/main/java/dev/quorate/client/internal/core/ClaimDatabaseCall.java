@@ -25,6 +25,7 @@ final class ClaimDatabaseCall extends FutureCall<Long> {
             .setDescription(identity.server())
             .setEndpointId(DatabaseIdentity.computeId(identity.endpoint()))
             .setCheckpoint(identity.checkpoint())
+            .setPosition(WireConversions.parsePosition(identity.signedPosition()))
             .setRole(DatabaseClaim.Role.valueOf(identity.role().name()))
             .build();
   }

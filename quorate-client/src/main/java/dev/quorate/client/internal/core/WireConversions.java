@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.PhaseTwoBatch;
@@ -7,6 +8,7 @@ import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionRolledBackException.Reason;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.wire.LogPosition;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PreparedBranches;
@@ -16,6 +18,7 @@ import dev.quorate.protocol.wire.UndoConflict;
 import dev.quorate.protocol.wire.UndoOrder;
 import dev.quorate.protocol.wire.Vote;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -103,7 +106,17 @@ final class WireConversions {
             orders.getMinCheckpoint(),
             orders.getNewCheckpoint(),
             orders.getFinalCheckpoint(),
-            orders.getIsBacklogRecent()));
+            orders.getIsBacklogRecent(),
+            HexFormat.of().formatHex(orders.getPosition().toByteArray())));
+  }
+
+  /** A malformed {@code signedPosition} proves nothing, so it yields an unsigned position. */
+  static LogPosition parsePosition(String signedPosition) {
+    try {
+      return LogPosition.parseFrom(HexFormat.of().parseHex(signedPosition));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
+      return LogPosition.getDefaultInstance();
+    }
   }
 
   static OrderReport.Builder convertReport(PhaseTwoReport report) {

@@ -217,7 +217,7 @@ public final class PhaseTwoDispatcher {
       return;
     }
     boolean isDue = isDeliveryDue() && binder.mayReceiveOrders(poll.session());
-    SentBatch sent = !isDue ? null : batch != null ? batch : createBatch();
+    SentBatch sent = !isDue ? null : batch != null ? batch : createBatch(poll.session());
     if (sent == null) {
       handlePoll(poll);
       return;
@@ -236,7 +236,7 @@ public final class PhaseTwoDispatcher {
   }
 
   /** Returns null if the work that was due has been settled meanwhile. */
-  private @Nullable SentBatch createBatch() {
+  private @Nullable SentBatch createBatch(ClientSession session) {
     boolean isEmpty = isProbeDue || binder.isCheckpointDue();
     boolean isInspection = false;
     if (claim == null && !isEmpty) {
@@ -258,6 +258,7 @@ public final class PhaseTwoDispatcher {
         content == null ? OrderBatch.newBuilder() : backlog.encodeClaim(content);
     if (serverId != Attachments.NO_SERVER && !isInspection) {
       addCheckpoints(message, content);
+      message.setPosition(session.getPosition());
     }
     return new SentBatch(
         binder.addBinding(message).setBatchId(nextBatchId++).setTerm(context.term), content);

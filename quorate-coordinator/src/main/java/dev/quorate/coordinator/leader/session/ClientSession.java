@@ -37,6 +37,11 @@ public final class ClientSession {
     this.sessions = sessions;
   }
 
+  /** Returns the leader's applied position. */
+  public LogPosition getPosition() {
+    return sessions.getPosition();
+  }
+
   void add(Reply reply) {
     replies.addReplies(reply);
     orderBytes += reply.hasOrders() ? reply.getSerializedSize() : 0;

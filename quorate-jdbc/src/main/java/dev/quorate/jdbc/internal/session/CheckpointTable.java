@@ -3,26 +3,45 @@ package dev.quorate.jdbc.internal.session;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.protocol.Digests;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.util.Optional;
 
-/** A resource's row of {@code quorate_checkpoint}, which shows how recent the database is. */
+/**
+ * A resource's rows of {@code quorate_checkpoint}, which show how recent the database is.
+ *
+ * <p>One row has the checkpoint. Another has a leader's signed position in {@code cluster_id}, and
+ * the checkpoint that came with it in {@code log_index}. Its {@code resource_name} is no valid
+ * resource name, so instances of release 0.2 ignore it.
+ */
 public final class CheckpointTable {
   public static final String NAME = "quorate_checkpoint";
 
+  private static final int MAX_STORE_ATTEMPT_COUNT = 4;
+
   private static final String KEY_PREDICATE = " WHERE resource_name = ? AND cluster_id = ?";
+
+  private record PositionRow(String signedPosition, long checkpoint) {}
 
   private final String sqlName;
   private final String checkpointPlaceholder;
   private final String resourceName;
   private final String clusterId;
+  private final String positionRowName;
+
+  /** The position that this instance stored last. Another instance may have replaced it. */
+  private volatile String cachedPosition = "";
 
   CheckpointTable(Dialect dialect, String resourceName, String clusterId) {
     this.sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), NAME));
     this.checkpointPlaceholder = dialect.formatDurableValue("?");
     this.resourceName = resourceName;
     this.clusterId = clusterId;
+    this.positionRowName =
+        "~position:%016x".formatted(Digests.computeHash(clusterId + "/" + resourceName));
   }
 
   public static String getSchemaStatement(String dialectName) {
@@ -47,13 +66,77 @@ public final class CheckpointTable {
 
   /** Of two concurrent calls, one fails. */
   void insertCheckpoint(Connection connection, long checkpoint) throws SQLException {
+    insertRow(connection, checkpoint, resourceName, clusterId);
+  }
+
+  /** Returns the latest signed position, or an empty string. */
+  String readPosition(Connection connection) throws SQLException {
+    return findPositionRow(connection).map(PositionRow::signedPosition).orElse("");
+  }
+
+  /** Stores {@code signedPosition}, unless the stored one has {@code checkpoint} or a later one. */
+  void storePosition(Connection connection, String signedPosition, long checkpoint)
+      throws SQLException {
+    if (signedPosition.isEmpty()) {
+      return;
+    }
+    String expectedPosition = cachedPosition;
+    for (int attemptCount = 0; attemptCount < MAX_STORE_ATTEMPT_COUNT; attemptCount++) {
+      if (expectedPosition.isEmpty()
+          || !replacePosition(connection, expectedPosition, signedPosition, checkpoint)) {
+        PositionRow stored = findPositionRow(connection).orElse(null);
+        if (stored == null) {
+          insertRow(connection, checkpoint, positionRowName, signedPosition);
+        } else if (stored.checkpoint < checkpoint) {
+          expectedPosition = stored.signedPosition;
+          continue;
+        }
+      }
+      cachedPosition = signedPosition;
+      return;
+    }
+    throw new SQLTransientException(
+        "Row %s of %s was changed concurrently".formatted(positionRowName, NAME), "40001");
+  }
+
+  /** Names the whole primary key: MySQL's gap locks for a prefix could deadlock two resources. */
+  private boolean replacePosition(
+      Connection connection, String expectedPosition, String signedPosition, long checkpoint)
+      throws SQLException {
+    String sql =
+        "UPDATE "
+            + sqlName
+            + " SET cluster_id = ?, log_index = ?"
+            + KEY_PREDICATE
+            + " AND log_index < ?";
+    return writeRow(
+        connection, sql, signedPosition, checkpoint, positionRowName, expectedPosition, checkpoint);
+  }
+
+  /** Concurrent first calls of {@link #storePosition} can insert a row each. */
+  private Optional<PositionRow> findPositionRow(Connection connection) throws SQLException {
+    String sql =
+        "SELECT cluster_id, log_index FROM "
+            + sqlName
+            + " WHERE resource_name = ? ORDER BY log_index DESC";
+    return Queries.queryRows(
+            connection,
+            sql,
+            row -> new PositionRow(row.getString(1), row.getLong(2)),
+            positionRowName)
+        .stream()
+        .findFirst();
+  }
+
+  private void insertRow(Connection connection, long checkpoint, String rowName, String rowKey)
+      throws SQLException {
     String sql =
         "INSERT INTO "
             + sqlName
             + " (log_index, resource_name, cluster_id) VALUES ("
             + checkpointPlaceholder
             + ", ?, ?)";
-    writeRow(connection, sql, checkpoint, resourceName, clusterId);
+    writeRow(connection, sql, checkpoint, rowName, rowKey);
   }
 
   /**

@@ -165,11 +165,13 @@ public final class DatabaseGuard {
     if (isIdentified(binding)
         && isAccepted(connection)
         && !mayChangeServer(connection)
-        && binding.newCheckpoint() > 0
-        && checkpoints.raiseCheckpoint(
-            connection, binding.minCheckpoint(), binding.newCheckpoint())) {
-      verifiedCheckpoint = binding.newCheckpoint();
-      return;
+        && binding.newCheckpoint() > 0) {
+      checkpoints.storePosition(connection, binding.signedPosition(), binding.newCheckpoint());
+      if (checkpoints.raiseCheckpoint(
+          connection, binding.minCheckpoint(), binding.newCheckpoint())) {
+        verifiedCheckpoint = binding.newCheckpoint();
+        return;
+      }
     }
     long serverId = DatabaseIdentity.computeId(readRoute(connection).server);
     barrierExpiry.readTimeS(connection);
@@ -182,6 +184,9 @@ public final class DatabaseGuard {
     if (binding.serverId() != 0 && binding.serverId() != serverId) {
       throw new SQLTransientException(
           "The batch is for the previous server of the database", "55000");
+    }
+    if (binding.newCheckpoint() > checkpoint) {
+      checkpoints.storePosition(connection, binding.signedPosition(), binding.newCheckpoint());
     }
     if (checkpoint == 0 && binding.newCheckpoint() > 0) {
       checkpoints.insertCheckpoint(connection, binding.newCheckpoint());
@@ -247,7 +252,8 @@ public final class DatabaseGuard {
               route.server,
               route.endpoint,
               checkpoints.readCheckpoint(connection),
-              inspector.readRole(connection));
+              inspector.readRole(connection),
+              checkpoints.readPosition(connection));
       try {
         client.claimDatabase(resourceName, identity);
         if (sequenceRebase != null && !route.server.equals(acceptedServer)) {
