@@ -23,3 +23,4 @@ Models that did not write the changes reviewed most of them; `testing-fixes1.md`
 - black-box-check/check_corruptions.py `delay_begin` ("Delay a begin that the checker judges") corrupted a transaction that check_begin_time may excuse, and failed once so; it now picks the last judged one. Verified on the failing record.
 - (recovery) WireFuzzTest, "Simulate sequences of recoveries, and fuzz positions": the new survivesArbitraryTermsAndIndexes fuzzes positions; the other cases also zero the new term_id and signature fields; survivesDamagedRequestBatches now keeps order reports (stricter).
 - (recovery) MessageCodecTest, ScriptedPeerTest, OfflineRecoveryTest, raft SimulatedNode, "Keep forced recoveries from discarding intact logs": only new constructor and method arguments.
+- DatabaseIdentityTest (3 tests), DatabaseMoveTest (2), "Halt a restored group by a signed position that a database stores": their reads of quorate_checkpoint exclude the new position row, so they still observe the checkpoint alone. Assertions unchanged.
