@@ -4,10 +4,15 @@ import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import dev.quorate.protocol.wire.Hello.Purpose;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.MembershipAdmin;
+import dev.quorate.server.config.Address;
+import dev.quorate.server.config.ClusterConfig;
+import dev.quorate.server.config.NodeConfig;
+import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
 import dev.quorate.server.security.SerialNumbers;
@@ -19,8 +24,10 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -44,7 +51,7 @@ class RevocationTest {
     CertificateAuthority authority = CertificateAuthority.create(certificates);
     operator = authority.issueOperatorCertificate("operator");
     leaked = authority.issueOperatorCertificate("leaked");
-    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
       authority.issueNodeCertificate(nodeId, List.of("127.0.0.1"));
     }
     cluster =
@@ -98,6 +105,27 @@ class RevocationTest {
     assertThatIOException()
         .isThrownBy(() -> revokeCertificate(leaked.certificateFile(), Duration.ZERO))
         .withMessageContaining("Only 1 of 3 nodes");
+  }
+
+  @Test
+  void newNodeServesOperatorsAfterAForcedRecovery() throws Exception {
+    Address address = EmbeddedCluster.findFreeAddresses(1).getFirst();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.killNode(nodeId);
+    }
+    new OfflineRecovery(cluster.getConfig(1), NodeEnvironment.SYSTEM.disk())
+        .recoverGroups(List.of(0), Map.of());
+    cluster.startNode(1);
+
+    ClusterConfig original = cluster.getConfig(1).cluster();
+    List<NodeEndpoint> nodes = new ArrayList<>(original.nodes());
+    nodes.add(new NodeEndpoint(4, address));
+    cluster.startNode(
+        NodeConfig.create(4, directory.resolve("node-4"), original.withNodes(nodes))
+            .withTls(
+                CertificateAuthority.locateFiles(directory.resolve("certificates"), "node-4")));
+
+    await().atMost(TIMEOUT).until(() -> sendHello(4, operator).getRefusal().isEmpty());
   }
 
   @Test

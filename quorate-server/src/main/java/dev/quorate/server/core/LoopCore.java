@@ -364,6 +364,13 @@ public final class LoopCore {
     for (HostedGroup group : groups) {
       revocationSync.checkLeader(group.getReplica().getLeaderNodeId(), nowMs - startTimeMs);
     }
+    // A new node has no group yet, and may be replacing a lost majority.
+    var routes = directory.listRoutes();
+    if (routes.stream()
+        .noneMatch(route -> route.getMemberNodeIdsList().contains(config.nodeId()))) {
+      routes.forEach(
+          route -> revocationSync.checkLeader(route.getLeaderNodeId(), nowMs - startTimeMs));
+    }
   }
 
   private void handleRaftMessage(Message message) {
