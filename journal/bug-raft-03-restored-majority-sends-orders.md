@@ -15,8 +15,12 @@ Found by models, testing: raft/03 and K38.
 
 **Costs.** One HMAC per turn of a leader and 18 bytes per reply frame. After an election, phase two starts one empty batch, one claim and one commit later.
 
-**What remains.** A block-level restore gives the nodes the same input as a restart. Until a witness connects, the group issues the ids that followed the snapshot again. They get no branch in a database with a later checkpoint
-once an instance has claimed it. `WitnessedPositionTest.restoredGroupWithoutWitnessReissuesNoId` is expected to fail. Not tried: each leader could log a minimum id from
-its wall clock, but one fast clock would then put the ids ahead of the point at which a forced recovery restarts them.
+**Repeated ids.** Until a witness connected, the group issued the ids that followed the snapshot again. Each leader now logs its wall time, and its ids start at 256 times that. The factor is a quarter of a forced recovery's,
+so a fast clock does not put ids ahead of a later recovery. The gap of 2^24 per term had to go: it is worth 65 s of that clock, so a few elections would have hidden the clock.
+A random gap was rejected by reasoning: within the 52 bits of a sequence it collides in about 1 of 200 restores that lose an hour. Tests: `UniqueIdTest`, `WitnessedPositionTest.restoredGroupWithoutWitnessReissuesNoId`.
+
+**What remains, and why no fix exists.** Take a snapshot of all nodes while a transaction with branches in databases A and B is undecided. In run 1 all nodes then lose power. In run 2 the transaction commits, only its client
+learns that, the client exits, and the snapshot is restored. Every disk and database is identical in both runs, so the group acts alike. Promise 3 requires a rollback in run 1. Therefore it rolls back in run 2.
+A detection needs state outside the restored volumes, which is what the witnesses are.
 
 **Tests.** `WitnessedPositionTest`, `DatabaseBindingTest.restoredLogSendsNoOrderToDatabaseWithLaterCheckpoint`, `WireFuzzTest.survivesArbitraryTermsAndIndexes`.

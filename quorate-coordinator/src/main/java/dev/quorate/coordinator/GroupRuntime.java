@@ -13,6 +13,9 @@ public interface GroupRuntime {
    */
   long getTimeMs();
 
+  /** Returns the Unix time. It only keeps a restored group from issuing an id again. */
+  long getWallTimeMs();
+
   /**
    * Appends an entry with {@code payload} to the leader's log and returns its index. The entry at
    * that index is this one unless {@code GroupCoordinator.stopLeading} is called first.

@@ -91,6 +91,11 @@ final class TestGroup implements GroupRuntime {
   }
 
   @Override
+  public long getWallTimeMs() {
+    return 1_800_000_000_000L + cluster.timeMs;
+  }
+
+  @Override
   public long getTimeMs() {
     return cluster.timeMs;
   }

@@ -116,6 +116,11 @@ final class TimedCluster {
     }
 
     @Override
+    public long getWallTimeMs() {
+      return getTimeMs();
+    }
+
+    @Override
     public long getTimeMs() {
       return (long) nowMs;
     }

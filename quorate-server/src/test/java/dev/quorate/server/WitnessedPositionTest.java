@@ -1,9 +1,7 @@
 package dev.quorate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.QuorateClient;
@@ -31,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which positions of a client halt a group. */
 class WitnessedPositionTest {
@@ -104,19 +101,14 @@ class WitnessedPositionTest {
     assertThat(getRole()).isEqualTo(Role.HALTED);
   }
 
-  /** A known issue: without a witness, the node cannot tell this restore from a restart. */
+  /** Without a witness, the node cannot tell this restore from a restart. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void restoredGroupWithoutWitnessReissuesNoId() throws Exception {
     saveBackup();
     long lostId = beginTransaction();
-    long lostTerm = waitForSignedPosition().getTerm();
     restoreBackup();
-    long nextId = beginTransaction();
 
-    // A stalled disk can cause another election, and a repeated begin takes another id.
-    assumeTrue(waitForSignedPosition().getTerm() == lostTerm);
-    assertThat(nextId).isNotCloseTo(lostId, within(100L));
+    assertThat(beginTransaction()).isGreaterThan(lostId + 100);
   }
 
   private long beginTransaction() {

@@ -6,7 +6,11 @@ import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +24,7 @@ public final class TransactionTable {
   /** How long a commit request waits for votes. It covers a failover of a resource group (R2). */
   private static final long VOTE_TIMEOUT_MS = 3_000;
 
-  /** Sequence numbers skipped per term, below {@link #MIN_RECOVERY_TERM}. */
+  /** Sequence numbers skipped per term, before the first {@link #skipSequences}. */
   private static final long SEQUENCE_GAP_PER_TERM = 1L << 24;
 
   /**
@@ -32,12 +36,21 @@ public final class TransactionTable {
   /** Exceeds a group's begins per millisecond, so a recovery starts above every id that it lost. */
   private static final long SEQUENCES_PER_RECOVERY_TERM = 1L << 10;
 
+  /** Also exceeds that rate, and is lower, so that a fast clock does not overtake a recovery. */
+  private static final long SEQUENCES_PER_WALL_TIME_MS = 1L << 8;
+
+  /** A time in the year 2100. A later one could exhaust the sequence numbers. */
+  private static final long MAX_WALL_TIME_MS = 15L << 38;
+
+  private static final int MAX_SKIPPED_RANGE_COUNT = 256;
+
   /** A step of group time this large means that no replica knew the time, not that it passed. */
   private static final long MIN_TIME_JUMP_MS = 1L << 31;
 
   private final int groupId;
   private final TransactionIndex transactions = new TransactionIndex();
   private final OutcomeHistory outcomes = new OutcomeHistory();
+  private final NavigableMap<Long, Long> skippedEndsByStart = new TreeMap<>();
   private HomeObserver observer = HomeObserver.NONE;
   private long term;
   private long timeMs;
@@ -73,12 +86,32 @@ public final class TransactionTable {
     }
     timeMs = Math.max(timeMs, entryTimeMs);
     if (entryTerm > term) {
-      nextSequence =
-          entryTerm < MIN_RECOVERY_TERM
-              ? nextSequence + (entryTerm - term) * SEQUENCE_GAP_PER_TERM
-              : Math.max(nextSequence, entryTerm * SEQUENCES_PER_RECOVERY_TERM);
+      if (entryTerm >= MIN_RECOVERY_TERM) {
+        nextSequence = Math.max(nextSequence, entryTerm * SEQUENCES_PER_RECOVERY_TERM);
+      } else if (skippedEndsByStart.isEmpty()) {
+        nextSequence += (entryTerm - term) * SEQUENCE_GAP_PER_TERM;
+      }
       term = entryTerm;
     }
+  }
+
+  /**
+   * Skips the sequence numbers that any leader can have issued before {@code wallTimeMs}. After a
+   * block-level restore, the log does not show those leaders.
+   */
+  public void skipSequences(long wallTimeMs) {
+    boolean isUnused =
+        skippedEndsByStart.isEmpty() && nextSequence == 1 + term * SEQUENCE_GAP_PER_TERM;
+    long start = isUnused ? 1 : nextSequence;
+    long recoveryTimeMs = term < MIN_RECOVERY_TERM ? 0 : term;
+    if (wallTimeMs > recoveryTimeMs && wallTimeMs < MAX_WALL_TIME_MS) {
+      nextSequence =
+          Math.max(
+              nextSequence,
+              recoveryTimeMs * SEQUENCES_PER_RECOVERY_TERM
+                  + (wallTimeMs - recoveryTimeMs) * SEQUENCES_PER_WALL_TIME_MS);
+    }
+    addSkippedSequences(start, nextSequence);
   }
 
   public Transaction begin(int timeoutMs, long initiatorToken, boolean allowsUnloggedMembers) {
@@ -252,19 +285,12 @@ public final class TransactionTable {
     };
   }
 
-  /**
-   * Returns whether an id without an outcome can have been issued. A sequence number is the count
-   * of begins so far plus one gap per term, until a forced recovery. Outcomes expire in that order.
-   */
+  /** Returns whether an id without an outcome can have been issued. Lower ids expire first. */
   public boolean mayHaveExpired(long transactionId) {
     long sequence = TransactionIds.getSequence(transactionId);
-    if (term >= MIN_RECOVERY_TERM) {
-      return sequence < nextSequence && !outcomes.hasSegmentBefore(sequence);
-    }
-    long beginCount = nextSequence - 1 - term * SEQUENCE_GAP_PER_TERM;
-    long maxTerm = Math.min(term, (sequence - 1) / SEQUENCE_GAP_PER_TERM);
-    return maxTerm > 0
-        && sequence - maxTerm * SEQUENCE_GAP_PER_TERM <= beginCount - outcomes.getOutcomeCount()
+    Map.Entry<Long, Long> skipped = skippedEndsByStart.floorEntry(sequence);
+    return (skipped == null || sequence >= skipped.getValue())
+        && sequence < nextSequence
         && !outcomes.hasSegmentBefore(sequence);
   }
 
@@ -305,6 +331,18 @@ public final class TransactionTable {
 
   public long getTimeMs() {
     return timeMs;
+  }
+
+  /** Returns the exclusive end of each skipped range by its start. */
+  public Map<Long, Long> getSkippedSequences() {
+    return Collections.unmodifiableMap(skippedEndsByStart);
+  }
+
+  public void addSkippedSequences(long start, long end) {
+    skippedEndsByStart.put(start, end);
+    if (skippedEndsByStart.size() > MAX_SKIPPED_RANGE_COUNT) {
+      skippedEndsByStart.pollFirstEntry();
+    }
   }
 
   public long getNextSequence() {

@@ -41,7 +41,11 @@ public final class Leader {
     context = new LeaderContext(environment, state, term);
     long appliedIndex = state.getAppliedIndex();
     signer = new PositionSigner(state.getTermHistory(), term, appliedIndex, environment.random());
-    context.proposals.add().setTermStart(signer.getTermStart());
+    context
+        .proposals
+        .add()
+        .setTermStart(
+            signer.getTermStart().toBuilder().setWallTimeMs(context.runtime.getWallTimeMs()));
     sessions =
         new ClientSessions(
             context.contention.getUrgentTransactionIds(),

@@ -99,10 +99,11 @@ public final class GroupState {
       snapshotIndex = index + indexOffset - 1;
     }
     clock.startEntry(index + indexOffset, timeMs);
+    transactions.advance(term, timeMs);
     if (commands.hasTermStart()) {
       termHistory.addTerm(commands.getTermStart());
+      transactions.skipSequences(commands.getTermStart().getWallTimeMs());
     }
-    transactions.advance(term, timeMs);
     commands.getRetiredResourceIdsList().forEach(this::removeResource);
     for (String name : commands.getRegisteredResourceNamesList()) {
       Resource resource = prepareResource(new ResourceName(name));

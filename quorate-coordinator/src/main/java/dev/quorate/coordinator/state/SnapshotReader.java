@@ -44,6 +44,7 @@ public final class SnapshotReader {
     TransactionTable table =
         new TransactionTable(
             groupId, header.getTerm(), header.getTimeMs(), header.getNextSequence());
+    header.getSkippedSequencesMap().forEach(table::addSkippedSequences);
     GroupState state = new GroupState(table);
     header.getConflictResolutionsList().forEach(state::addConflictResolution);
     header.getTermStartsList().forEach(state.getTermHistory()::addTerm);

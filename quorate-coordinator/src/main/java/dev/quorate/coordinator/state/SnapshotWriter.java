@@ -46,6 +46,7 @@ public final class SnapshotWriter {
             .setTerm(table.getTerm())
             .setTimeMs(table.getTimeMs())
             .setNextSequence(table.getNextSequence())
+            .putAllSkippedSequences(table.getSkippedSequences())
             .addAllConflictResolutions(state.copyConflictResolutions())
             .addAllTermStarts(state.getTermHistory().copyTerms())
             .setRecoveryIndex(state.getRecoveryIndex())

@@ -10,6 +10,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ExpiredIdTest {
+  private static final long WALL_TIME_MS = 1_800_000_000_000L;
+
   @Property(seed = "1", tries = 100)
   void onlyIssuedIdsMayHaveExpired(@ForAll long seed) {
     Random random = new Random(seed);
@@ -17,7 +19,11 @@ class ExpiredIdTest {
     List<Long> issuedIds = new ArrayList<>();
     for (long term = 1, timeMs = 0; issuedIds.size() < 50; term += random.nextInt(8) / 7) {
       timeMs += random.nextInt(8_000);
+      boolean isNewTerm = term > table.getTerm();
       table.advance(term, timeMs);
+      if (isNewTerm) {
+        table.skipSequences(WALL_TIME_MS + timeMs);
+      }
       long id = table.begin(1_000, 0, /* allowsUnloggedMembers= */ false).getId();
       table.decide(id, null);
       table.forget(id);

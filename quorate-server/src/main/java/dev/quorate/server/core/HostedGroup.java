@@ -174,6 +174,11 @@ public final class HostedGroup {
   /** What the coordinator asks of the node. */
   private final class CoordinatorCalls implements GroupRuntime {
     @Override
+    public long getWallTimeMs() {
+      return runtime.getWallTimeMs();
+    }
+
+    @Override
     public long getTimeMs() {
       return replica.getTimeMs();
     }

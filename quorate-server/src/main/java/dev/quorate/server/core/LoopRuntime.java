@@ -12,6 +12,11 @@ public interface LoopRuntime extends Executor {
   /** Returns a clock that never decreases and that advances while the process is paused. */
   long getMonotonicTimeMs();
 
+  /** Returns the Unix time, which may be wrong. */
+  default long getWallTimeMs() {
+    return System.currentTimeMillis();
+  }
+
   /** Delivers {@code message} to {@link LoopCore#handleMessage} on any loop of a peer, or not. */
   void sendToNode(NodeEndpoint node, PeerMessage message);
 

@@ -95,6 +95,11 @@ final class SimulatedLoop implements LoopRuntime {
   }
 
   @Override
+  public long getWallTimeMs() {
+    return process.getWallTimeMs();
+  }
+
+  @Override
   public int getRoundTripUs() {
     return roundTripUs;
   }

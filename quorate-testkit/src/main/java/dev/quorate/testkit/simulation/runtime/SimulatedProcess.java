@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedProcess implements Executor {
   private static final long MAX_CLOCK_ORIGIN_NANOS = 1L << 52;
+  private static final long START_WALL_TIME_MS = 1_800_000_000_000L;
+  private static final long MAX_WALL_CLOCK_ERROR_MS = 100;
   private static final double MAX_CLOCK_DRIFT = 0.0005;
 
   private final Scheduler scheduler;
@@ -52,6 +55,13 @@ public final class SimulatedProcess implements Executor {
 
   public long getClockNanos() {
     return clockOriginNanos + (long) ((scheduler.getTimeNanos() + getBusyNanos()) * clockRate);
+  }
+
+  /** Returns the Unix time, with an error that is constant for this process. */
+  public long getWallTimeMs() {
+    return START_WALL_TIME_MS
+        + TimeUnit.NANOSECONDS.toMillis(scheduler.getTimeNanos())
+        + clockOriginNanos % MAX_WALL_CLOCK_ERROR_MS;
   }
 
   /** Makes the current task take {@code durationNanos} longer, on the process's one processor. */
