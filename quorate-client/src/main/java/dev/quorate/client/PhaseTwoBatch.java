@@ -51,8 +51,6 @@ public record PhaseTwoBatch(
    * @param serverId see {@link DatabaseIdentity#computeId}
    * @param newCheckpoint to be stored durably before the orders, if it is above the stored one
    * @param finalCheckpoint to be stored likewise between the orders and their report
-   * @param isBacklogRecent true if no order that awaits a report is a minute old, so that no older
-   *     barrier stands for an applied record
    * @param signedPosition at most 128 ASCII characters to be stored before either checkpoint, or
    *     empty. In a claim, it halts a group whose log was restored to a state before this batch
    */
@@ -61,9 +59,8 @@ public record PhaseTwoBatch(
       long minCheckpoint,
       long newCheckpoint,
       long finalCheckpoint,
-      boolean isBacklogRecent,
       String signedPosition) {
-    public static final Binding NONE = new Binding(0, 0, 0, 0, false, "");
+    public static final Binding NONE = new Binding(0, 0, 0, 0, "");
 
     /**
      * Returns whether the batch has neither orders nor a new term, and only verifies the database.
@@ -76,7 +73,7 @@ public record PhaseTwoBatch(
     public Binding createFinalBinding() {
       return finalCheckpoint == 0
           ? NONE
-          : new Binding(serverId, minCheckpoint, finalCheckpoint, 0, false, signedPosition);
+          : new Binding(serverId, minCheckpoint, finalCheckpoint, 0, signedPosition);
     }
   }
 

@@ -83,18 +83,11 @@ class DatabaseBindingTest {
   }
 
   @Test
-  void backlogIsNotRecentWhileAnInheritedOrderIsPending() {
-    long checkpoint = bindDatabase();
-    cluster.rollBack(stock.prepare(1));
-    stock.group.electLeader();
-    cluster.runFor(100);
-    TestInstance instance = cluster.connectInstance(1);
-    claimDatabase(instance, SERVER_ID, ENDPOINT_ID, checkpoint);
+  void instanceOfThePreviousReleaseMayNotDeleteBarriersByAge() {
+    bindDatabase();
+    cluster.commit(stock.prepare(1));
 
-    assertThat(instance.applyOrders().getIsBacklogRecent()).isFalse();
-    assertThat(instance.applyOrders().getUndosList()).hasSize(1);
-    cluster.commit(instance.prepare(2));
-    assertThat(instance.applyOrders().getIsBacklogRecent()).isTrue();
+    assertThat(stock.applyOrders().getIsBacklogRecent()).isFalse();
   }
 
   @Test

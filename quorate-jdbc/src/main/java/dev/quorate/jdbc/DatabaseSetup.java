@@ -57,9 +57,7 @@ record DatabaseSetup(
         DurabilityCheck.checkDatabase(connection, dialect, name);
       }
       provider.getServerInspector().checkReplicationFormat(connection);
-      guard =
-          new DatabaseGuard(
-              client, name, UndoTable.NAME, dialect, connection.getMetaData(), "payload IS NULL");
+      guard = new DatabaseGuard(client, name, UndoTable.NAME, dialect, connection.getMetaData());
       if (options.checksDurability()) {
         guard.monitorDurability(pool, dialect);
       }

@@ -38,15 +38,8 @@ public interface TccStore {
   /** Inserts {@code record}, or returns false if its branch has one. */
   boolean insertRecord(BranchRecord record);
 
-  /** Precedes a branch's registration, in a store that deletes barriers by age. */
-  default long computeDeadline() {
-    return Long.MAX_VALUE;
-  }
-
-  /** Like {@link #insertRecord(BranchRecord)}, and fails after a {@link #computeDeadline}. */
-  default boolean insertRecord(BranchRecord record, long deadline) {
-    return insertRecord(record);
-  }
+  /** Precedes a branch's registration, and fails while the store could lose its record. */
+  default void checkDurability() {}
 
   /** Returns the records of a transaction by ascending sequence number. */
   List<BranchRecord> readRecords(long transactionId);

@@ -55,7 +55,7 @@ final class TryExecutor {
 
   private BranchRecord registerBranch(Object request) {
     String requestJson = action.encodeRequest(request);
-    long deadline = store.computeDeadline();
+    store.checkDurability();
     branch.acquire(List.of(), List.of());
     int lastSequenceNumber = store.readLastSequenceNumber(branch.getTransactionId());
     BranchRecord record =
@@ -70,7 +70,7 @@ final class TryExecutor {
             null,
             BranchRecord.Progress.INITIAL);
     vote = null;
-    if (!store.insertRecord(record, deadline)) {
+    if (!store.insertRecord(record)) {
       vote = BranchVote.FAILED;
       throw createRolledBackFailure("before");
     }

@@ -48,11 +48,12 @@ public final class JdbcTccStore implements TccStore {
       " WHERE resource_name = ? AND transaction_id = ? AND branch_id = ? AND version = ?";
   private static final String TERM_SQL =
       "SELECT term FROM quorate_tcc_resource WHERE resource_name = ?";
-  private static final String INSERT_PREFIX =
+  private static final String INSERT_SQL =
       "INSERT INTO quorate_tcc_branch (%s, resource_name, transaction_id,"
               .formatted(String.join(", ", TccTables.MUTABLE_COLUMNS))
           + " sequence_number, action_name, request, branch_id) VALUES ("
-          + "?, ".repeat(12);
+          + "?, ".repeat(12)
+          + "?)";
   private static final String REPLACE_SQL =
       "UPDATE quorate_tcc_branch SET %s = ?%s AND (%s) <= ?"
           .formatted(String.join(" = ?, ", TccTables.MUTABLE_COLUMNS), VERSION_PREDICATE, TERM_SQL);
@@ -69,7 +70,6 @@ public final class JdbcTccStore implements TccStore {
   private final DataSource pool;
   private final Dialect dialect;
   private final boolean checksDurability;
-  private final String insertSql;
   private final String timeSql;
   private volatile @Nullable DatabaseGuard guard;
   private volatile @Nullable ClockSample clockSample;
@@ -81,8 +81,7 @@ public final class JdbcTccStore implements TccStore {
       ServerInspector inspector,
       boolean checksDurability) {
     this.checksDurability = checksDurability;
-    this.insertSql = INSERT_PREFIX + inspector.getExpiringValueSql() + ")";
-    this.timeSql = "SELECT " + inspector.getFractionalTimeSql();
+    this.timeSql = "SELECT " + inspector.getTimeSql();
     this.resourceName = resourceName;
     this.name = resourceName.value();
     this.pool = pool;
@@ -155,8 +154,7 @@ public final class JdbcTccStore implements TccStore {
                       resourceName,
                       "quorate_tcc_branch",
                       dialect,
-                      connection.getMetaData(),
-                      "try_state = 'BARRIER' AND resource_name = '" + name + "'");
+                      connection.getMetaData());
               created.verifyConnection(connection);
               if (checksDurability) {
                 created.monitorDurability(pool, dialect);
@@ -169,14 +167,11 @@ public final class JdbcTccStore implements TccStore {
   public void applyBinding(PhaseTwoBatch.Binding binding) {
     DatabaseGuard current = guard;
     if (current != null && !current.isCurrent(binding)) {
-      deleteBarriers(
-          useConnection(
-              connection -> {
-                current.applyBinding(connection, binding);
-                return binding.isBacklogRecent()
-                    ? current.takeExpiredBarriers(connection)
-                    : List.of();
-              }));
+      useConnection(
+          connection -> {
+            current.applyBinding(connection, binding);
+            return true;
+          });
     }
   }
 
@@ -202,32 +197,26 @@ public final class JdbcTccStore implements TccStore {
   }
 
   @Override
-  public long computeDeadline() {
+  public void checkDurability() {
     DatabaseGuard current = guard;
     if (current == null) {
-      return Long.MAX_VALUE;
+      return;
     }
     try {
       current.checkDurability();
     } catch (SQLException refusal) {
       throw new TccStoreException(String.valueOf(refusal.getMessage()), refusal);
     }
-    return current.getBarrierExpiry().computeDeadlineS();
   }
 
   @Override
   public boolean insertRecord(BranchRecord record) {
-    return insertRecord(record, Long.MAX_VALUE);
-  }
-
-  @Override
-  public boolean insertRecord(BranchRecord record, long deadline) {
     List<@Nullable Object> parameters = new ArrayList<>(TccTables.listMutableValues(record));
     parameters.addAll(List.of(name, record.transactionId()));
     parameters.addAll(
         List.of(record.sequenceNumber(), record.actionName(), record.request().getBytes(UTF_8)));
-    parameters.addAll(List.of(deadline, record.branchId()));
-    return insertRow(insertSql, parameters);
+    parameters.add(record.branchId());
+    return insertRow(INSERT_SQL, parameters);
   }
 
   @Override

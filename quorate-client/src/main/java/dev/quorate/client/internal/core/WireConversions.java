@@ -106,7 +106,6 @@ final class WireConversions {
             orders.getMinCheckpoint(),
             orders.getNewCheckpoint(),
             orders.getFinalCheckpoint(),
-            orders.getIsBacklogRecent(),
             HexFormat.of().formatHex(orders.getPosition().toByteArray())));
   }
 

@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
  * says which of them are pending, so any other id here is skipped.
  */
 final class OrderQueue {
-  private static final long MAX_RECENT_AGE_MS = 60_000;
 
   private final Resource resource;
   private final long startMs;
@@ -72,11 +71,6 @@ final class OrderQueue {
     return claimedTimesMs.isEmpty()
         ? queuedMs
         : Math.min(queuedMs, claimedTimesMs.get(claimedTimesMs.firstLongKey()));
-  }
-
-  /** Returns false if an order is old, or inherited and so of unknown age. */
-  boolean areAllOrdersRecent(long nowMs) {
-    return getOldestArrivalMs(nowMs) > Math.max(startMs, nowMs - MAX_RECENT_AGE_MS);
   }
 
   /** Fills {@code orders} with orders that this leader has not delivered. */

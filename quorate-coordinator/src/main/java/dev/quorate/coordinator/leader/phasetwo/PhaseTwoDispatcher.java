@@ -267,7 +267,6 @@ public final class PhaseTwoDispatcher {
   /** A server without the first has had no deletion. One with the second has every undo. */
   private void addCheckpoints(OrderBatch.Builder message, @Nullable Claim content) {
     boolean hasOrders = content != null && !content.orders().isEmpty();
-    message.setIsBacklogRecent(backlog.orders.areAllOrdersRecent(context.nowMs));
     if (!hasOrders || message.getCleanupTransactionIdsCount() > 0) {
       message.setNewCheckpoint(binder.issueCheckpoint());
     }

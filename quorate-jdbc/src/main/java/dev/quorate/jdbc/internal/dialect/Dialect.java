@@ -233,10 +233,9 @@ public interface Dialect {
   }
 
   /**
-   * Returns the insert of an undo record, with the parameters transaction id, deadline, branch id
-   * and payload; see {@link ServerInspector#getExpiringValueSql}. It assigns a sequence number
-   * above that of every committed record of the same transaction, fails on a duplicate key, and
-   * leaves the session's last generated key unchanged.
+   * Returns the insert of an undo record, with the parameters transaction id, branch id and
+   * payload. It assigns a sequence number above that of every committed record of the same
+   * transaction, fails on a duplicate key, and leaves the session's last generated key unchanged.
    *
    * @param checks run first; empty without {@link #getDefinitionProbes}
    * @param commit is {@code NONE} unless {@link #canCommitWithUndo}

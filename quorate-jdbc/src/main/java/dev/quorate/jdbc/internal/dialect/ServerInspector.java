@@ -28,18 +28,8 @@ public interface ServerInspector {
     return Optional.empty();
   }
 
-  /** Returns an expression for the server's current time, in seconds since 1970. */
+  /** Returns an expression for the server's time, in fractional seconds since 1970. */
   String getTimeSql();
-
-  /** Like {@link #getTimeSql}, with at least milliseconds. */
-  default String getFractionalTimeSql() {
-    return getTimeSql();
-  }
-
-  /** Returns an expression of a deadline and a value, which is NULL from that deadline on. */
-  default String getExpiringValueSql() {
-    return "CASE WHEN " + getTimeSql() + " < ? THEN ? END";
-  }
 
   default Role readRole(Connection connection) throws SQLException {
     return Role.PRIMARY;

@@ -151,9 +151,6 @@ public final class PhaseTwoWorker implements PhaseTwoHandler {
       session.beginWrite(JdbcBranchStore.WRITER_TIMEOUT);
     }
     guard.applyBinding(session.getConnection(), binding);
-    if (binding.isBacklogRecent()) {
-      undoTable.deleteBarriers(session, guard.takeExpiredBarriers(session.getConnection()));
-    }
     session.commit();
   }
 

@@ -18,12 +18,9 @@ import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
 import java.sql.SQLTransientException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +45,6 @@ public final class DatabaseGuard {
   private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
-  private final BarrierExpiry barrierExpiry;
-  private final BarrierDates barrierDates;
-  private final AtomicBoolean hasDatedBarriers = new AtomicBoolean();
   private final Cache<Connection, Route> serversByDriverConnection =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
@@ -65,8 +59,7 @@ public final class DatabaseGuard {
       ResourceName resourceName,
       String tableName,
       Dialect dialect,
-      DatabaseMetaData database,
-      String barrierPredicate)
+      DatabaseMetaData database)
       throws SQLException {
     this.client = client;
     this.resourceName = resourceName;
@@ -74,18 +67,12 @@ public final class DatabaseGuard {
 
     inspector = Dialects.findProvider(database).getServerInspector();
     String sqlName = dialect.quoteTable(new TableName(dialect.getHomeSchema(), tableName));
-    barrierExpiry =
-        new BarrierExpiry(
-            inspector,
-            "SELECT transaction_id, branch_id FROM " + sqlName + " WHERE " + barrierPredicate,
-            System::nanoTime);
     sequenceRebase =
         inspector
             .findSequenceSourceSql()
             .filter(source -> tableName.equals(UndoTable.NAME))
             .map(source -> new SequenceRebase(sqlName, source))
             .orElse(null);
-    barrierDates = new BarrierDates(sqlName, barrierPredicate);
     checkpoints = new CheckpointTable(dialect, resourceName.value(), client.getClusterId());
   }
 
@@ -174,7 +161,6 @@ public final class DatabaseGuard {
       }
     }
     long serverId = DatabaseIdentity.computeId(readRoute(connection).server);
-    barrierExpiry.readTimeS(connection);
     long checkpoint = checkpoints.readCheckpoint(connection);
     if (serverId != binding.serverId()
         || checkpoint < binding.minCheckpoint()
@@ -197,27 +183,6 @@ public final class DatabaseGuard {
     nextIdentificationNanos = System.nanoTime() + IDENTIFICATION_INTERVAL_NANOS;
   }
 
-  /** Returns barriers whose branches the database refuses by their age. */
-  public List<PhaseTwoBatch.EndedBranch> takeExpiredBarriers(Connection connection)
-      throws SQLException {
-    List<PhaseTwoBatch.EndedBranch> expired =
-        new ArrayList<>(barrierExpiry.takeExpiredBarriers(connection));
-    if (!hasDatedBarriers.getAndSet(true)) {
-      expired.addAll(
-          barrierDates.takeExpiredBarriers(connection, barrierExpiry.readTimeS(connection)));
-    }
-    return expired;
-  }
-
-  public BarrierExpiry getBarrierExpiry() {
-    return barrierExpiry;
-  }
-
-  /** Makes the next write on each connection read its server and that server's clock again. */
-  public void invalidateConnections() {
-    serversByDriverConnection.invalidateAll();
-  }
-
   public boolean isReadOnlyFailure(SQLException failure) {
     return inspector.isReadOnlyFailure(failure);
   }
@@ -235,7 +200,6 @@ public final class DatabaseGuard {
     String server = "[" + contentName + inspector.describeServer(connection) + "]";
     Route route = findRoute(connection);
     if (route == null || !route.server.equals(server)) {
-      barrierExpiry.readTimeS(connection);
       String url = String.valueOf(connection.getMetaData().getURL()).replaceFirst("\\?.*", "");
       route =
           new Route(server, contentName + url, route == null && inspector.keepsServer(connection));

@@ -24,7 +24,7 @@ record SequenceRebase(String tableSql, String sourceSql) {
     }
     Queries.executeSql(
         connection,
-        "UPDATE %s SET sequence_number = sequence_number - %s - %s WHERE payload IS NOT NULL"
-            .formatted(tableSql, maximumSql, BarrierDates.MAX_DAY + 1));
+        "UPDATE %s SET sequence_number = sequence_number - %s - 1 WHERE payload IS NOT NULL"
+            .formatted(tableSql, maximumSql));
   }
 }

@@ -17,7 +17,6 @@ import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CatalogReader;
-import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
@@ -41,9 +40,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   private final ContextReads contextReads;
   private final Branch branch;
   private final UndoTable undoTable;
-  private final DatabaseGuard guard;
   private final CatalogReader outsideReader;
-  private final long deadlineS;
   private final UndoRecord undoRecord = UndoRecord.createEmpty();
   private final LockSet held = new LockSet();
   private final Set<TableName> assignedKeyTables = new HashSet<>();
@@ -56,9 +53,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     branch = participant.resource().openBranch(context);
     contextReads = ContextReads.forContext(participant, context);
     undoTable = participant.undoTable();
-    guard = participant.guard();
     outsideReader = participant.outsideReader();
-    deadlineS = guard.getBarrierExpiry().computeDeadlineS();
   }
 
   TransactionContext getContext() {
@@ -78,7 +73,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   UndoTable.Row createUndoRow(UndoRecord record) {
-    return new UndoTable.Row(getTransactionId(), getBranchId(), deadlineS, record);
+    return new UndoTable.Row(getTransactionId(), getBranchId(), record);
   }
 
   @Override
@@ -182,16 +177,10 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       if (overlappedAcquire != null) {
         overlappedAcquire.guardCommit(session, undoTable);
       }
-      undoTable.insertRecord(
-          session, getTransactionId(), branch.getBranchId(), deadlineS, undoRecord, checks);
+      undoTable.insertRecord(session, getTransactionId(), branch.getBranchId(), undoRecord, checks);
     } catch (SQLException failure) {
       FailureKind kind = session.getDialect().classifyFailure(failure);
-      if (kind == FailureKind.CONSTRAINT
-          && String.valueOf(failure.getMessage()).contains("branch_id")) {
-        guard.invalidateConnections(); // A clock may have stepped.
-        throw new SQLTransactionRollbackException(
-            "The branch is over an hour old by the database's clock", "40000", failure);
-      } else if (!UndoTable.isMissingRecord(failure)
+      if (!UndoTable.isMissingRecord(failure)
           && (kind != FailureKind.DUPLICATE_KEY || isDeferredViolation(failure))) {
         throw failure;
       }

@@ -20,7 +20,7 @@ public final class RecordBatch {
     return dialect.getSingleWriter().isEmpty() && dialect.canCommitWithUndo();
   }
 
-  /** Returns the branch ids of those {@code rows} that neither a barrier nor the time excludes. */
+  /** Returns the branch ids of those {@code rows} that have no barrier. */
   public static Set<Long> insertRecords(Session session, UndoTable table, List<Row> rows)
       throws SQLException {
     if (table.canInsertRecords()) {
@@ -42,13 +42,11 @@ public final class RecordBatch {
       session.executeUpdate(
           new SqlBuilder(session.getDialect().getInsertUndoSql(Checks.NONE, UndoCommit.NONE))
               .addLong(row.transactionId())
-              .addLong(row.deadlineS())
               .addLong(row.branchId())
               .addBinding((statement, index) -> statement.setBytes(index, payload)));
       return true;
     } catch (SQLException failure) {
-      FailureKind kind = session.getDialect().classifyFailure(failure);
-      if (kind == FailureKind.DUPLICATE_KEY || kind == FailureKind.CONSTRAINT) {
+      if (session.getDialect().classifyFailure(failure) == FailureKind.DUPLICATE_KEY) {
         return false;
       }
       throw failure;

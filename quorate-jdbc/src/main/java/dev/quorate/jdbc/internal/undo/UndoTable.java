@@ -32,8 +32,8 @@ public final class UndoTable {
   /** Lists of ids are padded to a power of two, so that few distinct statements are prepared. */
   private static final int MAX_LIST_EXPONENT = 9;
 
-  /** A branch's record, which the database refuses from {@code deadlineS} on. */
-  public record Row(long transactionId, long branchId, long deadlineS, UndoRecord record) {}
+  /** A branch's record. */
+  public record Row(long transactionId, long branchId, UndoRecord record) {}
 
   private final Dialect dialect;
   private final String uncheckedInsertSql;
@@ -68,12 +68,7 @@ public final class UndoTable {
    * branch_id} from {@code deadlineS} on. {@code checks} run first.
    */
   public void insertRecord(
-      Session session,
-      long transactionId,
-      long branchId,
-      long deadlineS,
-      UndoRecord record,
-      Checks checks)
+      Session session, long transactionId, long branchId, UndoRecord record, Checks checks)
       throws SQLException {
     byte[] payload = UndoEncoding.encodeRecord(record);
     if (payload.length > dialect.getMaxUndoPayloadBytes()) {
@@ -91,7 +86,6 @@ public final class UndoTable {
           .executeLastInsert(
               beginInsert(write, checks, session.getUndoCommit())
                   .addLong(transactionId)
-                  .addLong(deadlineS)
                   .addLong(branchId)
                   .addBinding((statement, index) -> statement.setBytes(index, payload)));
       session.recordUndoInsert();
@@ -107,7 +101,7 @@ public final class UndoTable {
         && dialect.canCommitWithUndo();
   }
 
-  /** Returns the branch ids of those {@code rows} that neither a barrier nor the time excludes. */
+  /** Returns the branch ids of those {@code rows} that have no barrier. */
   public Set<Long> insertRecords(Session session, List<Row> rows) throws SQLException {
     byte[][] payloads = new byte[rows.size()][];
     for (int index = 0; index < payloads.length; index++) {
@@ -120,8 +114,7 @@ public final class UndoTable {
                 + """
        (transaction_id, branch_id, payload, sequence_number)
       SELECT transaction_id, branch_id, payload, %s
-      FROM unnest(?, ?, ?, ?) AS new_row (transaction_id, branch_id, deadline_s, payload)
-      WHERE date_part('epoch', clock_timestamp()) < deadline_s
+      FROM unnest(?, ?, ?) AS new_row (transaction_id, branch_id, payload)
       ON CONFLICT DO NOTHING RETURNING branch_id\
       """
                     .formatted(dialect.formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")));
@@ -129,7 +122,6 @@ public final class UndoTable {
         List.of(
             rows.stream().mapToLong(Row::transactionId).toArray(),
             rows.stream().mapToLong(Row::branchId).toArray(),
-            rows.stream().mapToLong(Row::deadlineS).toArray(),
             payloads)) {
       insert.addBinding((statement, index) -> statement.setObject(index, array));
     }

@@ -61,15 +61,12 @@ final class MysqlDialect implements Dialect {
     catalog = new MysqlCatalog(settings);
     storedCode = new MysqlStoredCode(settings);
     probes = new MysqlProbes(settings);
-    String branchId = new MysqlInspector(settings.product()).getExpiringValueSql();
     insertUndoPrefix =
         settings.isMariadb()
-            ? "INSERT INTO %s (transaction_id, branch_id, payload, sequence_number) VALUES (?, %s, ?, NEXTVAL(%s))"
+            ? "INSERT INTO %s (transaction_id, branch_id, payload, sequence_number) VALUES (?, ?, ?, NEXTVAL(%s))"
                 .formatted(
-                    quoteHomeObject("quorate_undo"),
-                    branchId,
-                    quoteHomeObject("quorate_undo_sequence"))
-            : "CALL " + quoteHomeObject("quorate_insert_undo") + "(?, " + branchId + ", ?, ";
+                    quoteHomeObject("quorate_undo"), quoteHomeObject("quorate_undo_sequence"))
+            : "CALL " + quoteHomeObject("quorate_insert_undo") + "(?, ?, ?, ";
   }
 
   static String quoteName(String catalogName) {

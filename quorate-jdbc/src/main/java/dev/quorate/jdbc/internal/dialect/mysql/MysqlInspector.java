@@ -45,11 +45,6 @@ record MysqlInspector(ServerProduct product) implements ServerInspector {
 
   @Override
   public String getTimeSql() {
-    return "UNIX_TIMESTAMP()";
-  }
-
-  @Override
-  public String getFractionalTimeSql() {
     return "UNIX_TIMESTAMP() + MICROSECOND(NOW(6)) / 1e6";
   }
 

@@ -288,9 +288,7 @@ final class PostgresqlDialect implements Dialect {
     return "INSERT INTO "
         + undoTable
         + " (transaction_id, branch_id, payload, sequence_number)"
-        + " VALUES (?, "
-        + new PostgresqlInspector().getExpiringValueSql()
-        + ", ?, "
+        + " VALUES (?, ?, ?, "
         + formatDurableValue("pg_current_wal_insert_lsn() - '0/0'")
         + ")"
         + (commit == UndoCommit.NONE ? "" : "; COMMIT");

@@ -235,10 +235,9 @@ final class SqliteDialect implements Dialect {
   @Override
   public String getInsertUndoSql(Checks checks, UndoCommit commit) {
     return "INSERT INTO main.quorate_undo (transaction_id, branch_id, sequence_number, payload)"
-        + " VALUES (?1, "
-        + new SqliteInspector().getExpiringValueSql()
-        + ", (SELECT coalesce(max(sequence_number), 0) + 1 FROM main.quorate_undo"
-        + " WHERE transaction_id = ?1), ?4)";
+        + " VALUES (?1, ?2,"
+        + " (SELECT coalesce(max(sequence_number), 0) + 1 FROM main.quorate_undo"
+        + " WHERE transaction_id = ?1), ?3)";
   }
 
   @Override
