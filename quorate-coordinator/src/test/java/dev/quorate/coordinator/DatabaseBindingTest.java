@@ -277,6 +277,36 @@ class DatabaseBindingTest {
     }
   }
 
+  @Test
+  void secondRebindInOneTermIssuesNoCheckpointAheadOfTheLog() {
+    bindDatabase();
+    long checkpoint = 0;
+    for (long storedCheckpoint : List.of(1L << 40, 1L)) {
+      stock
+          .group
+          .coordinator
+          .getInspector()
+          .rebindResource(stock.resource, SERVER_ID, storedCheckpoint);
+      claimDatabase(stock, SERVER_ID, ENDPOINT_ID, storedCheckpoint);
+      checkpoint = stock.applyOrders().getNewCheckpoint();
+    }
+
+    assertThat(claimDatabase(other, SERVER_ID, ENDPOINT_ID, checkpoint).getStatus())
+        .isEqualTo(Status.OK);
+  }
+
+  @Test
+  void electionIsNeverTakenForAForcedRecovery() {
+    stock.group.forceRecovery(WALL_TIME_MS + 250);
+    long recoveryIndex = stock.group.coordinator.getState().getRecoveryIndex();
+
+    for (int count = 0; count < 300; count++) {
+      stock.group.electLeader();
+    }
+
+    assertThat(stock.group.coordinator.getState().getRecoveryIndex()).isEqualTo(recoveryIndex);
+  }
+
   /** Returns the checkpoint that the database stored after the backup of the log. */
   private long restoreLogWithPendingUndo() throws IOException {
     long checkpoint = bindDatabase();

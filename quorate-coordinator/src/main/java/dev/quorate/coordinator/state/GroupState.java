@@ -52,6 +52,9 @@ public final class GroupState {
 
   private static final int MAX_RETAINED_RESOLUTION_COUNT = 1_000;
 
+  /** Forced recoveries are more milliseconds apart, and fewer elections fail in a row. */
+  private static final int MIN_RECOVERY_TERM_STEP = 256;
+
   private static final int UNDONE_KEY_BYTES = 56;
 
   private final TransactionTable transactions;
@@ -218,11 +221,14 @@ public final class GroupState {
   }
 
   /**
-   * A forced recovery's term is a time in milliseconds, and this allows 32 entries for each. The
-   * rounding keeps an election from causing another jump.
+   * A forced recovery's term is a time in milliseconds, and this allows 32 entries for each. An
+   * election must cause no jump, which would hide a restored log from the check of checkpoints.
    */
-  private static long computeMinIndex(long term) {
-    return term < TransactionTable.MIN_RECOVERY_TERM ? 0 : term / 256 * 256 * 32;
+  private long computeMinIndex(long term) {
+    boolean isRecovery =
+        term >= TransactionTable.MIN_RECOVERY_TERM
+            && term - transactions.getTerm() >= MIN_RECOVERY_TERM_STEP;
+    return isRecovery ? term * 32 : 0;
   }
 
   EntryClock getClock() {

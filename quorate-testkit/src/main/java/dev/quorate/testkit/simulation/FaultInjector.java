@@ -1,5 +1,6 @@
 package dev.quorate.testkit.simulation;
 
+import dev.quorate.testkit.simulation.cluster.InventedPositionClient;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
 import dev.quorate.testkit.simulation.cluster.SimulatedNode;
 import dev.quorate.testkit.simulation.invariant.History;
@@ -132,6 +133,8 @@ final class FaultInjector {
           case MOVE_REPLICA -> moveReplica(groupId);
           case PAUSE_INSTANCE -> pauseProcess(instance.getProcess());
           case CRASH_INSTANCE -> crashInstance(instance);
+          case INVENTED_POSITION ->
+              new InventedPositionClient(cluster, instance.getProcess(), node, groupId)::close;
           case LOST_DATABASE_SUFFIX -> loseCommits(scheduler.drawElement(services.listDatabases()));
           case DATABASE_OUTAGE -> stopDatabase(scheduler.drawElement(services.listDatabases()));
         };

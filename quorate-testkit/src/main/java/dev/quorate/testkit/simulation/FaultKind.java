@@ -32,6 +32,8 @@ enum FaultKind {
   MOVE_REPLICA,
   PAUSE_INSTANCE,
   CRASH_INSTANCE,
+  /** A service presents log positions that no leader has signed. */
+  INVENTED_POSITION,
   DATABASE_OUTAGE,
   LOST_DATABASE_SUFFIX
 }

@@ -13,6 +13,7 @@ import dev.quorate.testkit.simulation.service.FinalAudit;
 import dev.quorate.testkit.simulation.service.ModelDatabase;
 import dev.quorate.testkit.simulation.service.OverloadTrial;
 import dev.quorate.testkit.simulation.service.OverloadTrial.Bottleneck;
+import dev.quorate.testkit.simulation.service.RecoveryTrial;
 import dev.quorate.testkit.simulation.service.ServiceInstance;
 import dev.quorate.testkit.simulation.service.ServiceInstance.Defect;
 import dev.quorate.testkit.simulation.service.Services;
@@ -33,6 +34,7 @@ public final class Simulation {
   private static final int WARM_UP_MS = 500;
   private static final int FAILOVER_TRIAL_MS = 3_000;
   private static final int SEEDS_PER_OVERLOAD_TRIAL = 125;
+  private static final int SEEDS_PER_RECOVERY_TRIAL = 25;
 
   private final Scheduler scheduler;
   private final History history;
@@ -76,6 +78,9 @@ public final class Simulation {
     try {
       simulation.runLoad();
       simulation.runFaultFreePhase();
+      if (seed % SEEDS_PER_RECOVERY_TRIAL == 1) {
+        new RecoveryTrial(seed, trace).runTrial();
+      }
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = Optional.of(e);
     }

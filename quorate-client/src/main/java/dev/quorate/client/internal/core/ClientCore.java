@@ -132,9 +132,12 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public void claimDatabase(ResourceName name, DatabaseIdentity identity) {
+    dispatcher.awaitResult(() -> claimDatabaseAsync(name, identity));
+  }
+
+  public CompletableFuture<?> claimDatabaseAsync(ResourceName name, DatabaseIdentity identity) {
     ResourceRoute route = ResourceRoute.computeRoute(name, dispatcher.getGroupCount());
-    dispatcher.awaitResult(
-        () -> new ClaimDatabaseCall(dispatcher, route, identity).submitTo(dispatcher));
+    return new ClaimDatabaseCall(dispatcher, route, identity).submitTo(dispatcher);
   }
 
   @Override

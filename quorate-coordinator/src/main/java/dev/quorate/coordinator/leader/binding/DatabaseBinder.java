@@ -149,10 +149,13 @@ public final class DatabaseBinder {
    */
   public boolean bindServer(long serverId, long commandId) {
     if (binding.getRebindId() != commandId) {
-
       isVerified = false;
       requiredCheckpoints.clear();
-      logBinding(DatabaseBinding.newBuilder().setServerId(serverId).setRebindId(commandId));
+      logBinding(
+          DatabaseBinding.newBuilder()
+              .setServerId(serverId)
+              .setRebindId(commandId)
+              .setCheckpointOffset(binding.getCheckpointOffset()));
       requestCheckpoint();
     }
     return resource.getBinding().getRebindId() == commandId;

@@ -1,5 +1,7 @@
 package dev.quorate.raft.storage.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.quorate.raft.storage.disk.Disk;
 import dev.quorate.raft.storage.disk.DiskFile;
 import dev.quorate.raft.storage.disk.FileIdentity;
@@ -32,6 +34,7 @@ public final class SimulatedDisk implements Disk {
   /** A copy of all files, for {@link #restoreByReplacing} and {@link #restoreInPlace}. */
   public static final class Backup {
     private final SortedMap<Path, byte[]> contents = new TreeMap<>();
+    private final Map<Path, FileIdentity> identities = new TreeMap<>();
 
     private Backup() {}
   }
@@ -116,6 +119,7 @@ public final class SimulatedDisk implements Disk {
   public synchronized Backup createBackup() {
     Backup backup = new Backup();
     files.forEach((path, inode) -> backup.contents.put(path, inode.copyContent()));
+    files.forEach((path, inode) -> backup.identities.put(path, inode.getIdentity()));
     return backup;
   }
 
@@ -130,6 +134,18 @@ public final class SimulatedDisk implements Disk {
   public synchronized void restoreByReplacing(Backup backup) {
     deleteAllFiles();
     restoreInPlace(backup);
+  }
+
+  /** Kills the process and restores all files with their identities, like a volume snapshot. */
+  public synchronized void restoreVolume(Backup backup) {
+    deleteAllFiles();
+    backup.identities.forEach(
+        (path, identity) -> {
+          SimulatedInode inode = new SimulatedInode(identity.inode(), identity.changeTimeNs());
+          inode.replaceContent(requireNonNull(backup.contents.get(path)));
+          files.put(path, inode);
+        });
+    persistNames();
   }
 
   /** Kills the process and overwrites files, keeping their inodes and any additional files. */

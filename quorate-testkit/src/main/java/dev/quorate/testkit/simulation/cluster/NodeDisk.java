@@ -67,6 +67,19 @@ public final class NodeDisk {
         : () -> disk.restoreInPlace(backup);
   }
 
+  /** Like {@link #prepareRestore}, for a volume snapshot, which the node cannot detect. */
+  public Runnable prepareVolumeRestore() {
+    SimulatedDisk.Backup backup = disk.createBackup();
+    return () -> disk.restoreVolume(backup);
+  }
+
+  /** Returns the number of files that belong to archived replicas of {@code groupId}. */
+  public long countArchivedFiles(int groupId) {
+    return disk.getFileSizes().keySet().stream()
+        .filter(file -> file.toString().contains("/superseded/group-" + groupId + "-"))
+        .count();
+  }
+
   /** Inverts a random bit of a random file, unless the disk is empty. */
   public void flipBit() {
     List<Map.Entry<Path, Integer>> files =

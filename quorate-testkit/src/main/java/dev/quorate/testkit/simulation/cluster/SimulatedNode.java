@@ -1,9 +1,14 @@
 package dev.quorate.testkit.simulation.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.raft.ForcedRecovery;
 import dev.quorate.raft.RaftSettings;
 import dev.quorate.raft.Replica;
+import dev.quorate.raft.storage.LogChannel;
 import dev.quorate.raft.storage.StorageException;
 import dev.quorate.raft.storage.StorageSettings;
 import dev.quorate.raft.storage.node.NodeStorage;
@@ -19,9 +24,11 @@ import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +123,36 @@ public final class SimulatedNode {
     loops = List.of();
     hasPower &= !isPowerLoss;
     disk.handleProcessEnd(isPowerLoss);
+  }
+
+  /** Does what {@code quorate recover groups} does for all groups. The node must be stopped. */
+  public void forceRecovery() {
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    try (DataDirectory directory =
+        DataDirectory.open(
+            config,
+            disk.getDisk(),
+            scheduler.getRandom(),
+            tasks::add,
+            failure -> handleDiskFailure(process, failure))) {
+      NodeStorage storage = directory.getStorage();
+      LogChannel channel = storage.createChannel(tasks::add);
+      for (int groupId = 0; groupId < cluster.getGroupCount(); groupId++) {
+        var _ =
+            ForcedRecovery.makeOnlyVoter(
+                channel.openGroup(groupId),
+                getId(),
+                ByteString.EMPTY,
+                /* peerTerm= */ 0,
+                process.getWallTimeMs(),
+                scheduler.getRandom());
+      }
+      for (channel.flush(); storage.hasPendingWrites() || !tasks.isEmpty(); channel.flush()) {
+        requireNonNullElse(tasks.poll(), storage::runWriterStep).run();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Sets the processor time of an acquire, a vote or a decision. The default is none. */

@@ -24,6 +24,8 @@ public final class History {
           new RaftLogsAgree(),
           new ReplacedLeaderConfirmsNothing());
 
+  private boolean isLossExpected;
+
   public History(Scheduler scheduler, @Nullable Consumer<String> trace) {
     this.scheduler = scheduler;
     this.trace = trace;
@@ -36,9 +38,14 @@ public final class History {
       trace.accept(
           "%10.3f %s".formatted(nowNanos / 1e6, observation).replaceAll("\\s*\n\\s*", " "));
     }
-    for (Invariant invariant : invariants) {
-      invariant.checkObservation(observation, nowNanos);
+    if (!isLossExpected) {
+      invariants.forEach(invariant -> invariant.checkObservation(observation, nowNanos));
     }
+  }
+
+  /** Disables the invariants, which assume that no committed entry is lost. */
+  public void expectLoss() {
+    isLossExpected = true;
   }
 
   public void recordNote(String text) {
