@@ -45,6 +45,7 @@ public final class ScriptedReplies {
     }
     requests.getAttachesList().forEach(call -> add(batch, call.getRequestId(), attachStatus));
     requests.getAcquiresList().forEach(call -> add(batch, call.getRequestId(), acquireStatus));
+    requests.getLeaderChecksList().forEach(call -> add(batch, call.getRequestId(), Status.OK));
     requests.getVotesList().forEach(call -> add(batch, call.getRequestId(), voteStatus));
     requests.getLockChecksList().forEach(call -> add(batch, call.getRequestId(), lockCheckStatus));
     requests

@@ -74,7 +74,8 @@ class BatchingTest {
     stock.vote(transactionId, Vote.PREPARED);
     assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
 
-    assertThat(cluster.getGroup(0).getAppliedIndex()).isEqualTo(homeIndex + 1);
+    // The second entry records that a majority saved the decision in time (R12).
+    assertThat(cluster.getGroup(0).getAppliedIndex()).isEqualTo(homeIndex + 2);
     assertThat(stock.group.getAppliedIndex()).isEqualTo(resourceIndex);
     cluster.runFor(10);
     assertThat(stock.checkLock(1).getStatus()).isEqualTo(Status.OK);

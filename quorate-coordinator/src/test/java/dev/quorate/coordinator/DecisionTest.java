@@ -7,12 +7,14 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a home group decides, and what it remembers. */
@@ -73,6 +75,65 @@ class DecisionTest {
 
     assertThat(cluster.commit(transactionId).getReply().getRollbackCause())
         .isEqualTo(RollbackCause.TIMED_OUT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4999, COMMITTED", "5000, ROLLED_BACK", "7200000, ROLLED_BACK"})
+  void commitCountsOnlyIfAMajoritySavesItBeforeTheTimeout(long outageMs, Status expected) {
+    long transactionId = stock.prepare(1);
+    cluster.getGroup(0).isQuorumLost = true;
+    Call commit = cluster.commit(transactionId);
+
+    cluster.timeMs += outageMs;
+    cluster.getGroup(0).isQuorumLost = false;
+    cluster.runUntilIdle();
+    cluster.runFor(12_000);
+
+    assertThat(commit.getStatus()).isEqualTo(expected);
+    assertThat(cluster.connectToHome().queryOutcome(transactionId).getStatus()).isEqualTo(expected);
+    assertThat(stock.receiveOrders().getUndosCount())
+        .isEqualTo(expected == Status.COMMITTED ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4999, COMMITTED", "5000, ROLLED_BACK"})
+  void successorFinishesASavedCommitOnlyBeforeTheTimeout(long outageMs, Status expected)
+      throws IOException {
+    long transactionId = stock.prepare(1);
+    TestGroup home = cluster.getGroup(0);
+    home.isPaused = true;
+    Call commit = cluster.commit(transactionId);
+    home.isPaused = false;
+    home.runTurn();
+    home.isQuorumLost = true;
+    cluster.runUntilIdle();
+    assertThat(commit.isAnswered()).isFalse();
+    assertThat(stock.getStatistics().lockedKeyCount()).isEqualTo(1);
+
+    cluster.timeMs += outageMs;
+    cluster.replaceLeader(0);
+
+    assertThat(cluster.rollBack(transactionId).getStatus()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outageDoesNotCountTowardTheRetention(boolean isLeaderReplaced) {
+    TestCluster brief = new TestCluster(new CoordinatorSettings(Duration.ofSeconds(20), 10, 10));
+    long transactionId = brief.begin();
+    brief.commit(transactionId);
+    brief.runFor(1_000);
+
+    brief.timeMs += 60_000;
+    if (isLeaderReplaced) {
+      brief.getGroup(0).electLeader();
+    }
+    brief.runFor(18_000);
+
+    TestClient client = brief.connectToHome();
+    assertThat(client.queryOutcome(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
+    brief.runFor(20_000);
+    assertThat(client.queryOutcome(transactionId).getStatus()).isEqualTo(Status.EXPIRED);
   }
 
   @Test

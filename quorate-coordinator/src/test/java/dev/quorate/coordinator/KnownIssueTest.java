@@ -8,7 +8,6 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,22 +22,6 @@ class KnownIssueTest {
   private final TestCluster cluster = new TestCluster();
   private final TestInstance stock = cluster.connectInstance(1);
   private final TestGroup home = cluster.getGroup(0);
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void commitThatReachesAMajorityAfterTheTimeoutRollsBack() {
-    long transactionId = commitDuringOutage(2 * TestCluster.TIMEOUT_MS);
-
-    assertThat(queryOutcome(transactionId)).isEqualTo(Status.ROLLED_BACK);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void outcomeIsRetainedAfterAnOutageLongerThanTheRetention() {
-    long transactionId = commitDuringOutage(Duration.ofHours(2).toMillis());
-
-    assertThat(queryOutcome(transactionId)).isIn(Status.COMMITTED, Status.ROLLED_BACK);
-  }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
@@ -127,16 +110,6 @@ class KnownIssueTest {
               .acquire(reads.createAcquire(readerId, MARK).addReads(reads.createRead(MARK))));
     }
     return calls;
-  }
-
-  private long commitDuringOutage(long durationMs) {
-    long transactionId = stock.prepare(1);
-    home.isQuorumLost = true;
-    cluster.commit(transactionId);
-    cluster.timeMs += durationMs;
-    home.isQuorumLost = false;
-    cluster.runFor(2_000);
-    return transactionId;
   }
 
   private Status queryOutcome(long transactionId) {

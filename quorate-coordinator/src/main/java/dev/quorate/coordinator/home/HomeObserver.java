@@ -6,6 +6,9 @@ public interface HomeObserver {
 
   default void onDecision(Transaction transaction) {}
 
+  /** The transaction has entered the phase COMMITTING. */
+  default void onCommitSaved(Transaction transaction) {}
+
   /** A logged command has added the member at {@code index}, or its vote. */
   default void onMemberChanged(Transaction transaction, int index) {}
 

@@ -86,12 +86,12 @@ public final class OutcomeHistory {
         .toList();
   }
 
-  public boolean hasDecisionsOnlyBefore(long timeMs) {
+  private boolean hasDecisionsOnlyBefore(long timeMs) {
     Map.Entry<Long, Segment> oldest = segmentsByFirstSequence.firstEntry();
     return oldest != null && oldest.getValue().lastDecisionMs < timeMs;
   }
 
-  long getOutcomeCount() {
+  public long getOutcomeCount() {
     return outcomeCount;
   }
 

@@ -46,6 +46,8 @@ public final class Transaction {
     OPEN,
     /** Commit was requested. No branch can join, and a vote or a scan report is still missing. */
     CLOSING,
+    /** The log has the decision to commit. It counts if a majority saved it in time (R12). */
+    COMMITTING,
     COMMITTED,
     ROLLED_BACK
   }
@@ -110,6 +112,11 @@ public final class Transaction {
 
   public boolean isDecided() {
     return phase == Phase.COMMITTED || phase == Phase.ROLLED_BACK;
+  }
+
+  /** Returns whether a request or a vote can still affect the outcome. */
+  boolean isAwaitingDecision() {
+    return phase == Phase.OPEN || phase == Phase.CLOSING;
   }
 
   /** Returns false while a leader may have accepted members that the log lacks (M1). */
@@ -215,6 +222,10 @@ public final class Transaction {
   void markClosing(long voteDeadlineMs) {
     deadlineMs = Math.min(deadlineMs, voteDeadlineMs);
     phase = Phase.CLOSING;
+  }
+
+  void markCommitting() {
+    phase = Phase.COMMITTING;
   }
 
   void markCommitted() {

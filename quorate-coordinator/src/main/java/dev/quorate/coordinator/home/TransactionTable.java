@@ -2,6 +2,7 @@ package dev.quorate.coordinator.home;
 
 import dev.quorate.coordinator.home.Transaction.Phase;
 import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
@@ -47,6 +48,12 @@ public final class TransactionTable {
   /** A step of group time this large means that no replica knew the time, not that it passed. */
   private static final long MIN_TIME_JUMP_MS = 1L << 31;
 
+  /** While a group retains outcomes, its leader appends a command at least this often. */
+  public static final long MAX_COMMAND_INTERVAL_MS = 5_000;
+
+  /** From this format version on, a commit takes two entries, and outages extend the retention. */
+  private static final int SAVED_COMMIT_FORMAT_VERSION = 3;
+
   private final int groupId;
   private final TransactionIndex transactions = new TransactionIndex();
   private final OutcomeHistory outcomes = new OutcomeHistory();
@@ -54,6 +61,8 @@ public final class TransactionTable {
   private HomeObserver observer = HomeObserver.NONE;
   private long term;
   private long timeMs;
+  private long lastCommandTimeMs;
+  private int formatVersion;
   private long nextSequence;
   private int undecidedCount;
   private long transactionBytes;
@@ -83,6 +92,7 @@ public final class TransactionTable {
   public void advance(long entryTerm, long entryTimeMs) {
     if (entryTimeMs - timeMs >= MIN_TIME_JUMP_MS) {
       outcomes.extendRetention(entryTimeMs - timeMs);
+      lastCommandTimeMs += lastCommandTimeMs == 0 ? 0 : entryTimeMs - timeMs;
     }
     timeMs = Math.max(timeMs, entryTimeMs);
     if (entryTerm > term) {
@@ -112,6 +122,21 @@ public final class TransactionTable {
                   + (wallTimeMs - recoveryTimeMs) * SEQUENCES_PER_WALL_TIME_MS);
     }
     addSkippedSequences(start, nextSequence);
+  }
+
+  /**
+   * Follows {@link #advance}. Outcomes cannot be queried during an outage, so a gap between
+   * commands does not count toward their retention.
+   */
+  public void startCommands(int entryFormatVersion) {
+    formatVersion = entryFormatVersion;
+    if (formatVersion >= SAVED_COMMIT_FORMAT_VERSION) {
+      long gapMs = timeMs - lastCommandTimeMs;
+      if (lastCommandTimeMs != 0 && gapMs > MAX_COMMAND_INTERVAL_MS + Timeouts.OUTAGE_MS) {
+        outcomes.extendRetention(gapMs);
+      }
+      lastCommandTimeMs = timeMs;
+    }
   }
 
   public Transaction begin(int timeoutMs, long initiatorToken, boolean allowsUnloggedMembers) {
@@ -165,7 +190,7 @@ public final class TransactionTable {
     if (transaction == null) {
       return EnlistmentResult.NOT_MEMBER;
     }
-    if (!transaction.isDecided() && transaction.findMember(branchId) >= 0) {
+    if (transaction.isAwaitingDecision() && transaction.findMember(branchId) >= 0) {
       return EnlistmentResult.ACCEPTED;
     }
     if (transaction.getPhase() == Phase.OPEN) {
@@ -198,7 +223,7 @@ public final class TransactionTable {
       return getOutcome(transactionId) != Status.COMMITTED;
     }
     int index = transaction.findMember(branchId);
-    if (transaction.isDecided()) {
+    if (!transaction.isAwaitingDecision()) {
       // A later scan can still make the branch a member without a vote.
       return index < 0 ? !transaction.hasAllMembers() : !transaction.getMember(index).hasVoted();
     }
@@ -230,11 +255,11 @@ public final class TransactionTable {
 
   /**
    * Applies a request to roll back for {@code rollbackCause}, or to commit if that is null, and
-   * returns the outcome. That is UNDECIDED while a commit awaits votes.
+   * returns the outcome. That is UNDECIDED while a commit awaits votes or {@link #finishCommit}.
    */
   public Status decide(long transactionId, @Nullable RollbackCause rollbackCause) {
     Transaction transaction = enforceDeadline(transactionId);
-    if (transaction != null && !transaction.isDecided()) {
+    if (transaction != null && transaction.isAwaitingDecision()) {
       if (rollbackCause != null) {
         rollBack(transaction, rollbackCause);
       } else if (transaction.hasAllVotes()) {
@@ -247,8 +272,19 @@ public final class TransactionTable {
   }
 
   /**
+   * Applies a command that a leader appended after it had applied the decision to commit. If that
+   * was before the deadline, a majority had saved the decision in time (R12).
+   */
+  public void finishCommit(long transactionId) {
+    if (enforceDeadline(transactionId) instanceof Transaction transaction
+        && transaction.getPhase() == Phase.COMMITTING) {
+      markCommitted(transaction);
+    }
+  }
+
+  /**
    * Rolls the transaction back if its deadline has passed, and returns its current state. Every
-   * command starts here, so an entry that decides a commit is stamped before the deadline (R12).
+   * command starts here, so both entries of a commit are stamped before the deadline (R12).
    */
   public @Nullable Transaction enforceDeadline(long transactionId) {
     Transaction transaction = findForUpdate(transactionId);
@@ -279,7 +315,7 @@ public final class TransactionTable {
       return outcomes.getOutcome(TransactionIds.getSequence(transactionId));
     }
     return switch (transaction.getPhase()) {
-      case OPEN, CLOSING -> Status.UNDECIDED;
+      case OPEN, CLOSING, COMMITTING -> Status.UNDECIDED;
       case COMMITTED -> Status.COMMITTED;
       case ROLLED_BACK -> Status.ROLLED_BACK;
     };
@@ -345,6 +381,15 @@ public final class TransactionTable {
     }
   }
 
+  /** Returns the time of the last entry of format version 3 or later, or 0. */
+  public long getLastCommandTimeMs() {
+    return lastCommandTimeMs;
+  }
+
+  public void setLastCommandTimeMs(long lastCommandTimeMs) {
+    this.lastCommandTimeMs = lastCommandTimeMs;
+  }
+
   public long getNextSequence() {
     return nextSequence;
   }
@@ -376,8 +421,15 @@ public final class TransactionTable {
   private void commit(Transaction transaction) {
     if (!transaction.matchesReceipts()) {
       rollBack(transaction, RollbackCause.RECEIPT_MISMATCH);
-      return;
+    } else if (formatVersion < SAVED_COMMIT_FORMAT_VERSION) {
+      markCommitted(transaction);
+    } else {
+      transaction.markCommitting();
+      observer.onCommitSaved(transaction);
     }
+  }
+
+  private void markCommitted(Transaction transaction) {
     transaction.markCommitted();
     undecidedCount--;
     observer.onDecision(transaction);

@@ -76,6 +76,7 @@ public final class Leader {
     }
     context.updateTime();
     sessions.setAppliedIndex(index + context.state.getIndexOffset());
+    home.getAdmission().recordAppliedEntry(timeMs);
     Proposals.Entry entry = context.proposals.take(index);
     context.state.apply(index, term, timeMs, entry.commands(), entry.callbacks());
   }
@@ -94,7 +95,8 @@ public final class Leader {
             + handleEach(session, batch.getOutcomeQueriesList(), home::handleOutcomeQuery)
             + handleEach(session, batch.getLockChecksList(), resource.checks::handleCheck)
             + handleEach(session, batch.getOrderReportsList(), resource::handleReport)
-            + handleEach(session, batch.getPollsList(), resource::handlePoll);
+            + handleEach(session, batch.getPollsList(), resource::handlePoll)
+            + handleEach(session, batch.getLeaderChecksList(), resource::handleLeaderCheck);
     if (requestCount == 0) {
       session.scheduleSend();
     }

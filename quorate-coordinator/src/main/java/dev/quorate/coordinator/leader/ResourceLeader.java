@@ -20,6 +20,7 @@ import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
 import dev.quorate.coordinator.resource.Waiter;
+import dev.quorate.protocol.wire.LeaderCheckRequest;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PollRequest;
 import dev.quorate.protocol.wire.Status;
@@ -57,6 +58,11 @@ final class ResourceLeader implements ResourceObserver {
     if (resources.authorize(request, poll.getResourceId()) instanceof AttachedResource resource) {
       resource.dispatcher.handlePoll(request);
     }
+  }
+
+  void handleLeaderCheck(ClientSession session, LeaderCheckRequest check) {
+    Request request = new Request(session, check.getRequestId());
+    context.runtime.runLinearizableRead(() -> request.reply(Status.OK));
   }
 
   void handleReport(ClientSession session, OrderReport report) {

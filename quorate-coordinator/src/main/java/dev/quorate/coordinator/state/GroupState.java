@@ -107,6 +107,7 @@ public final class GroupState {
       termHistory.addTerm(commands.getTermStart());
       transactions.skipSequences(commands.getTermStart().getWallTimeMs());
     }
+    transactions.startCommands(commands.getFormatVersion());
     commands.getRetiredResourceIdsList().forEach(this::removeResource);
     for (String name : commands.getRegisteredResourceNamesList()) {
       Resource resource = prepareResource(new ResourceName(name));
@@ -301,6 +302,9 @@ public final class GroupState {
                   ? requireNonNull(RollbackCause.forNumber(decide.getRollbackCause()))
                   : null);
       reportResult(callbacks.decides(), index, outcome);
+    }
+    for (int index = 0; index < commands.getSavedCommitTransactionIdsCount(); index++) {
+      transactions.finishCommit(commands.getSavedCommitTransactionIds(index));
     }
     for (int index = 0; index < commands.getExpiredTransactionIdsCount(); index++) {
       transactions.enforceDeadline(commands.getExpiredTransactionIds(index));

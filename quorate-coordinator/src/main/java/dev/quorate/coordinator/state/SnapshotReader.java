@@ -45,6 +45,7 @@ public final class SnapshotReader {
         new TransactionTable(
             groupId, header.getTerm(), header.getTimeMs(), header.getNextSequence());
     header.getSkippedSequencesMap().forEach(table::addSkippedSequences);
+    table.setLastCommandTimeMs(header.getLastCommandTimeMs());
     GroupState state = new GroupState(table);
     header.getConflictResolutionsList().forEach(state::addConflictResolution);
     header.getTermStartsList().forEach(state.getTermHistory()::addTerm);

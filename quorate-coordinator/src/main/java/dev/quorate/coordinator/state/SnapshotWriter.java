@@ -47,6 +47,7 @@ public final class SnapshotWriter {
             .setTimeMs(table.getTimeMs())
             .setNextSequence(table.getNextSequence())
             .putAllSkippedSequences(table.getSkippedSequences())
+            .setLastCommandTimeMs(table.getLastCommandTimeMs())
             .addAllConflictResolutions(state.copyConflictResolutions())
             .addAllTermStarts(state.getTermHistory().copyTerms())
             .setRecoveryIndex(state.getRecoveryIndex())

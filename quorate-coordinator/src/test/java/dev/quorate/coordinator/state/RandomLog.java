@@ -85,7 +85,10 @@ final class RandomLog {
                   encode(
                       new BranchVote(homeId, branchId, Vote.forNumber(1 + random.nextInt(4)))
                           ::writeTo)));
-      case 3 -> entry.addDecides(Decide.newBuilder().setTransactionId(homeId));
+      case 3 ->
+          entry
+              .addDecides(Decide.newBuilder().setTransactionId(homeId))
+              .addSavedCommitTransactionIds(homeId - branchId);
       case 4 ->
           state.getTransactions().find(homeId) instanceof Transaction found && found.isDecided()
               ? entry.addForgottenTransactionIds(homeId)

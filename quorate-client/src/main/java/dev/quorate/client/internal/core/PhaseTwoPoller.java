@@ -4,11 +4,13 @@ import dev.quorate.client.PhaseTwoHandler;
 import dev.quorate.client.PhaseTwoReport;
 import dev.quorate.client.internal.participant.FailureDescriptions;
 import dev.quorate.protocol.Timeouts;
+import dev.quorate.protocol.wire.LeaderCheckRequest;
 import dev.quorate.protocol.wire.OrderBatch;
 import dev.quorate.protocol.wire.OrderReport;
 import dev.quorate.protocol.wire.PollRequest;
 import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.RequestBatch;
+import dev.quorate.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +87,7 @@ final class PhaseTwoPoller {
   }
 
   /** A poll, with the report of the previous batch. */
-  private final class PollCall extends Call {
+  private class PollCall extends Call {
     private final @Nullable OrderReport report;
     private final long reportEpoch;
 
@@ -130,7 +132,7 @@ final class PhaseTwoPoller {
     void handleReply(Reply reply) {
       if (reply.hasOrders()) {
         isRefused = false;
-        applyOrders(reply.getOrders());
+        dispatcher.submit(new LeaderCheckCall(reply.getOrders()));
         return;
       }
       if (!isRefused) {
@@ -143,6 +145,40 @@ final class PhaseTwoPoller {
           .getEnvironment()
           .schedule(
               REFUSAL_BACKOFF_NANOS, () -> dispatcher.submit(new PollCall(null, reportEpoch)));
+    }
+  }
+
+  /**
+   * Applies a batch once its sender has proved that it still led when the batch arrived (R8). A
+   * closed connection returns its batch to the leader, so on a later one this is a plain poll.
+   */
+  private final class LeaderCheckCall extends PollCall {
+    private final OrderBatch orders;
+    private final long ordersEpoch = session.getConnectionEpoch();
+
+    LeaderCheckCall(OrderBatch orders) {
+      super(null, session.getConnectionEpoch());
+      this.orders = orders;
+    }
+
+    @Override
+    void addTo(RequestFrame frame, long requestId, long nowNanos) {
+      if (ordersEpoch == session.getConnectionEpoch()) {
+        frame.addRequest(
+            RequestBatch.LEADER_CHECKS_FIELD_NUMBER,
+            LeaderCheckRequest.newBuilder().setRequestId(requestId).build());
+      } else {
+        super.addTo(frame, requestId, nowNanos);
+      }
+    }
+
+    @Override
+    void handleReply(Reply reply) {
+      if (ordersEpoch == session.getConnectionEpoch() && reply.getStatus() == Status.OK) {
+        applyOrders(orders);
+      } else {
+        super.handleReply(reply);
+      }
     }
   }
 }

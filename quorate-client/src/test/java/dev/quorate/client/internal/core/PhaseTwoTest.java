@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PhaseTwoTest extends ClientFixture {
   private static final OrderBatch ORDERS =
@@ -71,6 +72,32 @@ class PhaseTwoTest extends ClientFixture {
     assertThat(cluster.listRequests(RequestBatch::getOrderReportsList))
         .singleElement()
         .satisfies(report -> assertThat(report.getFailure()).isNotEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchThatArrivesAfterAnElectionIsNotApplied(boolean isOldLeaderPaused) {
+    List<Long> appliedTerms = new ArrayList<>();
+    client.openResource(
+        RESOURCE_NAME,
+        batch -> {
+          appliedTerms.add(batch.term());
+          return CompletableFuture.completedFuture(PhaseTwoReport.ALL_APPLIED);
+        });
+    cluster.runFor(10);
+    var oldConnection = cluster.listOpenConnections().get(0);
+    cluster.setLeader(oldConnection.hello.getGroupId(), oldConnection.nodeId % 3 + 1);
+    if (isOldLeaderPaused) {
+      cluster.pauseNode(oldConnection.nodeId);
+    }
+
+    cluster.deliverOrders(ORDERS);
+    cluster.runFor(5_000);
+    assertThat(appliedTerms).isEmpty();
+
+    cluster.deliverOrders(ORDERS.toBuilder().setTerm(5).build());
+    cluster.runFor(10);
+    assertThat(appliedTerms).containsExactly(5L);
   }
 
   @Test

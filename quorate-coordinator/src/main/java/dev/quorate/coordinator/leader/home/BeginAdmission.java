@@ -40,6 +40,11 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
   /** The mean of the latest interval in which a begin was logged. */
   private long logLatencyMs;
 
+  /** The highest latency of any entry in this interval, and in the previous one that had any. */
+  private long peakEntryLatencyMs = -1;
+
+  private long previousPeakEntryLatencyMs;
+
   /** {@code beginHandler} receives each admitted begin, and the milliseconds that it has waited. */
   BeginAdmission(LeaderContext context, ObjLongConsumer<PendingBegin> beginHandler) {
     this.context = context;
@@ -81,7 +86,8 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
    */
   public long recordRequests(RequestBatch batch, long leaderDelayMs) {
     long clientDelayMs = Integer.toUnsignedLong(batch.getQueueDelayMs());
-    long excusedMs = logLatencyMs > MAX_TARGET_DELAY_MS ? logLatencyMs : 0;
+    long writeMs = Math.max(peakEntryLatencyMs, previousPeakEntryLatencyMs);
+    long excusedMs = writeMs > MAX_TARGET_DELAY_MS ? writeMs : 0;
     long delayMs = leaderDelayMs + Math.max(0, clientDelayMs - excusedMs);
     beginMeter.recordDelay(delayMs, batch.getBeginsCount());
     backlogs.recordLeaderDelay(leaderDelayMs);
@@ -103,6 +109,11 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
 
   void recordInheritedTransaction(Transaction transaction) {
     window.recordStart(transaction.getBeginMs());
+  }
+
+  /** Begins alone understate a slow log, when they arrive in bursts just before its writes. */
+  public void recordAppliedEntry(long entryTimeMs) {
+    peakEntryLatencyMs = Math.max(peakEntryLatencyMs, context.nowMs - entryTimeMs);
   }
 
   void recordLoggedBegin(Transaction transaction) {
@@ -131,6 +142,10 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
       logLatencyMs -= Math.min(computeLogQueueDelayMs(), AdmissionWindow.INTERVAL_MS);
     }
     logLatencies = new LongSummaryStatistics();
+    if (peakEntryLatencyMs >= 0) {
+      previousPeakEntryLatencyMs = peakEntryLatencyMs;
+      peakEntryLatencyMs = -1;
+    }
     double queueLevel = Math.max(beginMeter.takeLevel(), branchMeter.takeLevel());
     beginMeter.setTargetDelayMs(computeTargetDelayMs());
     return Math.max(queueLevel, completionMeter.takeLevel(logLatencyMs));

@@ -27,7 +27,7 @@ final class CompletionMeter {
   void recordCommit(long durationMs, long remainingMs, int branchCount) {
     if (durationMs < minDurationMs) {
       minDurationMs = durationMs;
-      logWriteCount = branchCount + 2; // The begin and the decision.
+      logWriteCount = branchCount + 3; // The begin, and the two entries of a commit.
     }
     commitCount++;
     hasTimelyCommit |= durationMs < remainingMs;

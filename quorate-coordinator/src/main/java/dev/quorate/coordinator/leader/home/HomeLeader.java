@@ -27,7 +27,6 @@ import java.util.List;
 
 /** The leader in its home role: it serves initiators and enforces deadlines. */
 public final class HomeLeader implements HomeObserver {
-  private static final long RETENTION_CHECK_INTERVAL_MS = 5_000;
 
   private final LeaderContext context;
   private final TransactionTable table;
@@ -56,6 +55,9 @@ public final class HomeLeader implements HomeObserver {
       if (!transaction.isDecided()) {
         deadlines.add(transaction.getId(), transaction.getDeadlineMs());
         admission.recordInheritedTransaction(transaction);
+      }
+      if (transaction.getPhase() == Transaction.Phase.COMMITTING) {
+        onCommitSaved(transaction);
       }
     }
   }
@@ -138,15 +140,22 @@ public final class HomeLeader implements HomeObserver {
   public void flush() {
     expireTransactions();
     if (context.nowMs >= nextRetentionCheckMs) {
-      nextRetentionCheckMs = context.nowMs + RETENTION_CHECK_INTERVAL_MS;
-      long retentionMs = context.settings.outcomeRetention().toMillis();
-      if (table.getOutcomes().hasDecisionsOnlyBefore(context.nowMs - retentionMs)) {
-        context.proposals.add().setOutcomeRetentionMs(retentionMs);
+      nextRetentionCheckMs = context.nowMs + TransactionTable.MAX_COMMAND_INTERVAL_MS;
+      if (table.getOutcomes().getOutcomeCount() > 0) {
+        context
+            .proposals
+            .add()
+            .setOutcomeRetentionMs(context.settings.outcomeRetention().toMillis());
       }
     }
     admission.flush();
     scan.flush();
     outcomeSender.flush();
+  }
+
+  @Override
+  public void onCommitSaved(Transaction transaction) {
+    context.proposals.add(Long.BYTES).addSavedCommitTransactionIds(transaction.getId());
   }
 
   @Override
@@ -214,9 +223,12 @@ public final class HomeLeader implements HomeObserver {
 
   private void finishDecide(Request request, long transactionId, Status outcome) {
     if (outcome == Status.UNDECIDED) {
-      request.session().stopAwaitingReply(request.id());
       commitsAwaitingVotes.computeIfAbsent(transactionId, _ -> new ArrayList<>(1)).add(request);
-      deadlines.add(transactionId, requireNonNull(table.find(transactionId)).getDeadlineMs());
+      Transaction transaction = requireNonNull(table.find(transactionId));
+      if (transaction.getPhase() == Transaction.Phase.CLOSING) {
+        request.session().stopAwaitingReply(request.id());
+        deadlines.add(transactionId, transaction.getDeadlineMs());
+      }
     } else {
       replyWithOutcome(request, transactionId);
     }

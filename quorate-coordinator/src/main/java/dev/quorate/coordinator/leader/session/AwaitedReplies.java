@@ -2,7 +2,7 @@ package dev.quorate.coordinator.leader.session;
 
 import dev.quorate.protocol.wire.RequestBatch;
 
-/** The begins, acquires and decisions of one request batch that are still to be answered. */
+/** The begins, acquires, decisions and leader checks of one request batch that await replies. */
 final class AwaitedReplies {
   private long minRequestId = Long.MAX_VALUE;
   private long maxRequestId = Long.MIN_VALUE;
@@ -12,6 +12,7 @@ final class AwaitedReplies {
     batch.getBeginsList().forEach(begin -> addRequest(begin.getRequestId()));
     batch.getAcquiresList().forEach(acquire -> addRequest(acquire.getRequestId()));
     batch.getDecidesList().forEach(decide -> addRequest(decide.getRequestId()));
+    batch.getLeaderChecksList().forEach(check -> addRequest(check.getRequestId()));
   }
 
   int getRemainingCount() {

@@ -34,7 +34,7 @@ class CompletionMeterTest {
   @Test
   void slowLogIsNoCongestionUpToABound() {
     for (logLatencyMs = 5; logLatencyMs <= 350; logLatencyMs += 5) {
-      assertThat(measureLevel(10 * logLatencyMs) > TARGET_LEVEL).isEqualTo(logLatencyMs > 305);
+      assertThat(measureLevel(12 * logLatencyMs) > TARGET_LEVEL).isEqualTo(logLatencyMs > 295);
     }
   }
 

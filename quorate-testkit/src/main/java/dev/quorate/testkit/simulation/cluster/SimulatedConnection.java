@@ -3,6 +3,7 @@ package dev.quorate.testkit.simulation.cluster;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.internal.core.Connection;
 import dev.quorate.protocol.wire.Hello;
+import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Welcome;
@@ -118,6 +119,19 @@ final class SimulatedConnection implements Connection {
         });
   }
 
+  private void deliverReplies(ReplyBatch replies) {
+    for (Reply reply : replies.getRepliesList()) {
+      if (reply.hasOrders()) {
+        cluster
+            .getHistory()
+            .recordObservation(
+                new Observation.BatchReceived(
+                    clientProcess.getHostId(), hello.getGroupId(), reply.getOrders().getTerm()));
+      }
+    }
+    listener.handleReplies(replies);
+  }
+
   private void sendToClient(Runnable delivery) {
     downstream.send(
         () -> {
@@ -189,7 +203,7 @@ final class SimulatedConnection implements Connection {
               cluster
                   .getHistory()
                   .recordObservation(new Observation.RepliesSent(id, hello.getGroupId(), replies));
-              sendToClient(() -> listener.handleReplies(replies));
+              sendToClient(() -> deliverReplies(replies));
             });
       }
     }

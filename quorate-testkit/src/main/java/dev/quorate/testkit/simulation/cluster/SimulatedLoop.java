@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.quorate.protocol.Batching;
 import dev.quorate.server.config.NodeEndpoint;
+import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import dev.quorate.server.core.LoopRuntime;
 import dev.quorate.server.core.PeerMessage;
+import dev.quorate.testkit.simulation.invariant.Observation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ final class SimulatedLoop implements LoopRuntime {
   private final int roundTripUs;
   private final Map<Integer, List<PeerMessage>> peerFrames = new LinkedHashMap<>();
   private final List<Runnable> clientWrites = new ArrayList<>();
+  private final Map<Integer, Long> commitIndexesByGroupId = new HashMap<>();
   private @Nullable LoopCore core;
   private boolean isTurnOpen;
 
@@ -153,11 +157,22 @@ final class SimulatedLoop implements LoopRuntime {
       openTurn();
     }
     flushPeerMessages();
+    getCore().listGroups().forEach(this::recordCommitIndex);
     clientWrites.forEach(this::writeWhenComputed);
     clientWrites.clear();
     if (getCore().applyFollowerEntries()) {
       openTurn();
     }
     afterTurn.run();
+  }
+
+  private void recordCommitIndex(HostedGroup group) {
+    long index = group.getReplica().getAppliedIndex();
+    if (index > commitIndexesByGroupId.getOrDefault(group.getGroupId(), 0L)) {
+      commitIndexesByGroupId.put(group.getGroupId(), index);
+      cluster
+          .getHistory()
+          .recordObservation(new Observation.EntriesCommitted(group.getGroupId(), index));
+    }
   }
 }

@@ -56,4 +56,13 @@ public sealed interface Observation {
   record RepliesSent(int connectionId, int groupId, ReplyBatch replies) implements Observation {}
 
   record RaftMessageSent(Message message) implements Observation {}
+
+  /** A replica has learned that a majority has synced the entries up to {@code index}. */
+  record EntriesCommitted(int groupId, long index) implements Observation {}
+
+  /** The client of a service instance has read a batch from its socket. */
+  record BatchReceived(int hostId, int groupId, long term) implements Observation {}
+
+  /** That client has passed its latest batch to the handler. */
+  record BatchStarted(int hostId) implements Observation {}
 }

@@ -4,12 +4,15 @@ import dev.quorate.protocol.wire.Reply;
 import dev.quorate.protocol.wire.ReplyBatch;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Status;
+import dev.quorate.raft.message.Message;
+import dev.quorate.raft.message.MessageBody;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * A leader begins, grants, orders and reads nothing for a request that arrives after a leader of a
- * later term has answered any client, and its orders carry its term (R8).
+ * later term has answered any client, and its orders carry its term. An instance starts no batch
+ * that it received after a later leader's first append request (R8).
  */
 final class ReplacedLeaderConfirmsNothing implements Invariant {
   private record RequestKey(int connectionId, long requestId) {}
@@ -17,9 +20,24 @@ final class ReplacedLeaderConfirmsNothing implements Invariant {
   private final Map<Integer, Long> latestTermsByGroupId = new HashMap<>();
   private final Map<RequestKey, Long> termsAtArrival = new HashMap<>();
 
+  private final Map<Integer, Long> electedTermsByGroupId = new HashMap<>();
+  private final Map<Integer, Observation.BatchReceived> staleBatchesByHostId = new HashMap<>();
+
   @Override
   public void checkObservation(Observation observation, long nowNanos) {
-    if (observation instanceof Observation.RequestsArrived arrived) {
+    if (observation instanceof Observation.RaftMessageSent(Message message)
+        && message.body() instanceof MessageBody.AppendRequest) {
+      electedTermsByGroupId.merge(message.groupId(), message.term(), Math::max);
+    } else if (observation instanceof Observation.BatchReceived batch) {
+      if (batch.term() < electedTermsByGroupId.getOrDefault(batch.groupId(), 0L)) {
+        staleBatchesByHostId.put(batch.hostId(), batch);
+      } else {
+        staleBatchesByHostId.remove(batch.hostId());
+      }
+    } else if (observation instanceof Observation.BatchStarted(int hostId)
+        && staleBatchesByHostId.get(hostId) instanceof Observation.BatchReceived batch) {
+      throw createViolation("%s followed a later election, and was started", batch);
+    } else if (observation instanceof Observation.RequestsArrived arrived) {
       RequestBatch requests = arrived.requests();
       requests.getBeginsList().forEach(request -> addRequest(arrived, request.getRequestId()));
       requests.getAcquiresList().forEach(request -> addRequest(arrived, request.getRequestId()));

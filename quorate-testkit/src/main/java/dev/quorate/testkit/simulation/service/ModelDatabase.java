@@ -160,6 +160,10 @@ public final class ModelDatabase {
     return true;
   }
 
+  void recordBatchStart(int hostId) {
+    history.recordObservation(new Observation.BatchStarted(hostId));
+  }
+
   /** Applies the orders, except those for which {@code faults} draws a failure. */
   PhaseTwoReport applyBatch(
       PhaseTwoBatch batch, Supplier<BranchStoreException.@Nullable Kind> faults) {

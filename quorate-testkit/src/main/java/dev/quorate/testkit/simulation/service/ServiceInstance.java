@@ -106,6 +106,8 @@ public final class ServiceInstance {
 
   private CompletableFuture<PhaseTwoReport> applyBatch(
       SimulatedProcess owner, PhaseTwoBatch batch) {
+    // An event of its own, because the client would catch a violation that its handler throws.
+    scheduler.schedule(0, () -> database.recordBatchStart(hostId));
     CompletableFuture<PhaseTwoReport> result = new CompletableFuture<>();
     if (defect == Defect.NEVER_REPORTS) {
       return result;
