@@ -116,6 +116,47 @@ class GroupStorageTest {
   }
 
   @Test
+  void uncommittedEntriesBeyondTheLimitAreNeitherAnOverloadNorCopiedEndlessly()
+      throws StorageException {
+    List<LogEntry> entries = List.of(createEntry(1, 1, 600_000), createEntry(2, 1, 600_000));
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      AtomicLong checkpointCount = new AtomicLong();
+      for (int groupId = 0; groupId < 4; groupId++) {
+        GroupStorage group = node.channel.openGroup(groupId);
+        if (runIndex == 0) {
+          entries.forEach(group::appendEntry);
+        } else {
+          assertThat(group.takeRecoveredState().entries()).isEqualTo(entries);
+        }
+        group.setSnapshotRequestHandler(
+            () -> {
+              assertThat(checkpointCount.incrementAndGet()).isLessThanOrEqualTo(8);
+              group.saveSnapshot(SnapshotDescriptor.NONE, _ -> {}, entries, () -> {});
+            });
+      }
+      node.runUntilIdle();
+
+      assertThat(node.channel.isOverloaded()).isFalse();
+      node = restartNode();
+    }
+  }
+
+  @Test
+  void oversizedSegmentIsSealedAndReleasedWithoutFurtherEntries() {
+    GroupStorage group = node.channel.openGroup(0);
+    group.setSnapshotRequestHandler(
+        () -> group.saveSnapshot(createDescriptor(1, 1), _ -> {}, List.of(), () -> {}));
+    group.appendEntry(createEntry(1, 1, 4 << 20));
+    node.channel.flush();
+    node.storage.runWriterStep(); // The next segment is not prepared yet.
+    assertThat(node.channel.isOverloaded()).isTrue();
+
+    node.runUntilIdle();
+
+    assertThat(node.channel.isOverloaded()).isFalse();
+  }
+
+  @Test
   void slowFsyncOverloadsNodeUntilWriterCatchesUp() {
     node.channel.openGroup(0).appendEntry(createEntry(1, 1, 1 << 20));
     node.channel.flush();

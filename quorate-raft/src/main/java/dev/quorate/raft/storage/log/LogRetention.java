@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which segments the log still needs, and requests snapshots when it needs too many.
  *
  * <p>Snapshots start when the log is a multiple of their size, within the bounds of the settings.
+ * Unapplied entries are in addition to those bounds: only a commit can release them, and a full log
+ * prevents commits.
  */
 public final class LogRetention {
   /** A byte of a snapshot costs several times the CPU of a byte of the log. */
@@ -23,6 +25,9 @@ public final class LogRetention {
     public volatile long firstSegment;
 
     public volatile long snapshotBytes;
+
+    /** The size of the unapplied entries that the group's last checkpoint has copied. */
+    public volatile long copiedBytes;
 
     /** Passes a snapshot request to the group's loop; null until the group is opened. */
     public volatile @Nullable Runnable snapshotRequester;
@@ -68,7 +73,8 @@ public final class LogRetention {
   }
 
   public boolean isLogFull() {
-    return logBytes > settings.maxLogBytes() + settings.maxLogBytes() / 2;
+    long excessBytes = logBytes - settings.maxLogBytes() - settings.maxLogBytes() / 2;
+    return excessBytes > 0 && excessBytes > computeUnreleasableBytes();
   }
 
   /** Returns whether {@code pin} keeps the log above its target size. */
@@ -106,7 +112,7 @@ public final class LogRetention {
 
   /** Requests snapshots of the groups that pin the segments in excess of the target size. */
   public void requestSnapshots() {
-    long excessBytes = logBytes - computeTargetBytes();
+    long excessBytes = logBytes - computeTargetBytes() - computeUnreleasableBytes();
     for (var segment : sealedSegments.entrySet()) {
       if (excessBytes <= 0) {
         break;
@@ -120,6 +126,11 @@ public final class LogRetention {
         requester.run();
       }
     }
+  }
+
+  /** During a checkpoint, the log has each unapplied entry twice. */
+  private long computeUnreleasableBytes() {
+    return 2 * pins.values().stream().mapToLong(pin -> pin.copiedBytes).sum();
   }
 
   private long computeTargetBytes() {

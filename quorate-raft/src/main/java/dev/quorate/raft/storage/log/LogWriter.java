@@ -62,6 +62,7 @@ public final class LogWriter implements Closeable {
   private LogState state;
   private volatile @Nullable RecoveryReason unknownGroupReason;
   private volatile long currentSegment;
+  private volatile boolean isSegmentFull;
   private volatile WriteTime writeTime = new WriteTime(0, OptionalLong.empty());
   private volatile @Nullable Thread thread;
   private volatile boolean threadStopping;
@@ -109,6 +110,11 @@ public final class LogWriter implements Closeable {
 
   public boolean isOverloaded() {
     return pendingBytes.get() > maxPendingBytes || retention.isLogFull();
+  }
+
+  /** Returns whether the segment filled before its successor was prepared, and no batch is due. */
+  public boolean isSealOverdue() {
+    return pendingBytes.get() == 0 && canSealFullSegment();
   }
 
   public boolean hasPendingWrites() {
@@ -204,14 +210,20 @@ public final class LogWriter implements Closeable {
   private void commitSubmissions() throws IOException {
     int bodyBytes = takeSubmissions();
     long firstSegment = Math.max(state.firstSegment(), retention.findFirstSegment(currentSegment));
-    if (bodyBytes > 0 || firstSegment > state.firstSegment()) {
-      boolean sealed = segmentWriter.isNearlyFull(bodyBytes) && pool.isPrepared(currentSegment + 1);
+    if (bodyBytes > 0 || firstSegment > state.firstSegment() || canSealFullSegment()) {
+      isSegmentFull = segmentWriter.isNearlyFull(bodyBytes);
+      boolean sealed = canSealFullSegment();
+      isSegmentFull = isSegmentFull && !sealed;
       updateRetention(writeBatch(firstSegment, sealed));
     }
     pendingBytes.addAndGet(-bodyBytes - (long) submissions.size() * SUBMISSION_OVERHEAD_BYTES);
     for (Submission submission : submissions) {
       submission.reportDurable();
     }
+  }
+
+  private boolean canSealFullSegment() {
+    return isSegmentFull && pool.isPrepared(currentSegment + 1);
   }
 
   /** Moves queued submissions into the next batch and returns the size of their records. */

@@ -40,6 +40,9 @@ final class BufferedLogChannel implements LogChannel {
     if (storage.retention().isLogFull()) {
       // A full log seals no more segments, so the log writer would not repeat its requests.
       List.copyOf(groups.values()).forEach(LoggedGroupStorage::requestSnapshotIfNeeded);
+      if (storage.writer().isSealOverdue()) {
+        runWhenDurable(() -> {}); // Only a batch can seal, and only a sealed segment is released.
+      }
     }
     if (currentTurn.records.getSizeBytes() > 0 || !currentTurn.callbacks.isEmpty()) {
       Turn turn = currentTurn;
@@ -51,6 +54,10 @@ final class BufferedLogChannel implements LogChannel {
   @Override
   public boolean isOverloaded() {
     return storage.writer().isOverloaded();
+  }
+
+  int getBufferedBytes() {
+    return currentTurn.records.getSizeBytes();
   }
 
   void addRecord(LogRecord record) {
