@@ -6,7 +6,7 @@ package dev.quorate.raft;
  * cause only a few elections.
  */
 final class CommitStallDetector {
-  /** A delay is remembered for this multiple of its length. */
+  /** A delay is remembered for this multiple of its length or of the progress timeout. */
   private static final int RETENTION_FACTOR = 10;
 
   /** Bounds, in progress timeouts, what an earlier stall of this disk adds to the timeout. */
@@ -56,7 +56,8 @@ final class CommitStallDetector {
     if (commitIndex < log.getCommitIndex() || commitIndex == log.getLastIndex()) {
       commitIndex = log.getCommitIndex();
       progressMs = nowMs;
-      recordDelay(delayMs, nowMs);
+      // One long stall is no evidence of slow disks, so it at most doubles the timeout.
+      recordDelay(Math.min(delayMs, getTimeoutMs()), nowMs);
       return true;
     }
     if (delayMs <= getTimeoutMs() || !mayOtherLeaderCommit()) {
@@ -77,7 +78,8 @@ final class CommitStallDetector {
       longestDelayMs = delayMs;
     }
     if (2 * delayMs >= longestDelayMs) {
-      longestDelayExpiryMs = nowMs + RETENTION_FACTOR * longestDelayMs;
+      long boundedMs = Math.min(longestDelayMs, context.getSettings().getProgressTimeoutMs());
+      longestDelayExpiryMs = nowMs + RETENTION_FACTOR * boundedMs;
     }
   }
 }

@@ -1,4 +1,5 @@
 package dev.quorate.raft.simulation;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +117,30 @@ class ElectionTest {
             cluster.waitUntil(
                 "another node leads",
                 () -> cluster.findLeader().filter(node -> node.getId() > 1).isPresent()))
+        .isLessThan(2_000);
+  }
+
+  @Property(seed = "75", tries = 6)
+  void earlierStallOfAMajorityDoesNotDelayFailover(
+      @ForAll long seed, @ForAll boolean hasFiveVoters) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startGroup(
+            seed,
+            ClusterOptions.forFounders(hasFiveVoters ? 5 : 3).withSettings(RaftSettings.DEFAULTS));
+    List<SimulatedNode> majority = cluster.getNodes().subList(1, 4);
+    cluster.startLoad(50, 20);
+    majority.forEach(node -> node.setFsyncDelayMs(60_000, 60_000));
+    cluster.runFor(59_000);
+    majority.forEach(node -> node.setFsyncDelayMs(1, 1));
+    cluster.runFor(12_000);
+
+    SimulatedNode leader = cluster.waitForLeader();
+    leader.setFsyncDelayMs(600_000, 600_000);
+
+    assertThat(
+            cluster.waitUntil(
+                "another node leads",
+                () -> cluster.findLeader().filter(node -> !node.equals(leader)).isPresent()))
         .isLessThan(2_000);
   }
 
