@@ -8,6 +8,9 @@ public final class Framing {
   /** The oldest version that a node accepts from a client. A peer must have the node's version. */
   public static final int MIN_CLIENT_PROTOCOL_VERSION = 1;
 
+  /** The largest frame of a tunnel, in either direction. */
+  public static final int MAX_TUNNEL_FRAME_BYTES = 64 << 10;
+
   public static final int LENGTH_PREFIX_BYTES = Integer.BYTES;
 
   /** The port on which a node accepts clients, peers and operators unless configured otherwise. */

@@ -35,7 +35,7 @@ public final class HelloValidator {
           hello.getGroupId() >= 0 && hello.getGroupId() < groupCount
               ? Optional.empty()
               : Optional.of("group_id must be below the cluster's group count, " + groupCount);
-      case PEER ->
+      case PEER, TUNNEL ->
           hello.getNodeId() >= 1
                   && hello.getNodeId() <= NodeEndpoint.MAX_ID
                   && hello.getNodeId() != config.nodeId()

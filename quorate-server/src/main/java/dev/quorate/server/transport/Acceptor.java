@@ -1,4 +1,6 @@
 package dev.quorate.server.transport;
+import dev.quorate.server.config.NodeEndpoint;
+import java.util.function.Consumer;
 
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
@@ -85,6 +87,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     permits.put(Hello.Purpose.PEER, new Semaphore(MAX_PEER_CONNECTION_COUNT));
     permits.put(Hello.Purpose.ADMIN, new Semaphore(MAX_OPERATOR_CONNECTION_COUNT));
     permits.put(Hello.Purpose.DISCOVERY, new Semaphore(connectionLimits.maxDiscoveryCount()));
+    permits.put(Hello.Purpose.TUNNEL, new Semaphore(connectionLimits.maxTunnelCount()));
     for (EventLoop loop : loops) {
       HandshakeQueue queue = new HandshakeQueue();
       handshakeQueues.add(queue);
@@ -189,7 +192,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private static Optional<String> findRoleRefusal(Hello hello, Identity identity) {
     boolean isPermitted =
         switch (hello.getPurpose()) {
-          case CLIENT -> identity instanceof Identity.Service;
+          case CLIENT, TUNNEL -> identity instanceof Identity.Service;
           case PEER -> identity instanceof Identity.Node node && node.nodeId() == hello.getNodeId();
           case ADMIN -> identity instanceof Identity.Operator || identity instanceof Identity.Node;
           case DISCOVERY -> !(identity instanceof Identity.Monitor);
@@ -225,6 +228,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                         admitPeer(
                             channel, source.getCore(), threads.get(index), hello.getNodeId())));
       }
+      case TUNNEL -> groupLoops.getFirst().execute(() -> admitTunnel(channel, loop, hello.getNodeId()));
       default -> {
         GroupLoop source = groupLoops.getFirst();
         source.execute(
@@ -264,6 +268,36 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
               channel.setReadingPaused(false);
             };
     target.getEventLoop().execute(() -> channel.joinLoop(target.getEventLoop(), onJoined));
+  }
+
+  /** Runs on the first group loop, and continues on {@code loop}. Only a node can be the target. */
+  private void admitTunnel(FramedChannel channel, EventLoop loop, int nodeId) {
+    Consumer<String> failureHandler =
+        reason ->
+            refuseConnection(
+                channel,
+                Welcome.newBuilder()
+                    .setRefusal("No tunnel to node " + nodeId + ": " + reason)
+                    .setIsRetryable(true));
+    Optional<NodeEndpoint> target =
+        groupLoops.getFirst().getCore().listNodes().stream()
+            .filter(node -> node.id() == nodeId)
+            .findAny();
+    if (target.isEmpty()) {
+      loop.execute(() -> failureHandler.accept("it is not a member of the cluster"));
+      return;
+    }
+    context
+        .backgroundExecutor()
+        .execute(
+            () -> {
+              InetSocketAddress address = target.get().address().resolve();
+              loop.execute(
+                  () -> {
+                    channel.setBudget(budget);
+                    Tunnel.openTunnel(channel, address, context.sockets(), failureHandler);
+                  });
+            });
   }
 
   private void admitOnLoop(FramedChannel channel, EventLoop loop, Hello hello, Welcome welcome) {

@@ -30,6 +30,8 @@ interface FrameListener {
   /** Called every {@link EventLoop#TIMEOUT_CHECK_INTERVAL_MS}. */
   default void checkTimeouts(long nowMs) {}
 
+  default void handleWritabilityChanged() {}
+
   /** Called once, when the channel has closed for any reason. */
   default void handleClosed() {}
 }

@@ -227,6 +227,7 @@ final class FramedChannel extends ChannelInboundHandlerAdapter {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     updateAutoRead();
+    listener.handleWritabilityChanged();
   }
 
   @Override

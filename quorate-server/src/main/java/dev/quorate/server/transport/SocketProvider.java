@@ -68,11 +68,16 @@ final class SocketProvider {
     revokedSerialNumbers = source;
   }
 
-  /** Sets the options of an unregistered channel, and adds the handlers below the framing. */
-  void prepareChannel(Channel channel, boolean isOutgoing) {
+  /** Like {@link #prepareChannel}, without TLS. */
+  void preparePlainChannel(Channel channel) {
     channel.config().setAllocator(allocator);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     customizer.customizeChannel(channel);
+  }
+
+  /** Sets the options of an unregistered channel, and adds the handlers below the framing. */
+  void prepareChannel(Channel channel, boolean isOutgoing) {
+    preparePlainChannel(channel);
     if (credentials != null) {
       SslHandler tls = credentials.getChannelContext(isOutgoing).newHandler(allocator);
       tls.setCloseNotifyFlushTimeoutMillis(1);

@@ -5,7 +5,7 @@ import dev.quorate.protocol.wire.Hello;
 import java.util.concurrent.Executor;
 
 /**
- * One client's event loop, clock, randomness and network. Every method but {@link #connect} is
+ * One client's event loop, clock, randomness and network. Every method that does not connect is
  * thread-safe, and none calls back before it returns.
  */
 public interface ClientEnvironment extends Executor {
@@ -33,4 +33,8 @@ public interface ClientEnvironment extends Executor {
 
   /** Starts to connect, and sends {@code hello} once connected. Called on the event loop. */
   Connection connect(ServerAddress address, Hello hello, Connection.Listener listener);
+
+  /** Like {@link #connect}, through the relay of {@code route}. */
+  Connection connectThroughTunnel(
+      TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener);
 }

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A redirected probe stays open as a standby, also after the search, so a failover costs no TLS
  * handshake at the moment when all clients would need one.
+ *
+ * <p>A leader that a follower hears and the client does not is probed in a tunnel through that
+ * follower. A direct connection replaces the tunnel once the standbys' ping gets one.
  */
 final class LeaderTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTracker.class);
@@ -38,6 +41,7 @@ final class LeaderTracker {
       (Timeouts.SILENCE_MS - Timeouts.PROBE_MS) / Dispatcher.TICK_INTERVAL_MS + 1;
 
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(Timeouts.SILENCE_MS);
+  private static final long FAILOVER_NANOS = MILLISECONDS.toNanos(Timeouts.FAILOVER_MS);
   private static final long OUTAGE_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
   private static final long PROBE_TIMEOUT_NANOS = MILLISECONDS.toNanos(Timeouts.HANDSHAKE_MS);
 
@@ -60,6 +64,10 @@ final class LeaderTracker {
   private final Listener listener;
   private final List<Link> probes = new ArrayList<>();
   private final Set<ServerAddress> addressesOfRound = new HashSet<>();
+
+  /** The nodes whose connections ended without any answer during this search. */
+  private final Set<ServerAddress> unreachableAddresses = new HashSet<>();
+
 
   private @Nullable Link leader;
   private long leaderTerm;
@@ -109,7 +117,7 @@ final class LeaderTracker {
   }
 
   String describeState() {
-    return leader == null ? "no leader (" + lastFailure + ")" : "leader " + leader.address;
+    return leader == null ? "no leader (" + lastFailure + ")" : "leader " + leader;
   }
 
   /** Sends a frame on the leader connection, which must exist. */
@@ -156,7 +164,7 @@ final class LeaderTracker {
       presumedLeaderNodeId = ClusterView.NO_NODE;
     }
     if (leader != null && isAvailable() && nowNanos >= nextStandbyRoundNanos) {
-      pingStandbys(leader.address, nowNanos);
+      pingStandbys(leader, nowNanos);
     }
   }
 
@@ -167,6 +175,7 @@ final class LeaderTracker {
     }
     if (++roundCount == 1) {
       searchStartNanos = nowNanos;
+      unreachableAddresses.clear();
     }
     nextRoundNanos = nowNanos + computeBackoffNanos(nowNanos);
     addressesOfRound.clear();
@@ -192,11 +201,13 @@ final class LeaderTracker {
     return ByteBuffer.allocate(0);
   }
 
-  /** Keeps exactly one connection to each replica other than the leader. */
-  private void pingStandbys(ServerAddress leaderAddress, long nowNanos) {
+  /** Keeps exactly one direct connection to each replica. */
+  private void pingStandbys(Link leaderLink, long nowNanos) {
     nextStandbyRoundNanos = nowNanos + addJitter(STANDBY_INTERVAL_NANOS);
     List<ServerAddress> followers = new ArrayList<>(view.listReplicaAddresses(groupId));
-    followers.remove(leaderAddress);
+    if (leaderLink.relayAddress == null) {
+ followers.remove(leaderLink.address);
+}
     for (Link probe : List.copyOf(probes)) {
       if (!followers.remove(probe.address)) {
         probe.closeProbe();
@@ -259,17 +270,40 @@ final class LeaderTracker {
     }
   }
 
-  /** Returns the probes that await a Welcome from {@code address}, oldest first. */
+  private void startTunnelIfNeeded(
+      Link relay, int leaderNodeId, ServerAddress address, long nowNanos) {
+    boolean isSilent =
+        leader != null
+            && leader.address.equals(address)
+            && measureSilenceNanos(nowNanos) >= OUTAGE_NANOS;
+    if (roundCount == 0
+        || nowNanos - searchStartNanos < FAILOVER_NANOS // A follower may name a failed leader.
+        || nowNanos < relay.nextTunnelNanos
+        || !(isSilent || unreachableAddresses.contains(address))
+        || relay.address.equals(address)
+        || probes.stream().anyMatch(probe -> relay.address.equals(probe.relayAddress))) {
+      return;
+    }
+    relay.nextTunnelNanos = nowNanos + FAILOVER_NANOS;
+    Hello hello =
+        Discovery.createHello(config, Hello.Purpose.TUNNEL)
+            .setClusterId(view.getClusterId())
+            .setNodeId(leaderNodeId)
+            .build();
+    probes.add(new Link(address, new TunnelRoute(relay.address, hello), nowNanos));
+  }
+
+  /** Returns the direct probes that await a Welcome from {@code address}, oldest first. */
   private List<Link> listHandshakes(ServerAddress address) {
     return probes.stream()
-        .filter(probe -> probe.nodeId == ClusterView.NO_NODE && probe.address.equals(address))
+        .filter(probe -> probe.nodeId == ClusterView.NO_NODE && probe.isDirectLinkTo(address))
         .toList();
   }
 
   /** Keeps only the probes that can be standbys of a connected leader. */
   private void endSearch() {
     for (Link probe : List.copyOf(probes)) {
-      if (leader == null || probe.address.equals(leader.address)) {
+      if (leader == null || probe.relayAddress != null || probe.address.equals(leader.address)) {
         probe.closeProbe();
       }
     }
@@ -292,9 +326,11 @@ final class LeaderTracker {
   /** A probe or the leader connection. */
   private final class Link implements Connection.Listener {
     private final ServerAddress address;
+    private final @Nullable ServerAddress relayAddress;
     private final Connection connection;
     private final LogPosition helloPosition = witnessedPosition;
     private int nodeId;
+    private long nextTunnelNanos;
 
     /** Whether the probe's last ping was answered with a redirect. */
     private boolean isRedirected;
@@ -303,7 +339,12 @@ final class LeaderTracker {
     private long activeNanos;
 
     Link(ServerAddress address, long nowNanos) {
+ this(address, null, nowNanos);
+}
+
+ Link(ServerAddress address, @Nullable TunnelRoute route, long nowNanos) {
       this.address = address;
+ relayAddress = route == null ? null : route.relayAddress();
       activeNanos = nowNanos;
       Hello hello =
           Discovery.createHello(config, Hello.Purpose.CLIENT)
@@ -311,12 +352,21 @@ final class LeaderTracker {
               .setGroupId(groupId)
               .setWitnessedPosition(witnessedPosition)
               .build();
-      connection = environment.connect(address, hello, this);
+      connection = route == null ? environment.connect(address, hello, this) : environment.connectThroughTunnel(route, address, hello, this);
+    }
+
+    @Override
+    public String toString() {
+      return relayAddress == null ? address.toString() : address + " through " + relayAddress;
+    }
+
+    boolean isDirectLinkTo(ServerAddress target) {
+      return relayAddress == null && address.equals(target);
     }
 
     /** A connection can be half-open while its node is healthy, so an old one gets a second. */
     boolean isRecentLinkTo(ServerAddress target, long nowNanos) {
-      return address.equals(target) && nowNanos - activeNanos < OUTAGE_NANOS;
+      return isDirectLinkTo(target) && nowNanos - activeNanos < OUTAGE_NANOS;
     }
 
     void repeatPing(long nowNanos) {
@@ -359,6 +409,7 @@ final class LeaderTracker {
         connection.send(createPing());
       } else {
         handleClosed("refused: " + welcome.getRefusal());
+        unreachableAddresses.remove(address);
       }
     }
 
@@ -373,7 +424,8 @@ final class LeaderTracker {
       }
       LogPosition position = replies.getPosition();
       if (!equals(leader)) {
-        if (isAvailable() && position.getTerm() == leaderTerm) {
+        boolean replacesTunnel = leader != null && leader.relayAddress != null && relayAddress == null;
+        if (isAvailable() && position.getTerm() == leaderTerm && !replacesTunnel) {
           closeProbe();
           return;
         }
@@ -390,6 +442,9 @@ final class LeaderTracker {
         presumedLeaderNodeId = nodeId;
         nextStandbyRoundNanos = environment.getTimeNanos() + addJitter(STANDBY_INTERVAL_NANOS);
         LOGGER.debug("Group {} is led by {} in term {}", groupId, address, leaderTerm);
+        if (relayAddress != null) {
+ LOGGER.warn("Group {} has no direct connection to its leader, and uses {}", groupId, this);
+}
       }
       if (roundCount > 0) {
         endSearch();
@@ -403,11 +458,12 @@ final class LeaderTracker {
 
     @Override
     public void handleClosed(String reason) {
-      lastFailure = address + ": " + reason;
+      lastFailure = this + ": " + reason;
       LOGGER.debug("Connection for group {} ended: {}", groupId, lastFailure);
       hasProbeFailed |= roundCount > 0 && !equals(leader);
       if (nodeId == ClusterView.NO_NODE) {
         view.suspectAddress(address, environment.getTimeNanos());
+        unreachableAddresses.add(address);
       }
       if (equals(leader)) {
         closeLeader();
@@ -420,6 +476,9 @@ final class LeaderTracker {
       view.updateTopology(redirect.getTopology());
       if (equals(leader)) {
         closeLeader();
+      } else if (relayAddress != null) {
+        closeProbe();
+        return;
       } else {
         isRedirected = true;
         if (roundCount == 0) {
@@ -436,6 +495,7 @@ final class LeaderTracker {
         presumedLeaderNodeId = redirect.getLeaderNodeId();
       }
       startProbe(target, environment.getTimeNanos());
+      startTunnelIfNeeded(this, redirect.getLeaderNodeId(), target, environment.getTimeNanos());
     }
   }
 }

@@ -1,4 +1,6 @@
 package dev.quorate.client.internal.netty;
+import io.netty.channel.ChannelHandler;
+import dev.quorate.client.internal.core.TunnelRoute;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.ServerAddress;
@@ -29,12 +31,14 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private final Executor eventLoop;
   private final ServerAddress address;
+  private final @Nullable TunnelRoute route;
   private final Hello hello;
   private final @Nullable TlsCredentials credentials;
   private final Listener listener;
 
   private @Nullable Channel channel;
 
+  private @Nullable SslHandler tlsHandler;
   private boolean isWelcomed;
   private boolean hasFailed;
   private boolean isClosed;
@@ -42,11 +46,13 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   NettyConnection(
       Executor eventLoop,
       ServerAddress address,
+      @Nullable TunnelRoute route,
       Hello hello,
       @Nullable TlsCredentials credentials,
       Listener listener) {
     this.eventLoop = eventLoop;
     this.address = address;
+    this.route = route;
     this.hello = hello;
     this.credentials = credentials;
     this.listener = listener;
@@ -59,7 +65,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (hasFailed || isClosed) {
       return;
     }
-    ChannelFuture connecting = bootstrap.clone().handler(this).connect(resolvedAddress);
+    ChannelHandler handler = route == null ? this : new TunnelHandler(route, credentials, this);
+    ChannelFuture connecting = bootstrap.clone().handler(handler).connect(resolvedAddress);
     channel = connecting.channel();
     connecting.addListener(
         result -> {
@@ -79,7 +86,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     isClosed = true;
     if (channel != null && channel.isRegistered()) {
       // The node would report the alert that cancels a handshake as a TLS failure.
-      ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+      ChannelHandlerContext tls = tlsHandler == null ? channel.pipeline().context(SslHandler.class) : channel.pipeline().context(tlsHandler);
       var unused = isWelcomed || tls == null ? channel.close() : tls.close();
     }
   }
@@ -90,16 +97,17 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     if (credentials == null) {
       writeHello();
     } else {
-      context.pipeline().addFirst(credentials.createHandler(context.alloc(), address));
+      tlsHandler = credentials.createHandler(context.alloc(), address);
+      context.pipeline().addBefore(context.name(), null, tlsHandler);
     }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
-    if (event instanceof SslHandshakeCompletionEvent handshake) {
+    if (tlsHandler != null && event instanceof SslHandshakeCompletionEvent handshake) {
       if (handshake.isSuccess()) {
         TlsCredentials.verifyNodeRole(
-            context.pipeline().get(SslHandler.class).engine().getSession());
+            tlsHandler.engine().getSession());
         writeHello();
       } else {
         fail("the TLS handshake failed: " + handshake.cause());

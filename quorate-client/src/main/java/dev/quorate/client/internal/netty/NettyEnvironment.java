@@ -1,4 +1,5 @@
 package dev.quorate.client.internal.netty;
+import dev.quorate.client.internal.core.TunnelRoute;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.ClientEnvironment;
@@ -87,7 +88,16 @@ final class NettyEnvironment implements ClientEnvironment {
 
   @Override
   public Connection connect(ServerAddress address, Hello hello, Connection.Listener listener) {
-    NettyConnection connection = new NettyConnection(this, address, hello, credentials, listener);
+    return openConnection(address, new NettyConnection(this, address, null, hello, credentials, listener));
+  }
+
+  @Override
+  public Connection connectThroughTunnel(
+      TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener) {
+    return openConnection(route.relayAddress(), new NettyConnection(this, address, route, hello, credentials, listener));
+  }
+
+  private Connection openConnection(ServerAddress address, NettyConnection connection) {
     String host = address.host();
     boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     if (isLiteral) {

@@ -147,6 +147,45 @@ class FailoverPropertiesTest {
     assertThat(listGroupsOfRepeatedBegins()).containsOnly(0);
   }
 
+  @Property(tries = 50, seed = "11")
+  void unreachableLeaderIsUsedThroughAFollowerUntilTheLinkReturns(@ForAll long seed) {
+    cluster = new MockCluster(seed);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+    long id = cluster.runUntilDone(client.beginAsync(TIMEOUT)).join().getId();
+
+    cluster.unreachableNodeIds.add(1);
+    assertAnsweredWithin(id, 1_300);
+    cluster.unreachableNodeIds.add(getRelayNodeId());
+    assertAnsweredWithin(id, 1_300);
+
+    cluster.unreachableNodeIds.clear();
+    cluster.runFor(16_000);
+    assertAnsweredWithin(id, 10);
+    assertThat(getRelayNodeId()).isZero();
+  }
+
+  @Property(tries = 50, seed = "12")
+  void newClientReachesAnUnreachableLeaderThroughAFollower(@ForAll long seed) {
+    cluster = new MockCluster(seed);
+    cluster.unreachableNodeIds.add(1);
+    client = cluster.connectClient(MockCluster.createConfig(), 0);
+
+    assertAnsweredWithin(TransactionIds.create(0, 1), 800);
+  }
+
+  private void assertAnsweredWithin(long transactionId, long timeoutMs) {
+    var outcome = client.queryOutcomeAsync(transactionId);
+    assertThat(cluster.measureMs(() -> outcome)).isLessThan(timeoutMs);
+    assertThat(outcome).isCompleted();
+  }
+
+  /** Returns the relay of the only connection to node 1, or 0 if it is direct. */
+  private int getRelayNodeId() {
+    var links = cluster.listOpenConnections().stream().filter(link -> link.nodeId == 1).toList();
+    assertThat(links).hasSize(1);
+    return links.get(0).relayNodeId;
+  }
+
   /** Returns the group of each connection that is opened after the first refusal. */
   private List<Integer> listGroupsOfRepeatedBegins() {
     for (int attempt = 0; attempt < 8; attempt++) {

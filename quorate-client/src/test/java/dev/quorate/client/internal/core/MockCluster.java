@@ -1,4 +1,5 @@
 package dev.quorate.client.internal.core;
+import dev.quorate.protocol.Timeouts;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -38,6 +39,7 @@ final class MockCluster implements ClientEnvironment {
   final ScriptedReplies[] scripts = new ScriptedReplies[GROUP_COUNT];
   final List<MockConnection> connections = new ArrayList<>();
   final List<RequestBatch> leaderFrames = new ArrayList<>();
+  final Set<Integer> unreachableNodeIds = new HashSet<>();
   long oneWayDelayNanos = 200_000;
   long handshakeNanos;
   Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster").setHeaderKey("key");
@@ -171,6 +173,22 @@ final class MockCluster implements ClientEnvironment {
 
   @Override
   public Connection connect(ServerAddress address, Hello hello, Connection.Listener listener) {
+    MockConnection connection = openConnection(address, hello, listener);
+    if (unreachableNodeIds.contains(address.port())) {
+      schedule(MILLISECONDS.toNanos(Timeouts.FAILOVER_MS), () -> reset(connection));
+    }
+    return connection;
+  }
+
+  @Override
+  public Connection connectThroughTunnel(
+      TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener) {
+    MockConnection connection = openConnection(address, hello, listener);
+    connection.relayNodeId = route.relayAddress().port();
+    return connection;
+  }
+
+  private MockConnection openConnection(ServerAddress address, Hello hello, Connection.Listener listener) {
     MockConnection connection = new MockConnection(address.port(), hello, listener);
     connections.add(connection);
     connection.runOnNode(
@@ -204,6 +222,7 @@ final class MockCluster implements ClientEnvironment {
     final int nodeId;
     final Hello hello;
     final Listener listener;
+    int relayNodeId;
     boolean isClosed;
     boolean isHalfOpen;
 
@@ -254,7 +273,7 @@ final class MockCluster implements ClientEnvironment {
               reset(this);
             } else if (pausedNodeIds.contains(nodeId)) {
               pausedTasks.add(task);
-            } else if (!isHalfOpen) {
+            } else if (!isHalfOpen && !unreachableNodeIds.contains(relayNodeId == 0 ? nodeId : relayNodeId)) {
               task.run();
             }
           });

@@ -1,4 +1,6 @@
 package dev.quorate.testkit.simulation.cluster;
+import org.jspecify.annotations.Nullable;
+import dev.quorate.client.internal.core.TunnelRoute;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.Connection;
@@ -89,11 +91,11 @@ public final class SimulatedCluster implements Connector {
 
   @Override
   public Connection connect(
-      SimulatedProcess process, ServerAddress address, Hello hello, Connection.Listener listener) {
+      SimulatedProcess process, @Nullable TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener) {
     connections.removeIf(connection -> !connection.isOpen());
     connections.add(
         new SimulatedConnection(
-            ++lastConnectionId, this, process, getNode(address.port()), hello, listener));
+            ++lastConnectionId, this, process, route == null ? null : getNode(route.relayAddress().port()), getNode(address.port()), hello, listener));
     return connections.getLast();
   }
 

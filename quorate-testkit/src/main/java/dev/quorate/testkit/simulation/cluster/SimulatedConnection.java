@@ -28,6 +28,7 @@ final class SimulatedConnection implements Connection {
   private final Listener listener;
   private final Stream upstream;
   private final Stream downstream;
+  private final @Nullable SimulatedTunnel tunnel;
   private final Runnable clientExitAction = this::close;
   private @Nullable NodeEnd nodeEnd;
   private boolean isClosed;
@@ -36,6 +37,7 @@ final class SimulatedConnection implements Connection {
       int id,
       SimulatedCluster cluster,
       SimulatedProcess clientProcess,
+      @Nullable SimulatedNode relay,
       SimulatedNode node,
       Hello hello,
       Listener listener) {
@@ -45,10 +47,12 @@ final class SimulatedConnection implements Connection {
     this.node = node;
     this.hello = hello;
     this.listener = listener;
-    upstream = cluster.getNetwork().createStream(clientProcess.getHostId(), node.getId());
-    downstream = cluster.getNetwork().createStream(node.getId(), clientProcess.getHostId());
+    int firstHopId = (relay == null ? node : relay).getId();
+    upstream = cluster.getNetwork().createStream(clientProcess.getHostId(), firstHopId);
+    downstream = cluster.getNetwork().createStream(firstHopId, clientProcess.getHostId());
+    tunnel = relay == null ? null : new SimulatedTunnel(cluster, relay, node, this::resetAtRelay);
     clientProcess.addExitAction(clientExitAction);
-    upstream.send(this::accept);
+    sendToNode(this::accept);
   }
 
   boolean isOpen() {
@@ -57,7 +61,7 @@ final class SimulatedConnection implements Connection {
 
   /** Ends the connection as a middlebox would: each end learns of it after the data in flight. */
   void reset() {
-    upstream.send(this::closeNodeEnd);
+    sendToNode(this::closeNodeEnd);
     sendReset();
   }
 
@@ -76,7 +80,7 @@ final class SimulatedConnection implements Connection {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("The client sent an invalid frame", e);
     }
-    upstream.send(
+    sendToNode(
         () -> {
           if (nodeEnd != null && nodeEnd.loop.getProcess().isAlive()) {
             nodeEnd.receive(requests);
@@ -91,7 +95,7 @@ final class SimulatedConnection implements Connection {
     if (!isClosed) {
       isClosed = true;
       clientProcess.removeExitAction(clientExitAction);
-      upstream.send(this::closeNodeEnd);
+      sendToNode(this::closeNodeEnd);
     }
   }
 
@@ -112,11 +116,21 @@ final class SimulatedConnection implements Connection {
   }
 
   private void sendReset() {
-    sendToClient(
-        () -> {
-          close();
-          listener.handleClosed("connection reset");
-        });
+    sendToClient(this::handleReset);
+  }
+
+  private void resetAtRelay() {
+    closeNodeEnd();
+    sendOnLastHop(this::handleReset);
+  }
+
+  private void handleReset() {
+    close();
+    listener.handleClosed("connection reset");
+  }
+
+  private void sendToNode(Runnable arrival) {
+    upstream.send(tunnel == null ? arrival : () -> tunnel.sendToTarget(arrival));
   }
 
   private void deliverReplies(ReplyBatch replies) {
@@ -133,6 +147,14 @@ final class SimulatedConnection implements Connection {
   }
 
   private void sendToClient(Runnable delivery) {
+    if (tunnel == null) {
+      sendOnLastHop(delivery);
+    } else {
+      tunnel.sendToRelay(() -> sendOnLastHop(delivery));
+    }
+  }
+
+  private void sendOnLastHop(Runnable delivery) {
     downstream.send(
         () -> {
           if (!isClosed && !clientProcess.isAlive()) {

@@ -1,4 +1,6 @@
 package dev.quorate.testkit.simulation.service;
+import org.jspecify.annotations.Nullable;
+import dev.quorate.client.internal.core.TunnelRoute;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.Connection;
@@ -9,5 +11,5 @@ import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 public interface Connector {
 
   Connection connect(
-      SimulatedProcess process, ServerAddress address, Hello hello, Connection.Listener listener);
+      SimulatedProcess process, @Nullable TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener);
 }

@@ -1,4 +1,5 @@
 package dev.quorate.testkit.simulation.service;
+import dev.quorate.client.internal.core.TunnelRoute;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.ClientEnvironment;
@@ -42,6 +43,12 @@ record SimulatedEnvironment(SimulatedProcess process, RandomGenerator random, Co
 
   @Override
   public Connection connect(ServerAddress address, Hello hello, Connection.Listener listener) {
-    return connector.connect(process, address, hello, listener);
+    return connector.connect(process, null, address, hello, listener);
+  }
+
+  @Override
+  public Connection connectThroughTunnel(
+      TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener) {
+    return connector.connect(process, route, address, hello, listener);
   }
 }
