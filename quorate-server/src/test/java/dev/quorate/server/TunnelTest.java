@@ -59,8 +59,13 @@ class TunnelTest {
       authority.issueNodeCertificate(nodeId, List.of("127.0.0.1"));
     }
     cluster =
-        EmbeddedCluster.start(directory, 3, 1,
-            node -> node.withTls(CertificateAuthority.locateFiles(certificates, "node-" + node.nodeId())),
+        EmbeddedCluster.start(
+            directory,
+            3,
+            1,
+            node ->
+                node.withTls(
+                    CertificateAuthority.locateFiles(certificates, "node-" + node.nodeId())),
             operator);
     cluster.close();
     var environment = new NodeEnvironment(NodeEnvironment.SYSTEM.disk(), TunnelTest::addFilter);
@@ -87,7 +92,11 @@ class TunnelTest {
   void clientUsesAnUnreachableLeaderWithItsOwnAuthority() throws IOException {
     ClientConfig.Builder config =
         CheckoutDriver.configureClient(cluster.getSeeds())
-            .setTls(new ClientConfig.Tls(service.caCertificateFile(), service.certificateFile(), service.privateKeyFile()));
+            .setTls(
+                new ClientConfig.Tls(
+                    service.caCertificateFile(),
+                    service.certificateFile(),
+                    service.privateKeyFile()));
     // The preferred leader keeps the group.
     await().atMost(TIMEOUT).until(() -> waitForLeader() == 1);
     blockedAddress = cluster.getConfig(1).getAdvertisedAddress().resolve();
@@ -120,11 +129,16 @@ class TunnelTest {
   }
 
   private static int waitForLeader() throws IOException {
-    return cluster.waitUntil(status -> status.isFullyReplicated()).groups().getFirst().leaderNodeId();
+    return cluster
+        .waitUntil(status -> status.isFullyReplicated())
+        .groups()
+        .getFirst()
+        .leaderNodeId();
   }
 
   private static String readRefusal(TlsConfig tls, int targetNodeId) throws IOException {
-    try (RawConnection connection = RawConnection.open(cluster.getConfig(2).getAdvertisedAddress(), tls, "TLSv1.3")) {
+    try (RawConnection connection =
+        RawConnection.open(cluster.getConfig(2).getAdvertisedAddress(), tls, "TLSv1.3")) {
       return connection.sendHello(createHello(Purpose.TUNNEL).setNodeId(targetNodeId)).getRefusal();
     }
   }
@@ -133,10 +147,13 @@ class TunnelTest {
     try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
       Branch branch =
           client
-              .openResource(new ResourceName(resourceName), _ -> completedFuture(PhaseTwoReport.ALL_APPLIED))
+              .openResource(
+                  new ResourceName(resourceName), _ -> completedFuture(PhaseTwoReport.ALL_APPLIED))
               .openBranch(transaction.getContext());
       branch.acquire(
-          IntStream.range(0, rowCount).mapToObj(row -> LockKey.inNamespace("row").addInteger(row).build()).toList(),
+          IntStream.range(0, rowCount)
+              .mapToObj(row -> LockKey.inNamespace("row").addInteger(row).build())
+              .toList(),
           List.of());
       branch.vote(BranchVote.PREPARED);
       transaction.commit();
@@ -152,7 +169,10 @@ class TunnelTest {
               @Override
               public void channelRead(ChannelHandlerContext context, Object input) {
                 if (channel.localAddress().equals(blockedAddress)
-                    && CHANNELS.stream().filter(Channel::isActive).map(Channel::localAddress).noneMatch(channel.remoteAddress()::equals)) {
+                    && CHANNELS.stream()
+                        .filter(Channel::isActive)
+                        .map(Channel::localAddress)
+                        .noneMatch(channel.remoteAddress()::equals)) {
                   ReferenceCountUtil.release(input);
                 } else {
                   context.fireChannelRead(input);

@@ -1,11 +1,11 @@
 package dev.quorate.raft.simulation;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.raft.RaftSettings;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.Role;
+import java.util.List;
 import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;

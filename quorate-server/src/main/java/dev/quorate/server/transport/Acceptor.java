@@ -1,10 +1,9 @@
 package dev.quorate.server.transport;
-import dev.quorate.server.config.NodeEndpoint;
-import java.util.function.Consumer;
 
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.Welcome;
 import dev.quorate.server.admin.AdminService;
+import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.RuntimeConfig;
 import dev.quorate.server.core.HelloValidator;
 import dev.quorate.server.core.LoopCore;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -228,7 +228,8 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
                         admitPeer(
                             channel, source.getCore(), threads.get(index), hello.getNodeId())));
       }
-      case TUNNEL -> groupLoops.getFirst().execute(() -> admitTunnel(channel, loop, hello.getNodeId()));
+      case TUNNEL ->
+          groupLoops.getFirst().execute(() -> admitTunnel(channel, loop, hello.getNodeId()));
       default -> {
         GroupLoop source = groupLoops.getFirst();
         source.execute(

@@ -7,7 +7,8 @@ import java.lang.management.ManagementFactory;
  * The connections that clients can make a node hold. They leave over an eighth of the free file
  * descriptors to storage, peers and operators, because a node exits if it cannot open a file.
  */
-record ConnectionLimits(int maxClientCount, int maxHandshakeCount, int maxDiscoveryCount, int maxTunnelCount) {
+record ConnectionLimits(
+    int maxClientCount, int maxHandshakeCount, int maxDiscoveryCount, int maxTunnelCount) {
   private static final int MAX_HANDSHAKE_COUNT = 8_192;
   private static final int MAX_TUNNEL_COUNT = 1_024;
 

@@ -68,7 +68,6 @@ final class LeaderTracker {
   /** The nodes whose connections ended without any answer during this search. */
   private final Set<ServerAddress> unreachableAddresses = new HashSet<>();
 
-
   private @Nullable Link leader;
   private long leaderTerm;
   private int presumedLeaderNodeId = ClusterView.NO_NODE;
@@ -206,8 +205,8 @@ final class LeaderTracker {
     nextStandbyRoundNanos = nowNanos + addJitter(STANDBY_INTERVAL_NANOS);
     List<ServerAddress> followers = new ArrayList<>(view.listReplicaAddresses(groupId));
     if (leaderLink.relayAddress == null) {
- followers.remove(leaderLink.address);
-}
+      followers.remove(leaderLink.address);
+    }
     for (Link probe : List.copyOf(probes)) {
       if (!followers.remove(probe.address)) {
         probe.closeProbe();
@@ -339,12 +338,12 @@ final class LeaderTracker {
     private long activeNanos;
 
     Link(ServerAddress address, long nowNanos) {
- this(address, null, nowNanos);
-}
+      this(address, null, nowNanos);
+    }
 
- Link(ServerAddress address, @Nullable TunnelRoute route, long nowNanos) {
+    Link(ServerAddress address, @Nullable TunnelRoute route, long nowNanos) {
       this.address = address;
- relayAddress = route == null ? null : route.relayAddress();
+      relayAddress = route == null ? null : route.relayAddress();
       activeNanos = nowNanos;
       Hello hello =
           Discovery.createHello(config, Hello.Purpose.CLIENT)
@@ -352,7 +351,10 @@ final class LeaderTracker {
               .setGroupId(groupId)
               .setWitnessedPosition(witnessedPosition)
               .build();
-      connection = route == null ? environment.connect(address, hello, this) : environment.connectThroughTunnel(route, address, hello, this);
+      connection =
+          route == null
+              ? environment.connect(address, hello, this)
+              : environment.connectThroughTunnel(route, address, hello, this);
     }
 
     @Override
@@ -424,7 +426,8 @@ final class LeaderTracker {
       }
       LogPosition position = replies.getPosition();
       if (!equals(leader)) {
-        boolean replacesTunnel = leader != null && leader.relayAddress != null && relayAddress == null;
+        boolean replacesTunnel =
+            leader != null && leader.relayAddress != null && relayAddress == null;
         if (isAvailable() && position.getTerm() == leaderTerm && !replacesTunnel) {
           closeProbe();
           return;
@@ -443,8 +446,9 @@ final class LeaderTracker {
         nextStandbyRoundNanos = environment.getTimeNanos() + addJitter(STANDBY_INTERVAL_NANOS);
         LOGGER.debug("Group {} is led by {} in term {}", groupId, address, leaderTerm);
         if (relayAddress != null) {
- LOGGER.warn("Group {} has no direct connection to its leader, and uses {}", groupId, this);
-}
+          LOGGER.warn(
+              "Group {} has no direct connection to its leader, and uses {}", groupId, this);
+        }
       }
       if (roundCount > 0) {
         endSearch();

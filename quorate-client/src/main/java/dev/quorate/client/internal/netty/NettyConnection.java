@@ -1,10 +1,9 @@
 package dev.quorate.client.internal.netty;
-import io.netty.channel.ChannelHandler;
-import dev.quorate.client.internal.core.TunnelRoute;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.Connection;
+import dev.quorate.client.internal.core.TunnelRoute;
 import dev.quorate.protocol.Framing;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.Hello;
@@ -14,6 +13,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -86,7 +86,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     isClosed = true;
     if (channel != null && channel.isRegistered()) {
       // The node would report the alert that cancels a handshake as a TLS failure.
-      ChannelHandlerContext tls = tlsHandler == null ? channel.pipeline().context(SslHandler.class) : channel.pipeline().context(tlsHandler);
+      ChannelHandlerContext tls =
+          tlsHandler == null
+              ? channel.pipeline().context(SslHandler.class)
+              : channel.pipeline().context(tlsHandler);
       var unused = isWelcomed || tls == null ? channel.close() : tls.close();
     }
   }
@@ -106,8 +109,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
     if (tlsHandler != null && event instanceof SslHandshakeCompletionEvent handshake) {
       if (handshake.isSuccess()) {
-        TlsCredentials.verifyNodeRole(
-            tlsHandler.engine().getSession());
+        TlsCredentials.verifyNodeRole(tlsHandler.engine().getSession());
         writeHello();
       } else {
         fail("the TLS handshake failed: " + handshake.cause());

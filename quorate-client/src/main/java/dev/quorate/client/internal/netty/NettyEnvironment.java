@@ -1,9 +1,9 @@
 package dev.quorate.client.internal.netty;
-import dev.quorate.client.internal.core.TunnelRoute;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.ClientEnvironment;
 import dev.quorate.client.internal.core.Connection;
+import dev.quorate.client.internal.core.TunnelRoute;
 import dev.quorate.protocol.wire.Hello;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
@@ -88,13 +88,16 @@ final class NettyEnvironment implements ClientEnvironment {
 
   @Override
   public Connection connect(ServerAddress address, Hello hello, Connection.Listener listener) {
-    return openConnection(address, new NettyConnection(this, address, null, hello, credentials, listener));
+    return openConnection(
+        address, new NettyConnection(this, address, null, hello, credentials, listener));
   }
 
   @Override
   public Connection connectThroughTunnel(
       TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener) {
-    return openConnection(route.relayAddress(), new NettyConnection(this, address, route, hello, credentials, listener));
+    return openConnection(
+        route.relayAddress(),
+        new NettyConnection(this, address, route, hello, credentials, listener));
   }
 
   private Connection openConnection(ServerAddress address, NettyConnection connection) {

@@ -40,7 +40,11 @@ final class TunnelHandler extends ChannelDuplexHandler {
   public void handlerAdded(ChannelHandlerContext context) {
     var decoder =
         new LengthFieldBasedFrameDecoder(
-            LENGTH_PREFIX_BYTES + MAX_TUNNEL_FRAME_BYTES, 0, LENGTH_PREFIX_BYTES, 0, LENGTH_PREFIX_BYTES);
+            LENGTH_PREFIX_BYTES + MAX_TUNNEL_FRAME_BYTES,
+            0,
+            LENGTH_PREFIX_BYTES,
+            0,
+            LENGTH_PREFIX_BYTES);
     context.pipeline().addFirst(decoder, new LengthFieldPrepender(LENGTH_PREFIX_BYTES));
     context.pipeline().addLast(innerHandler);
   }
@@ -86,13 +90,15 @@ final class TunnelHandler extends ChannelDuplexHandler {
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     ByteBuf bytes = (ByteBuf) message;
     while (bytes.readableBytes() > MAX_TUNNEL_FRAME_BYTES) {
-      var unused = context.write(bytes.readRetainedSlice(MAX_TUNNEL_FRAME_BYTES), context.voidPromise());
+      var unused =
+          context.write(bytes.readRetainedSlice(MAX_TUNNEL_FRAME_BYTES), context.voidPromise());
     }
     var unused = context.write(bytes, promise);
   }
 
   private void writeHello(ChannelHandlerContext context) {
     var unused =
-        context.writeAndFlush(Unpooled.wrappedBuffer(route.hello().toByteArray()), context.voidPromise());
+        context.writeAndFlush(
+            Unpooled.wrappedBuffer(route.hello().toByteArray()), context.voidPromise());
   }
 }

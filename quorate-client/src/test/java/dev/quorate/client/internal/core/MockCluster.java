@@ -1,5 +1,4 @@
 package dev.quorate.client.internal.core;
-import dev.quorate.protocol.Timeouts;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ScriptedReplies;
 import dev.quorate.client.ServerAddress;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.GroupRoute;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.NodeAddress;
@@ -188,7 +188,8 @@ final class MockCluster implements ClientEnvironment {
     return connection;
   }
 
-  private MockConnection openConnection(ServerAddress address, Hello hello, Connection.Listener listener) {
+  private MockConnection openConnection(
+      ServerAddress address, Hello hello, Connection.Listener listener) {
     MockConnection connection = new MockConnection(address.port(), hello, listener);
     connections.add(connection);
     connection.runOnNode(
@@ -273,7 +274,8 @@ final class MockCluster implements ClientEnvironment {
               reset(this);
             } else if (pausedNodeIds.contains(nodeId)) {
               pausedTasks.add(task);
-            } else if (!isHalfOpen && !unreachableNodeIds.contains(relayNodeId == 0 ? nodeId : relayNodeId)) {
+            } else if (!isHalfOpen
+                && !unreachableNodeIds.contains(relayNodeId == 0 ? nodeId : relayNodeId)) {
               task.run();
             }
           });

@@ -26,7 +26,7 @@ public final class InventedPositionClient implements Connection.Listener {
             .setClusterId(node.getConfig().cluster().id())
             .setGroupId(groupId)
             .build();
-    connection = new SimulatedConnection(/* id= */ 0, cluster, process, node, hello, this);
+    connection = new SimulatedConnection(/* id= */ 0, cluster, process, null, node, hello, this);
   }
 
   public void close() {

@@ -1,9 +1,8 @@
 package dev.quorate.testkit.simulation.cluster;
-import org.jspecify.annotations.Nullable;
-import dev.quorate.client.internal.core.TunnelRoute;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.Connection;
+import dev.quorate.client.internal.core.TunnelRoute;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.raft.Member;
 import dev.quorate.raft.Replica;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of a run and the connections to them. A node's id is also its host id and port. */
 public final class SimulatedCluster implements Connector {
@@ -91,11 +91,21 @@ public final class SimulatedCluster implements Connector {
 
   @Override
   public Connection connect(
-      SimulatedProcess process, @Nullable TunnelRoute route, ServerAddress address, Hello hello, Connection.Listener listener) {
+      SimulatedProcess process,
+      @Nullable TunnelRoute route,
+      ServerAddress address,
+      Hello hello,
+      Connection.Listener listener) {
     connections.removeIf(connection -> !connection.isOpen());
     connections.add(
         new SimulatedConnection(
-            ++lastConnectionId, this, process, route == null ? null : getNode(route.relayAddress().port()), getNode(address.port()), hello, listener));
+            ++lastConnectionId,
+            this,
+            process,
+            route == null ? null : getNode(route.relayAddress().port()),
+            getNode(address.port()),
+            hello,
+            listener));
     return connections.getLast();
   }
 

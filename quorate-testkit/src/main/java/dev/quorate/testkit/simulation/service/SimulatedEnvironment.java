@@ -1,9 +1,9 @@
 package dev.quorate.testkit.simulation.service;
-import dev.quorate.client.internal.core.TunnelRoute;
 
 import dev.quorate.client.ServerAddress;
 import dev.quorate.client.internal.core.ClientEnvironment;
 import dev.quorate.client.internal.core.Connection;
+import dev.quorate.client.internal.core.TunnelRoute;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import java.util.random.RandomGenerator;
