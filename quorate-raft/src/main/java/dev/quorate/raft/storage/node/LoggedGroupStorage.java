@@ -142,7 +142,7 @@ final class LoggedGroupStorage implements GroupStorage {
     requireLaterEntries(descriptor.index(), laterEntries);
     savingSnapshot = true;
     long checkpointSegment = storage.writer().getCurrentSegment();
-    int startBytes = channel.getBufferedBytes();
+    long startBytes = channel.getBufferedBytes();
     laterEntries.forEach(this::appendEntry);
     pin.copiedBytes = channel.getBufferedBytes() - startBytes;
     if (descriptor.index() == getSnapshot().index() && !snapshotDamaged) {
