@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.Connection;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.DefaultTimeZone;
 
 /** Seeded JDBC calls have the bare driver's effect, under several driver properties. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
@@ -179,15 +181,27 @@ final class DriverBehaviorPropertyTest extends EngineTest {
     assertThat(database.queryRows("SELECT note FROM event ORDER BY id")).isEqualTo(expected);
   }
 
+  @Test
+  @DefaultTimeZone("America/New_York")
+  void gettersKeepADatetimeInAGapOfTheTimeZone() throws Exception {
+    assumeTrue(engine == Engine.MARIADB, "Only MariaDB has both DATETIME and RETURNING");
+
+    compareGetters();
+  }
+
   /** MySQL has no RETURNING, so only its generated keys are buffered. */
   @Test
   void gettersOfReturnedRowsGiveTheSameValues() throws Exception {
+    compareGetters();
+  }
+
+  private void compareGetters() throws Exception {
     String columns =
         "whole INT DEFAULT -7, price DECIMAL(8, 2) DEFAULT -1.50, ratio FLOAT DEFAULT 0.1, word VARCHAR(9) DEFAULT 'on', digits VARCHAR(9) DEFAULT ' 12', absent INT, flag BOOLEAN DEFAULT TRUE, birthday DATE DEFAULT '0001-01-01', alarm TIME DEFAULT '12:30:00', "
             + chooseSql(
                 "moment TEXT DEFAULT '2027-01-08 12:00:00.000', epoch INT DEFAULT 1799409600000",
                 "moment TIMESTAMP DEFAULT '2027-01-08 12:00', zoned TIMESTAMPTZ DEFAULT '2027-03-14 11:30:00.123456+09', amount MONEY DEFAULT 1000, zoned_time TIMETZ DEFAULT '12:00+02', expiry DATE DEFAULT 'infinity', sizes INT[] DEFAULT '{1}', content BYTEA DEFAULT 'ab', document JSONB DEFAULT '1'",
-                "moment DATETIME(6) DEFAULT '2027-03-14 02:30:00.123456', span TIME DEFAULT '30:00:00', content BLOB DEFAULT ('ab'), season YEAR DEFAULT 2027, bits BIT(4) DEFAULT 5");
+                "moment DATETIME(6) DEFAULT '2027-03-14 02:30:00.123456', span TIME DEFAULT '30:00:00', content BLOB DEFAULT ('ab'), season YEAR DEFAULT 2027, status TINYINT(1) DEFAULT -5, bits BIT(4) DEFAULT 5");
     List<Map<String, String>> observations = new ArrayList<>();
     for (DataSource source :
         List.of(database.createDataSource(""), wrapped.getInstance().getDataSource())) {

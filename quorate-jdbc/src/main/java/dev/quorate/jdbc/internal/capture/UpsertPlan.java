@@ -4,6 +4,7 @@ import dev.quorate.jdbc.internal.capture.WriteExecutor.Outcome;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
@@ -24,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,10 +73,32 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     this.sourceQuery = sourceQuery;
     insertPlan = new InsertPlan(statement, table, dialect, sourceQuery);
     conflicts = insertPlan.getConflictFinder();
-    clauseParts = ConflictGuard.splitClause(statement, dialect.getSyntax());
+    clauseParts =
+        ConflictGuard.splitClause(
+            statement, dialect.getSyntax(), findGuardColumn(statement, table, dialect));
     returnsImages =
         dialect.supportsReturning(WriteKind.UPSERT) || !statement.returningList().isEmpty();
     isReplace = statement.conflictAction() == ConflictAction.REPLACE;
+  }
+
+  /**
+   * Returns a column whose assignment to itself has no effect. Assigning one with an external
+   * buffer overwrites the proposed value. An account may have the privilege only for assigned ones.
+   */
+  private static @Nullable String findGuardColumn(Insert statement, Table table, Dialect dialect) {
+    return IntStream.concat(
+            statement.conflictAssignments().stream()
+                .mapToInt(assignment -> table.findColumn(assignment.column().name())),
+            table.getStoredColumns().streamIndexes())
+        .filter(index -> index >= 0)
+        .mapToObj(table::getColumn)
+        .filter(
+            column ->
+                Stream.of(Trait.EXTERNAL_BUFFER, Trait.AUTO_UPDATED, Trait.GENERATED)
+                    .noneMatch(column::hasTrait))
+        .map(column -> dialect.quoteIdentifier(column.name()))
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

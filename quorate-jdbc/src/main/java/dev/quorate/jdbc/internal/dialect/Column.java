@@ -34,6 +34,8 @@ public record Column(
     EXACT_NUMERIC,
     /** Holds a date and a time. */
     TIMESTAMP,
+    /** On MariaDB and MySQL: a text, binary, JSON or spatial value outside the row's buffer. */
+    EXTERNAL_BUFFER,
     /** PostgreSQL's {@code oid}, which may reference a large object. */
     OBJECT_ID,
     /**

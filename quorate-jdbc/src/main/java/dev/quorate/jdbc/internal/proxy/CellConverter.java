@@ -87,7 +87,11 @@ final class CellConverter {
             ? blob.getBytes(1, Math.toIntExact(blob.length()))
             : cell.value();
     Object parameter =
-        isSqlite || value instanceof byte[] || value instanceof Boolean ? value : cell.text();
+        isSqlite
+                || value instanceof byte[]
+                || (value instanceof Boolean && column.typeName().equalsIgnoreCase("BIT"))
+            ? value
+            : cell.exactText();
     String expression =
         isSqlite
             ? "?"

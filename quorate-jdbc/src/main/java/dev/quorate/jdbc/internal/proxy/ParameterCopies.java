@@ -1,6 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.jdbc.internal.session.Binding;
+import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
@@ -51,7 +52,7 @@ final class ParameterCopies {
               "getBaseType",
               array.getBaseType(),
               "getArray",
-              copyArray(array.getArray()),
+              decodeElements(array),
               "toString",
               array.toString()));
     } else if (value instanceof SQLXML xml) {
@@ -87,6 +88,15 @@ final class ParameterCopies {
         || value instanceof BigInteger
         || value instanceof UUID
         || value instanceof TemporalAccessor;
+  }
+
+  /** Only read keys use the elements. pgJDBC sends the text, and cannot decode every valid one. */
+  private static Object decodeElements(java.sql.Array array) {
+    try {
+      return copyArray(array.getArray());
+    } catch (SQLException | RuntimeException undecodable) {
+      return Parameters.UNKNOWN_VALUE;
+    }
   }
 
   private static Object copyArray(Object array) throws SQLException {

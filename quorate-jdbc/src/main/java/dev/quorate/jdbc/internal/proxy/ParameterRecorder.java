@@ -50,7 +50,7 @@ final class ParameterRecorder {
     if (value instanceof Long number && setter.getName().equals("setLong")) {
       return new Argument(number, (statement, index) -> statement.setLong(index, number));
     } else if (value instanceof InputStream || value instanceof Reader) {
-      Supplier<Object> copies = bufferStream(value, call);
+      Supplier<Object> copies = bufferStream(value, setter, call);
       return new Argument(Parameters.UNKNOWN_VALUE, createBinding(setter, call, copies));
     }
     // The application may reuse a mutable value before a batch or a replay binds it.
@@ -96,11 +96,14 @@ final class ParameterRecorder {
     };
   }
 
-  private static Supplier<Object> bufferStream(Object stream, Arguments call) throws SQLException {
+  private static Supplier<Object> bufferStream(Object stream, Method setter, Arguments call)
+      throws SQLException {
+    // The third argument of setObject is a type.
+    boolean hasLength = call.size() == 3 && !setter.getName().equals("setObject");
     try {
       if (stream instanceof InputStream input) {
         byte[] bytes =
-            call.size() == 3 && call.getValue(2) instanceof Number length && length.longValue() >= 0
+            hasLength && call.getValue(2) instanceof Number length && length.longValue() >= 0
                 ? input.readNBytes((int) Math.min(length.longValue(), Integer.MAX_VALUE))
                 : input.readAllBytes();
         return () -> new ByteArrayInputStream(bytes);

@@ -3,6 +3,8 @@ package dev.quorate.jdbc.internal.session;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +21,16 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
   public record ColumnDescription(
       String label, int jdbcType, String typeName, int precision, int scale) {}
 
-  /** One value as the driver's {@code getObject} and {@code getString} return it. */
-  public record Cell(@Nullable Object value, @Nullable String text) {
+  /**
+   * One value as the driver's {@code getObject} and {@code getString} return it.
+   *
+   * @param exactText differs from {@code text} where the driver's conversion loses information
+   */
+  public record Cell(@Nullable Object value, @Nullable String text, @Nullable String exactText) {
+    public Cell(@Nullable Object value, @Nullable String text) {
+      this(value, text, text);
+    }
+
     public boolean isNull() {
       return value == null && text == null;
     }
@@ -70,7 +80,15 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
       } catch (SQLException unconvertible) {
         value = null; // As for a money value of 1,000. Only a getter of this column fails.
       }
-      cells.add(new Cell(value, source.getString(index)));
+      String text = source.getString(index);
+      String typeName = columns.get(index - firstIndex).typeName();
+      // MariaDB's driver moves a time out of a gap of the JVM's time zone, in the text too.
+      boolean mayBeShifted = value instanceof Timestamp && typeName.matches("DATETIME|TIMESTAMP");
+      cells.add(
+          new Cell(
+              value,
+              text,
+              mayBeShifted ? source.getObject(index, LocalDateTime.class).toString() : text));
     }
     rows.add(cells);
   }

@@ -5,14 +5,19 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites an upsert's conflict clause so that it evaluates a guard before it updates a row. */
 public final class ConflictGuard {
   private ConflictGuard() {}
 
-  /** Returns the parts of the clause. The guard, a condition that is true or fails, joins them. */
-  public static List<SqlFragment> splitClause(Insert statement, SqlSyntax syntax)
-      throws SQLException {
+  /**
+   * Returns the parts of the clause. The guard, a condition that is true or fails, joins them.
+   *
+   * @param columnSql the column that a clause without WHERE assigns to itself
+   */
+  public static List<SqlFragment> splitClause(
+      Insert statement, SqlSyntax syntax, @Nullable String columnSql) throws SQLException {
     SqlFragment clause = statement.conflictClause();
     Tokens tokens = Lexer.tokenize(clause.text(), syntax);
     List<SqlFragment> parts = new ArrayList<>();
@@ -21,11 +26,10 @@ public final class ConflictGuard {
     for (int index = tokens.findKeyword(0, "UPDATE"); index < tokens.size(); ) {
       if (tokens.isKeyword(index - 1, "KEY")) {
         // The clause has no WHERE, so the guard goes into an assignment that changes nothing.
-        int equalsIndex = tokens.findSymbol(index, ":=");
-        String column =
-            statement.table().labelSql()
-                + "."
-                + tokens.slice(equalsIndex - 1, equalsIndex).toFragment().text();
+        if (columnSql == null) {
+          throw SqlErrors.createRefusal("an upsert into a table with only text or binary objects");
+        }
+        String column = statement.table().labelSql() + "." + columnSql;
         parts.add(
             createPart(
                 clause, continuation, tokens.slice(start, index + 1), " " + column + " = IF("));

@@ -367,6 +367,8 @@ final class MysqlCatalog {
             extra.contains("invisible"),
             Trait.TIMESTAMP,
             row.type().name().matches("datetime|timestamp"),
+            Trait.EXTERNAL_BUFFER,
+            row.type().name().matches(".*(text|blob|point|linestring|polygon)|json|vector|geom.*"),
             Trait.EXACT_NUMERIC,
             row.type().isExactNumeric()));
   }
