@@ -84,7 +84,8 @@ final class Initiator {
 
   /** Uses a second context, since a rollback marks the first one and no branch would start. */
   void startRollback(GlobalTransaction transaction) {
-    client.abortTransactionAsync(TransactionContext.forTransaction(transaction.getId()));
+    client.abortTransactionAsync(
+        TransactionContext.fromHeader(transaction.getContext().getHeaderValue()));
   }
 
   private static Script drawScript() {

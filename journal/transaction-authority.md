@@ -32,3 +32,5 @@ Each client draws one secret. The begin logs it, and the home leader compares it
 A secret per transaction would add nothing, since the handle of a transaction belongs to one client. The check cannot miss a
 transaction whose id has been issued, because a leader serves only after applying all earlier entries. A commit for an id that
 is not yet issued could share an entry with that id's begin, so it is refused too.
+
+The choice for the header was wrong, and is replaced: see bug-K39-foreign-transaction.md.

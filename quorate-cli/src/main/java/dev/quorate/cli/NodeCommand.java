@@ -94,11 +94,7 @@ final class NodeCommand {
       nodes.removeIf(replaced -> replaced.address().equals(node.address()));
       nodes.add(node);
       return new ClusterConfig(
-          current.clusterId(),
-          current.headerKey(),
-          current.groupCount(),
-          current.replicasPerGroup(),
-          nodes);
+          current.clusterId(), current.groupCount(), current.replicasPerGroup(), nodes);
     }
 
     private TlsConfig prepareTls(ClusterFiles files, NodeEndpoint node) throws IOException {

@@ -48,10 +48,11 @@ public interface QuorateClient extends AutoCloseable {
   CompletableFuture<Outcome> queryOutcomeAsync(long transactionId);
 
   /**
-   * Verifies the signature of a context from a header, without a request. Opening a branch and
-   * aborting do so too; a service calls this to refuse a forged request before it runs.
+   * Has a node verify the signature of a context from a header. The nodes do so for each of its
+   * requests anyway; a service calls this to refuse a forged request before it runs.
    *
-   * @throws QuorateException with {@link ErrorCode#PERMISSION_DENIED} if the signature is wrong
+   * @throws QuorateException with {@link ErrorCode#PERMISSION_DENIED} if the signature is wrong,
+   *     and with another code if no leader answers within the request timeout
    */
   void verifyContext(TransactionContext context);
 

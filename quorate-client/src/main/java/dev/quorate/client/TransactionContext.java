@@ -8,14 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +39,7 @@ public final class TransactionContext {
   private static final ThreadLocal<Scope> INNERMOST_SCOPE = new ThreadLocal<>();
 
   private final long transactionId;
-  private final OptionalLong signature;
+  private final long signature;
   private final long deadlineNanos;
   private final Map<Resource, ReadValidator> readValidators = new ConcurrentHashMap<>();
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
@@ -49,15 +47,15 @@ public final class TransactionContext {
   private volatile String rollbackReason = "";
   private volatile boolean isReadValidationDeferred;
 
-  private TransactionContext(long transactionId, OptionalLong signature, Duration remainingTime) {
+  private TransactionContext(long transactionId, long signature, Duration remainingTime) {
     this.transactionId = transactionId;
     this.signature = signature;
     deadlineNanos = System.nanoTime() + remainingTime.toNanos();
   }
 
   /**
-   * Creates a context, bound to no thread, from a caller's {@link #getHeaderValue}. A client
-   * verifies its signature before every use.
+   * Creates a context, bound to no thread, from a caller's {@link #getHeaderValue}. The nodes
+   * verify its signature in every request.
    *
    * @throws IllegalArgumentException if {@code headerValue} is malformed
    */
@@ -68,18 +66,17 @@ public final class TransactionContext {
   /** Like {@link #fromHeader(String)}. */
   public static TransactionContext fromHeader(TransactionHeader header) {
     TransactionContext context =
-        new TransactionContext(
-            header.transactionId(), OptionalLong.of(header.signature()), header.remainingTime());
+        new TransactionContext(header.transactionId(), header.signature(), header.remainingTime());
     CallReceipts.attachToContext(context, header);
     return context;
   }
 
   /**
-   * Creates a context, bound to no thread, for an id from a trusted source. It is not verified and
-   * has no signature, so other services refuse its header value.
+   * Creates a context, bound to no thread, that only names a transaction. It has no signature, so
+   * the nodes refuse its branches and its rollback.
    */
   public static TransactionContext forTransaction(long transactionId, Duration remainingTime) {
-    return new TransactionContext(transactionId, OptionalLong.empty(), remainingTime);
+    return new TransactionContext(transactionId, /* signature= */ 0, remainingTime);
   }
 
   /** Like {@link #forTransaction(long, Duration)}, with the longest timeout. */
@@ -252,14 +249,13 @@ public final class TransactionContext {
   }
 
   String formatHeader(long callId, boolean isReceipted) {
-    return new TransactionHeader(
-            transactionId, signature.orElse(0), getRemainingTime(), callId, isReceipted)
+    return new TransactionHeader(transactionId, signature, getRemainingTime(), callId, isReceipted)
         .formatValue();
   }
 
-  /** Returns false if this context is from a header that {@code signer} would not have signed. */
-  public boolean isSignedBy(LongUnaryOperator signer) {
-    return signature.isEmpty() || signature.getAsLong() == signer.applyAsLong(transactionId);
+  /** Returns the secret part of the header value. */
+  public long getSignature() {
+    return signature;
   }
 
   /** Makes the initiator's commit roll back, once the flag has reached the initiator's context. */

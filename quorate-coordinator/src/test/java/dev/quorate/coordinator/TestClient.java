@@ -24,6 +24,9 @@ class TestClient implements ClientConnection {
   private long nextRequestId;
   ReplyBatch lastFrame;
 
+  /** While set, each request gets the valid signature of its transaction. */
+  boolean signsRequests = true;
+
   /** A request that may not have been answered yet. */
   final class Call {
     private final long requestId = ++nextRequestId;
@@ -57,7 +60,11 @@ class TestClient implements ClientConnection {
     RequestBatch.Builder batch = RequestBatch.newBuilder();
     addRequest.accept(batch, call.requestId);
     call.isVote = batch.getVotesCount() > 0;
-    group.coordinator.handleRequests(this, batch.build(), 0);
+    var signatures =
+        new TestSignatures(
+            TestCluster.GROUP_COUNT, groupId -> cluster.getGroup(groupId).coordinator);
+    group.coordinator.handleRequests(
+        this, signsRequests ? signatures.signRequests(batch) : batch.build(), 0);
     cluster.runUntilIdle();
     return call;
   }

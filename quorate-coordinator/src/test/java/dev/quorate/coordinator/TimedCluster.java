@@ -73,7 +73,9 @@ final class TimedCluster {
     /** Sends the batch that {@code request} creates for a new request id. */
     void call(LongFunction<RequestBatch.Builder> request, Consumer<Reply> onReply) {
       callbacks.put(++lastRequestId, onReply);
-      RequestBatch batch = request.apply(lastRequestId).build();
+      RequestBatch batch =
+          new TestSignatures(GROUP_COUNT, groupId -> groups.get(groupId).coordinator)
+              .signRequests(request.apply(lastRequestId));
       group.runTurn(HOP_MS, () -> group.coordinator.handleRequests(this, batch, 0));
     }
 

@@ -5,8 +5,8 @@ public final class Framing {
   /** The version that {@code Hello} carries. It changes only with an incompatible change. */
   public static final int PROTOCOL_VERSION = 3;
 
-  /** The oldest version that a node accepts from a client. A peer must have the node's version. */
-  public static final int MIN_CLIENT_PROTOCOL_VERSION = 1;
+  /** The oldest version that a node accepts from an operator's command. */
+  public static final int MIN_ADMIN_PROTOCOL_VERSION = 1;
 
   /** The largest frame of a tunnel, in either direction. */
   public static final int MAX_TUNNEL_FRAME_BYTES = 64 << 10;

@@ -9,8 +9,8 @@ import java.util.regex.Pattern;
 /**
  * What one service sends to another to let it join a transaction.
  *
- * @param signature the message authentication code of {@code transactionId} under the cluster's
- *     header key. Ids are consecutive, so only this makes the header unguessable.
+ * @param signature the message authentication code of {@code transactionId} under its home group's
+ *     key. Ids are consecutive, so only this makes the header unguessable.
  * @param remainingTime an upper bound of the time until the transaction expires. It is relative, so
  *     that the clocks of two services need not agree.
  * @param callId the random id that the call's receipt must repeat, or 0 if the caller expects none
@@ -36,8 +36,7 @@ public record TransactionHeader(
     Matcher parts = SYNTAX.matcher(value);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
-          "A transaction header has the form ID-SIGNATURE-MILLISECONDS[-CALL-FLAG]. A caller that"
-              + " sends only the id runs Quorate 0.1 and must be upgraded; see CHANGELOG.md");
+          "A transaction header has the form ID-SIGNATURE-MILLISECONDS[-CALL-FLAG]");
     }
     return new TransactionHeader(
         TransactionIds.parse(parts.group(1)),

@@ -195,12 +195,7 @@ class MonitoringTest {
     return NodeConfig.create(
         node.nodeId(),
         node.dataDirectory(),
-        new ClusterConfig(
-            original.id(),
-            original.headerKey(),
-            original.groupCount(),
-            replicaCount,
-            original.nodes()));
+        new ClusterConfig(original.id(), original.groupCount(), replicaCount, original.nodes()));
   }
 
   private static List<String> findMetricNames(String text) {

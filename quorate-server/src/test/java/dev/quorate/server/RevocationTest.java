@@ -80,7 +80,7 @@ class RevocationTest {
 
     Welcome refusal = sendHello(3, leaked);
     assertThat(refusal.getIsRetryable()).isTrue();
-    assertThat(refusal.getHeaderKey()).isEmpty();
+    assertThat(refusal.getClusterId()).isEmpty();
     assertThat(getPage(3, leaked, "/api/history")).startsWith("HTTP/1.1 503");
     assertThat(getPage(3, operator, "/health")).startsWith("HTTP/1.1 200");
 

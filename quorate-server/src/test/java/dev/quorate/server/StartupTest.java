@@ -61,7 +61,7 @@ class StartupTest {
   void changedGroupCountIsRefused() throws IOException {
     QuorateServer.formatFoundingNode(config, SYSTEM);
     ClusterConfig changed =
-        new ClusterConfig(config.cluster().id(), null, 3, 1, config.cluster().nodes());
+        new ClusterConfig(config.cluster().id(), 3, 1, config.cluster().nodes());
 
     assertStartFails(createConfig(changed), "cluster.group_count is 3", "2 groups");
   }

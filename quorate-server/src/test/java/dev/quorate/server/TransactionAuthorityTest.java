@@ -85,7 +85,7 @@ class TransactionAuthorityTest {
               new TransactionHeader(next.getId(), signature, TIMEOUT).formatValue());
 
       assertDenied(() -> participant.verifyContext(guessed));
-      assertDenied(() -> stock.openBranch(guessed));
+      assertDenied(() -> stock.openBranch(guessed).acquire(List.of(), List.of()));
       assertDenied(() -> participant.abortTransaction(guessed));
       var forwarded = TransactionContext.fromHeader(guessed.getHeaderValue());
       assertDenied(() -> initiator.verifyContext(forwarded));
@@ -95,11 +95,42 @@ class TransactionAuthorityTest {
   }
 
   @Test
+  void transactionIdGivesNoAuthority() {
+    try (GlobalTransaction transaction = initiator.begin(TIMEOUT)) {
+      long transactionId = transaction.getId();
+      Branch branch = stock.openBranch(TransactionContext.forTransaction(transactionId));
+
+      assertDenied(() -> branch.acquire(List.of(), List.of()));
+      branch.vote(BranchVote.FAILED);
+      assertDenied(
+          () -> participant.abortTransaction(TransactionContext.forTransaction(transactionId)));
+      transaction.commit();
+    }
+  }
+
+  @Test
+  void clientOfAnEarlierReleaseIsRefused() throws IOException {
+    for (Purpose purpose : List.of(Purpose.DISCOVERY, Purpose.CLIENT)) {
+      try (RawConnection connection = RawConnection.open(address)) {
+        assertThat(
+                connection
+                    .sendHello(RawConnection.createHello(purpose).setProtocolVersion(2))
+                    .getRefusal())
+            .contains("upgrade steps");
+      }
+    }
+  }
+
+  @Test
   void onlyTheInitiatorCommits() throws IOException {
     try (GlobalTransaction transaction = initiator.begin(TIMEOUT);
         RawConnection other = RawConnection.open(address)) {
       other.sendHello(RawConnection.createHello(Purpose.CLIENT));
-      var commit = DecideRequest.newBuilder().setRequestId(1).setTransactionId(transaction.getId());
+      var commit =
+          DecideRequest.newBuilder()
+              .setRequestId(1)
+              .setTransactionId(transaction.getId())
+              .setTransactionSignature(transaction.getContext().getSignature());
       other.sendFrame(RequestBatch.newBuilder().addDecides(commit).build().toByteArray());
 
       assertThat(ReplyBatch.parseFrom(other.readFrame()).getReplies(0).getStatus())

@@ -14,6 +14,7 @@ import dev.quorate.coordinator.leader.home.HomeLeader;
 import dev.quorate.coordinator.leader.lock.AttachedResource;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.ClientSessions;
+import dev.quorate.coordinator.leader.session.MessageSigner;
 import dev.quorate.coordinator.leader.session.PositionSigner;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
@@ -35,6 +36,8 @@ public final class Leader {
   private final HomeLeader home;
   private final ResourceLeader resource;
   private final DeliveryReceiver deliveries;
+  private final TransactionAuthority authority;
+  private final SignedRequestHandlers signed;
 
   /** Takes over {@code state}, to which every entry of earlier terms has been applied. */
   public Leader(LeaderContext.Environment environment, GroupState state, long term) {
@@ -52,9 +55,12 @@ public final class Leader {
             () -> context.nowMs,
             signer,
             appliedIndex);
-    home = new HomeLeader(context);
+    MessageSigner transactionSigner = new MessageSigner(signer.getTermStart().getSigningKey());
+    home = new HomeLeader(context, transactionSigner);
     resource = new ResourceLeader(context);
     deliveries = new DeliveryReceiver(context);
+    authority = new TransactionAuthority(context, transactionSigner);
+    signed = new SignedRequestHandlers(authority, home, resource);
     state.setObservers(home, resource, deliveries);
     context.channels.announceLeadership();
   }
@@ -89,14 +95,15 @@ public final class Leader {
     int requestCount =
         handleEach(session, batch.getAttachesList(), resource.resources::handleAttach)
             + handleEach(session, batch.getBeginsList(), home::handleBegin)
-            + handleEach(session, batch.getAcquiresList(), resource.locks::handleAcquire)
-            + handleEach(session, batch.getVotesList(), resource.votes::handleVote)
-            + handleEach(session, batch.getDecidesList(), home::handleDecide)
+            + handleEach(session, batch.getAcquiresList(), signed.acquireHandler)
+            + handleEach(session, batch.getVotesList(), signed.voteHandler)
+            + handleEach(session, batch.getDecidesList(), signed.decideHandler)
             + handleEach(session, batch.getOutcomeQueriesList(), home::handleOutcomeQuery)
-            + handleEach(session, batch.getLockChecksList(), resource.checks::handleCheck)
+            + handleEach(session, batch.getLockChecksList(), signed.lockCheckHandler)
             + handleEach(session, batch.getOrderReportsList(), resource::handleReport)
             + handleEach(session, batch.getPollsList(), resource::handlePoll)
-            + handleEach(session, batch.getLeaderChecksList(), resource::handleLeaderCheck);
+            + handleEach(session, batch.getLeaderChecksList(), resource::handleLeaderCheck)
+            + handleEach(session, batch.getSignatureChecksList(), signed.signatureCheckHandler);
     if (requestCount == 0) {
       session.scheduleSend();
     }
@@ -138,6 +145,7 @@ public final class Leader {
       message.getDeliveriesList().forEach(deliveries::handleDelivery);
     }
     resource.handleLockMessages(message);
+    authority.handleGroupMessage(message);
   }
 
   public void handleLeaderChange(int groupId) {
@@ -148,6 +156,7 @@ public final class Leader {
   /** Ends the turn. The entry is appended before the enlistments of its branches are sent (R1). */
   public void flush() {
     context.updateTime();
+    authority.flush();
     resource.flush();
     home.flush();
     if (!context.proposals.mayDeferFlush(context.nowMs)

@@ -13,7 +13,10 @@ public final class TermHistory {
 
   private final NavigableMap<Long, TermStart> startsByTerm = new TreeMap<>();
 
-  /** Returns the key that signs positions, which is empty until a term's start is logged. */
+  /**
+   * Returns the key that signs positions and transactions. It is empty until a term's start is
+   * logged.
+   */
   public ByteString getSigningKey() {
     return startsByTerm.isEmpty()
         ? ByteString.EMPTY

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
+import dev.quorate.protocol.TransactionHeader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -27,7 +28,12 @@ class IdleTimeoutTest extends EngineTest {
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, UPDATE_SQL);
     try (TransactionContext.Scope ignored =
-            TransactionContext.forTransaction(transaction.getId(), Duration.ofSeconds(2)).bind();
+            TransactionContext.fromHeader(
+                    new TransactionHeader(
+                        transaction.getId(),
+                        transaction.getContext().getSignature(),
+                        Duration.ofSeconds(2)))
+                .bind();
         Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
       connection.setAutoCommit(false);
       Queries.executeSql(connection, sql);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.protocol.TransactionHeader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -98,9 +99,13 @@ final class PoolQueueTest {
 
   /** Returns once the borrower waits or has ended. */
   private void startBorrower(int timeoutSeconds, String sql) {
+    TransactionContext begun = wrapped.beginTransaction().getContext();
     TransactionContext context =
-        TransactionContext.forTransaction(
-            wrapped.beginTransaction().getId(), Duration.ofSeconds(timeoutSeconds));
+        TransactionContext.fromHeader(
+            new TransactionHeader(
+                begun.getTransactionId(),
+                begun.getSignature(),
+                Duration.ofSeconds(timeoutSeconds)));
     CompletableFuture<Void> result = new CompletableFuture<>();
     Thread thread =
         new Thread(

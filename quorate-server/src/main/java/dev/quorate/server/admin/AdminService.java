@@ -93,7 +93,6 @@ public final class AdminService {
     ClusterConfig cluster = config.cluster();
     return new ClusterDescription(
         cluster.id(),
-        cluster.headerKey(),
         cluster.groupCount(),
         cluster.replicasPerGroup(),
         core.listNodes(),

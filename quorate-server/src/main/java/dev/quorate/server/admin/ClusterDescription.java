@@ -2,7 +2,6 @@ package dev.quorate.server.admin;
 
 import dev.quorate.server.config.NodeEndpoint;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's constants, its nodes and the relative loads of its groups, as one node knows them.
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterDescription(
     String clusterId,
-    @Nullable String headerKey,
     int groupCount,
     int replicasPerGroup,
     List<NodeEndpoint> nodes,

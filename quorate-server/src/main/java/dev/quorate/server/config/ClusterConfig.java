@@ -1,26 +1,22 @@
 package dev.quorate.server.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.quorate.protocol.Limits;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What all nodes of a cluster have in common.
  *
- * @param headerKey the secret with which services sign transaction headers; null uses {@code id}
  * @param groupCount fixed for the life of the cluster
  * @param nodes for a founding node, every founding node; for a node that joins later, itself and at
  *     least one other. A running node learns the remaining addresses from its peers.
  */
+@JsonIgnoreProperties("header_key") // Node files of release 0.2 have it.
 public record ClusterConfig(
-    String id,
-    @Nullable String headerKey,
-    int groupCount,
-    int replicasPerGroup,
-    List<NodeEndpoint> nodes) {
+    String id, int groupCount, int replicasPerGroup, List<NodeEndpoint> nodes) {
   public static final int DEFAULT_GROUP_COUNT = 12;
   public static final int DEFAULT_REPLICAS_PER_GROUP = 3;
   private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
@@ -29,7 +25,6 @@ public record ClusterConfig(
     Settings.require(
         VALID_ID.matcher(id).matches(),
         "id must be 1 to 64 ASCII letters, digits, '.', '_' or '-'");
-    Settings.require(!"".equals(headerKey), "header_key must not be empty");
     Settings.requireInRange("group_count", groupCount, 1, Limits.MAX_GROUP_COUNT);
     Settings.require(
         List.of(1, 3, 5).contains(replicasPerGroup),
@@ -43,10 +38,7 @@ public record ClusterConfig(
         "nodes contains the same address twice");
   }
 
-  /**
-   * Describes a new cluster with a random id and key, whose node {@code i + 1} has address {@code
-   * i}.
-   */
+  /** Describes a new cluster with a random id, whose node {@code i + 1} has address {@code i}. */
   public static ClusterConfig create(
       List<Address> addresses, int groupCount, int replicasPerGroup) {
     Settings.require(
@@ -57,20 +49,11 @@ public record ClusterConfig(
         IntStream.range(0, addresses.size())
             .mapToObj(index -> new NodeEndpoint(index + 1, addresses.get(index)))
             .toList();
-    return new ClusterConfig(
-        UUID.randomUUID().toString(),
-        UUID.randomUUID().toString(),
-        groupCount,
-        replicasPerGroup,
-        nodes);
-  }
-
-  public String resolveHeaderKey() {
-    return headerKey == null ? id : headerKey;
+    return new ClusterConfig(UUID.randomUUID().toString(), groupCount, replicasPerGroup, nodes);
   }
 
   public ClusterConfig withNodes(List<NodeEndpoint> newNodes) {
-    return new ClusterConfig(id, headerKey, groupCount, replicasPerGroup, newNodes);
+    return new ClusterConfig(id, groupCount, replicasPerGroup, newNodes);
   }
 
   /** Returns the address of {@code nodeId}, which {@link #nodes} must contain. */

@@ -21,17 +21,11 @@ public record NodeConfig(
     CoordinatorSettings coordinator,
     RaftSettings raft,
     StorageSettings storage) {
-  private static final int MIN_HEADER_KEY_LENGTH = 32;
-
   public NodeConfig {
     Settings.require(!dataDirectory.toString().isEmpty(), "data_directory must not be empty");
     Settings.require(
         cluster.nodes().stream().anyMatch(node -> node.id() == nodeId),
         "node_id is " + nodeId + ", but cluster.nodes has no node with that id");
-    Settings.require(
-        tls == null || cluster.resolveHeaderKey().length() >= MIN_HEADER_KEY_LENGTH,
-        "cluster.header_key must be at least %d random characters, the same on every node; see CHANGELOG.md"
-            .formatted(MIN_HEADER_KEY_LENGTH));
   }
 
   /** Returns the configuration with every optional setting at its default. */

@@ -44,7 +44,7 @@ public final class NodeConfigFile {
           .removeIf(
               setting -> setting.getValue().equals(defaults.getValue().get(setting.getKey())));
     }
-    // The file holds cluster.header_key, and only its owner can read a temporary file.
+    // Only its owner can read a temporary file.
     Path temporaryFile = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), null, null);
     Files.writeString(temporaryFile, TomlRecords.format(table));
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

@@ -1,5 +1,6 @@
 package dev.quorate.server.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -20,6 +21,7 @@ import java.lang.reflect.Type;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -111,6 +113,10 @@ final class TomlRecords {
     if (value.isArray() && type instanceof ParameterizedType list) {
       value.forEach(element -> checkFields(element, list.getActualTypeArguments()[0], prefix));
     } else if (value.isObject() && type instanceof Class<?> tableType && tableType.isRecord()) {
+      if (tableType.getAnnotation(JsonIgnoreProperties.class)
+          instanceof JsonIgnoreProperties ignored) {
+        ((ObjectNode) value).remove(List.of(ignored.value()));
+      }
       Map<String, RecordComponent> components = new LinkedHashMap<>();
       for (RecordComponent component : tableType.getRecordComponents()) {
         components.put(SNAKE_CASE.translate(component.getName()), component);

@@ -14,13 +14,13 @@ public final class HelloValidator {
   public static Optional<String> findRefusal(Hello hello, NodeConfig config) {
     String clusterId = config.cluster().id();
     int minVersion =
-        hello.getPurpose() == Hello.Purpose.PEER
-            ? Framing.PROTOCOL_VERSION
-            : Framing.MIN_CLIENT_PROTOCOL_VERSION;
+        hello.getPurpose() == Hello.Purpose.ADMIN
+            ? Framing.MIN_ADMIN_PROTOCOL_VERSION
+            : Framing.PROTOCOL_VERSION;
     if (hello.getProtocolVersion() < minVersion
         || hello.getProtocolVersion() > Framing.PROTOCOL_VERSION) {
       return Optional.of(
-          "The node speaks protocol version %d, not %d"
+          "The node speaks protocol version %d, not %d; see the upgrade steps in CHANGELOG.md"
               .formatted(Framing.PROTOCOL_VERSION, hello.getProtocolVersion()));
     }
     boolean mayOmitClusterId = hello.getPurpose() != Hello.Purpose.PEER;

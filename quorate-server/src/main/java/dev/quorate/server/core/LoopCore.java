@@ -109,7 +109,6 @@ public final class LoopCore {
   public Welcome createWelcome() {
     return Welcome.newBuilder()
         .setClusterId(config.cluster().id())
-        .setHeaderKey(config.cluster().resolveHeaderKey())
         .setNodeId(config.nodeId())
         .setTopology(directory.getTopology())
         .build();

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,7 +44,7 @@ final class GroupLoop implements LoopRuntime {
 
   /** Opens the loop's groups. It must be the first task of its first thread. */
   void openCore(DataDirectory dataDirectory) {
-    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    SecureRandom random = new SecureRandom(); // It generates the signing keys.
     core =
         new LoopCore(
             context.config(),

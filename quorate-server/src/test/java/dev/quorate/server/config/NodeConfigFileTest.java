@@ -27,7 +27,6 @@ class NodeConfigFileTest {
 
       [cluster]
       id = "shop"
-      header_key = "kkkkkkkkkkkkkkkkkkkkkkkkkkkkkkkk"
       group_count = 12
       replicas_per_group = 1
 
@@ -36,8 +35,7 @@ class NodeConfigFileTest {
       address = "localhost:7450"
       """;
   private static final ClusterConfig CLUSTER =
-      new ClusterConfig(
-          "shop", "k".repeat(32), 12, 1, List.of(new NodeEndpoint(1, Address.parse("localhost"))));
+      new ClusterConfig("shop", 12, 1, List.of(new NodeEndpoint(1, Address.parse("localhost"))));
 
   /** A row of the manual with field names and their literal defaults. */
   private static final Pattern DEFAULT_ROW =
@@ -52,15 +50,14 @@ class NodeConfigFileTest {
   }
 
   @Test
-  void fileWithoutAHeaderKeyNeedsARandomClusterIdForTls() throws IOException {
-    String released =
-        MINIMAL.replaceFirst("header_key.*\n", "")
+  void filesOfEarlierReleasesAreReadWithAnyClusterIdAndHeaderKey() throws IOException {
+    String withoutKey =
+        MINIMAL
             + "[tls]\nca_certificate_file = 'a'\ncertificate_file = 'b'\nprivate_key_file = 'c'\n";
-    String randomId = "0b6a4c9e-6d0c-4c1e-9d55-3f1d1f0a7c11";
+    String withKey = withoutKey.replace("group_count", "header_key = 'key'\ngroup_count");
 
-    assertReadFails(released, "cluster.header_key must be at least 32 random characters");
-    assertThat(readText(released.replace("shop", randomId)).cluster().resolveHeaderKey())
-        .isEqualTo(randomId);
+    assertThat(readText(withoutKey).cluster()).isEqualTo(CLUSTER);
+    assertThat(readText(withKey).cluster()).isEqualTo(CLUSTER);
   }
 
   @Test

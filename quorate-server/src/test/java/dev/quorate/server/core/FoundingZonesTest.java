@@ -47,7 +47,7 @@ class FoundingZonesTest {
             .mapToObj(id -> new NodeEndpoint(id, new Address("localhost", id), zones.get(id - 1)))
             .toList();
     NodeConfig config =
-        NodeConfig.create(nodeId, Path.of("data"), new ClusterConfig("shop", null, 12, 3, nodes));
+        NodeConfig.create(nodeId, Path.of("data"), new ClusterConfig("shop", 12, 3, nodes));
     SplittableRandom random = new SplittableRandom(1);
     SimulatedDisk disk = new SimulatedDisk(random);
     DataDirectory.formatFoundingNode(config, disk, random);

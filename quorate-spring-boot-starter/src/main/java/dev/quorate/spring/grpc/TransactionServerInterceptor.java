@@ -1,5 +1,6 @@
 package dev.quorate.spring.grpc;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.spring.internal.remote.IncomingCall;
@@ -40,8 +41,13 @@ public final class TransactionServerInterceptor implements ServerInterceptor {
     try {
       incoming = new IncomingCall(client, header);
     } catch (IllegalArgumentException | QuorateException invalidHeader) {
+      Status status =
+          invalidHeader instanceof QuorateException failure
+                  && failure.getCode() != ErrorCode.PERMISSION_DENIED
+              ? Status.UNAVAILABLE
+              : Status.PERMISSION_DENIED;
       call.close(
-          Status.PERMISSION_DENIED.withDescription(
+          status.withDescription(
               GrpcProtocol.TRANSACTION_KEY.name() + ": " + invalidHeader.getMessage()),
           new Metadata());
       return new ServerCall.Listener<>() {};

@@ -1,5 +1,6 @@
 package dev.quorate.spring.http;
 
+import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.TransactionContext;
@@ -70,8 +71,14 @@ final class TransactionFilter extends HttpFilter {
       } catch (IllegalArgumentException malformedHeader) {
         refuseHeader(response, HttpServletResponse.SC_BAD_REQUEST, malformedHeader);
         return;
-      } catch (QuorateException forgedHeader) {
-        refuseHeader(response, HttpServletResponse.SC_FORBIDDEN, forgedHeader);
+      } catch (QuorateException failure) {
+        boolean isForged = failure.getCode() == ErrorCode.PERMISSION_DENIED;
+        refuseHeader(
+            response,
+            isForged
+                ? HttpServletResponse.SC_FORBIDDEN
+                : HttpServletResponse.SC_SERVICE_UNAVAILABLE,
+            failure);
         return;
       }
     }

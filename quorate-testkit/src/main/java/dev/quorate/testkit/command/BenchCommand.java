@@ -199,7 +199,7 @@ public final class BenchCommand extends ProcessSubcommand {
               .formatted(workload.replicasPerGroup(), MAX_NODE_COUNT, count));
     }
     // Validates the counts before anything is started.
-    var _ = new ClusterConfig("bench", null, groupCount, workload.replicasPerGroup(), List.of());
+    var _ = new ClusterConfig("bench", groupCount, workload.replicasPerGroup(), List.of());
     return new BenchOptions.Placement.Local(count, groupCount, usesTls);
   }
 

@@ -108,6 +108,7 @@ record ClusterProber(
               router.routeCall(
                   new BranchCall(
                       transaction.getId(),
+                      transaction.getContext().getSignature(),
                       PROBE_TIMEOUT.toMillis(),
                       BranchCall.PROBE_BRANCH_INDEX,
                       write,

@@ -155,6 +155,7 @@ final class TransactionRun implements BranchRouter.ResultHandler {
     BranchCall call =
         new BranchCall(
             transactionId,
+            requireNonNull(transaction).getContext().getSignature(),
             requireNonNull(transaction).getContext().getRemainingTime().toMillis(),
             branchIndex,
             branch.write(),

@@ -1,6 +1,7 @@
 package dev.quorate.testkit.participant;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.testkit.history.BranchWrite;
 import dev.quorate.testkit.history.RecordInput;
 import dev.quorate.testkit.history.RecordOutput;
@@ -15,6 +16,7 @@ import java.time.Duration;
  */
 public record BranchCall(
     long transactionId,
+    long signature,
     long remainingMs,
     int branchIndex,
     BranchWrite write,
@@ -27,17 +29,23 @@ public record BranchCall(
   }
 
   public TransactionContext createContext() {
-    return TransactionContext.forTransaction(transactionId, Duration.ofMillis(remainingMs));
+    return TransactionContext.fromHeader(
+        new TransactionHeader(transactionId, signature, Duration.ofMillis(remainingMs)));
   }
 
   public void encode(RecordOutput output) {
-    output.writeLong(transactionId).writeLong(remainingMs).writeLong(branchIndex);
+    output
+        .writeLong(transactionId)
+        .writeLong(signature)
+        .writeLong(remainingMs)
+        .writeLong(branchIndex);
     write.encode(output);
     output.writeLong(localCommitDelayUs);
   }
 
   public static BranchCall decode(RecordInput input) {
     return new BranchCall(
+        input.readLong(),
         input.readLong(),
         input.readLong(),
         input.readInt(),

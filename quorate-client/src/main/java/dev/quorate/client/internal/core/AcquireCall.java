@@ -78,6 +78,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
         .setRequestId(requestId)
         .setResourceId(getResource().id())
         .setTransactionId(branch.getTransactionId())
+        .setTransactionSignature(branch.getSignature())
         .setBranchId(branch.getBranchId())
         .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()));
     frame.addRequest(RequestBatch.ACQUIRES_FIELD_NUMBER, request.build());

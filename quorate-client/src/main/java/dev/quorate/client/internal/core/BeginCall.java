@@ -99,9 +99,7 @@ final class BeginCall extends FutureCall<GlobalTransaction> {
     return new TransactionHandle(
         dispatcher,
         new TransactionHeader(
-            id,
-            dispatcher.getHeaderSigner().computeSignature(id),
-            Duration.ofMillis(sentTimeoutMs)),
+            id, reply.getTransactionSignature(), Duration.ofMillis(sentTimeoutMs)),
         nowNanos + TimeUnit.MILLISECONDS.toNanos(computeRemainingMs(nowNanos)));
   }
 

@@ -71,6 +71,10 @@ final class BranchHandle implements Branch {
     return context.getTransactionId();
   }
 
+  long getSignature() {
+    return context.getSignature();
+  }
+
   @Override
   public long getBranchId() {
     return branchId;
@@ -323,7 +327,7 @@ final class BranchHandle implements Branch {
     CompletableFuture<Void> result =
         DecideCall.createBackgroundRollback(
                 dispatcher,
-                getTransactionId(),
+                context,
                 RollbackCause.BRANCH_FAILED,
                 context.getRemainingTime().toMillis())
             .setFailure(getResource().id(), context.getRollbackReason())

@@ -3,7 +3,6 @@ package dev.quorate.client.internal.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import dev.quorate.client.Branch;
 import dev.quorate.client.CheckResult;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateException;
@@ -54,9 +53,12 @@ final class CheckLocksCall<T> extends FutureCall<T> {
   }
 
   /** Starts the check for {@code branch}, which is null outside a global transaction. */
-  CompletableFuture<T> submit(@Nullable Branch branch) {
+  CompletableFuture<T> submit(@Nullable BranchHandle branch) {
     if (branch != null) {
-      request.setTransactionId(branch.getTransactionId()).setBranchId(branch.getBranchId());
+      request
+          .setTransactionId(branch.getTransactionId())
+          .setTransactionSignature(branch.getSignature())
+          .setBranchId(branch.getBranchId());
     }
     String violation =
         Limits.findSizeViolation(request.getKeysList(), List.of(), 0, request.getReadsList());

@@ -85,7 +85,10 @@ public final class ClientCore implements QuorateClient {
 
   @Override
   public void verifyContext(TransactionContext context) {
-    dispatcher.getHeaderSigner().verifyContext(context);
+    dispatcher.awaitResult(
+        () ->
+            new VerifySignatureCall(context, dispatcher.getRequestTimeoutNanos())
+                .submitTo(dispatcher));
   }
 
   @Override
@@ -97,14 +100,9 @@ public final class ClientCore implements QuorateClient {
   @Override
   public CompletableFuture<Void> abortTransactionAsync(TransactionContext context) {
     context.markRollbackOnly();
-    try {
-      verifyContext(context);
-    } catch (QuorateException forgedHeader) {
-      return CompletableFuture.failedFuture(forgedHeader);
-    }
     return new DecideCall(
             dispatcher,
-            context.getTransactionId(),
+            context,
             RollbackCause.BRANCH_FAILED,
             Status.ROLLED_BACK,
             dispatcher.getRequestTimeoutNanos())

@@ -27,7 +27,6 @@ final class ClusterView {
   private static final long SUSPICION_NANOS = MILLISECONDS.toNanos(Timeouts.OUTAGE_MS);
 
   private final String clusterId;
-  private final String headerKey;
   private final int groupCount;
   private final List<ServerAddress> seeds;
 
@@ -41,7 +40,6 @@ final class ClusterView {
 
   ClusterView(ClientConfig config, Welcome welcome) {
     clusterId = welcome.getClusterId();
-    headerKey = welcome.getHeaderKey();
     groupCount = welcome.getTopology().getGroupsCount();
     seeds = config.seeds();
     routes = welcome.getTopology().getGroupsList().toArray(GroupRoute[]::new);
@@ -51,10 +49,6 @@ final class ClusterView {
 
   String getClusterId() {
     return clusterId;
-  }
-
-  String getHeaderKey() {
-    return headerKey;
   }
 
   int getGroupCount() {

@@ -3,6 +3,7 @@ package dev.quorate.client.internal.core;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.OutcomeUnknownException;
 import dev.quorate.client.QuorateException;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.TransactionRolledBackException.Reason;
 import dev.quorate.protocol.Timeouts;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class DecideCall extends FutureCall<Void> {
 
   private final long transactionId;
+  private final long signature;
   private final long initiatorToken;
   private final @Nullable RollbackCause rollbackCause;
   private final Status expectedOutcome;
@@ -38,12 +40,13 @@ final class DecideCall extends FutureCall<Void> {
   /** A null {@code rollbackCause} asks for commit. */
   DecideCall(
       Dispatcher dispatcher,
-      long transactionId,
+      TransactionContext context,
       @Nullable RollbackCause rollbackCause,
       Status expectedOutcome,
       long timeoutNanos) {
-    super(TransactionIds.getGroupId(transactionId), timeoutNanos);
-    this.transactionId = transactionId;
+    super(TransactionIds.getGroupId(context.getTransactionId()), timeoutNanos);
+    this.transactionId = context.getTransactionId();
+    this.signature = context.getSignature();
     this.initiatorToken = dispatcher.getInitiatorToken();
     this.rollbackCause = rollbackCause;
     this.expectedOutcome = expectedOutcome;
@@ -54,10 +57,10 @@ final class DecideCall extends FutureCall<Void> {
    * remainingMs} anyway.
    */
   static DecideCall createBackgroundRollback(
-      Dispatcher dispatcher, long transactionId, RollbackCause cause, long remainingMs) {
+      Dispatcher dispatcher, TransactionContext context, RollbackCause cause, long remainingMs) {
     return new DecideCall(
         dispatcher,
-        transactionId,
+        context,
         cause,
         Status.ROLLED_BACK,
         TimeUnit.MILLISECONDS.toNanos(remainingMs + Timeouts.SILENCE_MS));
@@ -128,6 +131,7 @@ final class DecideCall extends FutureCall<Void> {
         DecideRequest.newBuilder()
             .setRequestId(requestId)
             .setTransactionId(transactionId)
+            .setTransactionSignature(signature)
             .setIsLate(isLate);
     if (rollbackCause != null) {
       request
@@ -154,6 +158,9 @@ final class DecideCall extends FutureCall<Void> {
     }
     if (reply.getStatus() == expectedOutcome) {
       return null;
+    }
+    if (reply.getStatus() == Status.PERMISSION_DENIED && expectedOutcome == Status.ROLLED_BACK) {
+      throw WireConversions.convertRefusal("The rollback", reply);
     }
     throw switch (reply.getStatus()) {
       case ROLLED_BACK ->

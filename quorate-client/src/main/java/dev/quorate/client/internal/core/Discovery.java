@@ -102,8 +102,6 @@ final class Discovery {
         fail(ErrorCode.PERMISSION_DENIED, seed + " refused the client: " + refusal);
       } else if (welcome.getTopology().getGroupsCount() == 0) {
         handleClosed(refusal.isEmpty() ? "the node knows no group" : refusal);
-      } else if (welcome.getHeaderKey().isEmpty()) {
-        fail(ErrorCode.INVALID_REQUEST, seed + " runs Quorate 0.1; upgrade the nodes first");
       } else {
         ClusterView view = new ClusterView(config, welcome);
         closeConnections();

@@ -38,7 +38,6 @@ final class Dispatcher {
   private final ClientConfig config;
   private final ClientEnvironment environment;
   private final ClusterView view;
-  private final HeaderSigner headerSigner;
   private final long initiatorToken;
   private final long requestTimeoutNanos;
   private final HomeGroupSelector homeGroupSelector;
@@ -64,7 +63,6 @@ final class Dispatcher {
     this.config = config;
     this.environment = environment;
     this.view = view;
-    headerSigner = new HeaderSigner(view.getHeaderKey());
     initiatorToken = environment.generateSecret();
     requestTimeoutNanos = config.requestTimeout().toNanos();
     sessionsByGroupId = new @Nullable GroupSession[view.getGroupCount()];
@@ -76,10 +74,6 @@ final class Dispatcher {
 
   ClientConfig getConfig() {
     return config;
-  }
-
-  HeaderSigner getHeaderSigner() {
-    return headerSigner;
   }
 
   /** Returns the secret that lets only this client commit the transactions that it began. */

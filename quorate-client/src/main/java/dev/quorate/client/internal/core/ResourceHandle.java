@@ -43,7 +43,6 @@ final class ResourceHandle implements Resource {
 
   @Override
   public Branch openBranch(TransactionContext context) {
-    dispatcher.getHeaderSigner().verifyContext(context);
     context.verifyBinding();
     return new BranchHandle(dispatcher, this, context);
   }

@@ -135,7 +135,7 @@ final class TransactionHandle implements GlobalTransaction {
     endPhaseOne();
     DecideCall call =
         new DecideCall(
-            dispatcher, getId(), cause, expectedOutcome, dispatcher.getRequestTimeoutNanos());
+            dispatcher, context, cause, expectedOutcome, dispatcher.getRequestTimeoutNanos());
     call.setReceiptedBranchCount(receipts.getCalleeBranchCount());
     if (cause != null) {
       var unused =
@@ -159,7 +159,7 @@ final class TransactionHandle implements GlobalTransaction {
       long remainingNanos = Math.max(0, deadlineNanos - dispatcher.getEnvironment().getTimeNanos());
       DecideCall call =
           DecideCall.createBackgroundRollback(
-              dispatcher, getId(), cause, NANOSECONDS.toMillis(remainingNanos));
+              dispatcher, context, cause, NANOSECONDS.toMillis(remainingNanos));
       call.markAlwaysAdmitted();
       var unused = submitCall(call);
     }

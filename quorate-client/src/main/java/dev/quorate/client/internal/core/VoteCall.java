@@ -53,6 +53,7 @@ final class VoteCall extends Call {
             .setRequestId(requestId)
             .setResourceId(getResource().id())
             .setTransactionId(branch.getTransactionId())
+            .setTransactionSignature(branch.getSignature())
             .setBranchId(branch.getBranchId())
             .setVote(vote)
             .build());

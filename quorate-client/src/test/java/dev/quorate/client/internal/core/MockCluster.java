@@ -42,7 +42,7 @@ final class MockCluster implements ClientEnvironment {
   final Set<Integer> unreachableNodeIds = new HashSet<>();
   long oneWayDelayNanos = 200_000;
   long handshakeNanos;
-  Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster").setHeaderKey("key");
+  Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster");
 
   private final int[] leaderNodeIds = {1, 2, 3, 1, 2, 3};
   private final long[] terms = {1, 1, 1, 1, 1, 1};

@@ -98,7 +98,6 @@ final class MockNode implements AutoCloseable {
 
   private Welcome createWelcome() {
     return Welcome.newBuilder()
-        .setHeaderKey("key")
         .setClusterId("cluster")
         .setNodeId(1)
         .setTopology(

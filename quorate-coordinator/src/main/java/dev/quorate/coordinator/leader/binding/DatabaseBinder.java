@@ -116,10 +116,7 @@ public final class DatabaseBinder {
       boolean hasServer = attachments.getServerId(request.session()) != NO_SERVER;
       request.refuse(
           Status.WRONG_DATABASE,
-          describeBinding()
-              + (hasServer
-                  ? ""
-                  : ". This client has claimed no database; upgrade it if it is of release 0.1"));
+          describeBinding() + (hasServer ? "" : ". This client has claimed no database"));
     }
     return isAllowed;
   }

@@ -82,7 +82,7 @@ public final class MemoryAdmission {
    * {@code waitBytes} in total. They get no more than what stays free for other resources.
    */
   public boolean checkWait(Request request, long waitBytes) {
-    boolean hasFreeMemory = computeFreeBytes(BEGIN_SHARE) > waitBytes;
+    boolean hasFreeMemory = hasMemoryForWaits(waitBytes);
     if (!hasFreeMemory) {
       context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
       request.refuse(
@@ -90,6 +90,11 @@ public final class MemoryAdmission {
           describeLimit(BEGIN_SHARE) + ", so no more reads of this resource can wait");
     }
     return hasFreeMemory;
+  }
+
+  /** Returns whether {@code waitBytes} are less than what stays free for other requests. */
+  public boolean hasMemoryForWaits(long waitBytes) {
+    return computeFreeBytes(BEGIN_SHARE) > waitBytes;
   }
 
   /** Counts heap that only this leader holds, until {@link #releaseLeaderBytes}. */

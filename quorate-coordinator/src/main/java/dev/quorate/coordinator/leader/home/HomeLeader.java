@@ -11,6 +11,7 @@ import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.context.SliceBudget;
 import dev.quorate.coordinator.leader.context.UnloggedMembers;
 import dev.quorate.coordinator.leader.session.ClientSession;
+import dev.quorate.coordinator.leader.session.MessageSigner;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionIds;
@@ -29,6 +30,7 @@ import java.util.List;
 public final class HomeLeader implements HomeObserver {
 
   private final LeaderContext context;
+  private final MessageSigner signer;
   private final TransactionTable table;
   private final OutcomeSender outcomeSender;
   private final MemberScan scan;
@@ -40,7 +42,8 @@ public final class HomeLeader implements HomeObserver {
   private int unappliedBeginCount;
   private long nextRetentionCheckMs;
 
-  public HomeLeader(LeaderContext context) {
+  public HomeLeader(LeaderContext context, MessageSigner signer) {
+    this.signer = signer;
     this.context = context;
     this.table = context.state.getTransactions();
     this.outcomeSender = new OutcomeSender(context);
@@ -206,7 +209,10 @@ public final class HomeLeader implements HomeObserver {
     unappliedBeginCount--;
     admission.recordLoggedBegin(transaction);
     context.counters.increment(Counter.TRANSACTIONS_BEGUN);
-    request.reply(Reply.newBuilder().setTransactionId(transaction.getId()));
+    request.reply(
+        Reply.newBuilder()
+            .setTransactionId(transaction.getId())
+            .setTransactionSignature(signer.computeSignature(transaction.getId())));
     context.members.addTransaction(transaction);
     // Most transactions end before this first check, so long timeouts cost no memory for them.
     deadlines.add(

@@ -123,7 +123,7 @@ public final class ClientSession {
     isClosed = true;
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return isClosed;
   }
 

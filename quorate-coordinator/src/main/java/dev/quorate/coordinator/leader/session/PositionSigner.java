@@ -4,22 +4,17 @@ import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.format.TermStart;
 import dev.quorate.coordinator.state.TermHistory;
 import dev.quorate.protocol.wire.LogPosition;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.util.random.RandomGenerator;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Signs the positions of one term with a key that only the group's log holds, so that a client can
  * prove a loss of entries and cannot invent one.
  */
 public final class PositionSigner {
-  private static final String ALGORITHM = "HmacSHA256";
   private static final int KEY_BYTES = 16;
 
   private final TermHistory history;
-  private final Mac mac;
+  private final MessageSigner signer;
   private final TermStart start;
 
   public PositionSigner(TermHistory history, long term, long firstIndex, RandomGenerator random) {
@@ -29,7 +24,7 @@ public final class PositionSigner {
       key = new byte[KEY_BYTES];
       random.nextBytes(key);
     }
-    mac = createMac(key);
+    signer = new MessageSigner(ByteString.copyFrom(key));
     start =
         TermStart.newBuilder()
             .setTerm(term)
@@ -42,7 +37,7 @@ public final class PositionSigner {
 
   /** Loads the JDK's provider, which would otherwise delay a new leader's first heartbeats. */
   public static void loadAlgorithm() {
-    var _ = createMac(new byte[KEY_BYTES]);
+    var _ = new MessageSigner(ByteString.copyFrom(new byte[KEY_BYTES]));
   }
 
   /** Returns the command that the leader must log. Positions are unsigned until it is applied. */
@@ -67,18 +62,6 @@ public final class PositionSigner {
   }
 
   private long computeSignature(long term, long termId, long index) {
-    ByteBuffer content =
-        ByteBuffer.allocate(3 * Long.BYTES).putLong(term).putLong(termId).putLong(index);
-    return ByteBuffer.wrap(mac.doFinal(content.array())).getLong();
-  }
-
-  private static Mac createMac(byte[] key) {
-    try {
-      Mac created = Mac.getInstance(ALGORITHM);
-      created.init(new SecretKeySpec(key, ALGORITHM));
-      return created;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("The JDK lacks " + ALGORITHM, e);
-    }
+    return signer.computeSignature(term, termId, index);
   }
 }

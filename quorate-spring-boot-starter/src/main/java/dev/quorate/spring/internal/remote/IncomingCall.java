@@ -30,7 +30,7 @@ public final class IncomingCall {
    * Verifies {@code headerValue}.
    *
    * @throws IllegalArgumentException if it is malformed
-   * @throws QuorateException if its signature is wrong
+   * @throws QuorateException if its signature is wrong, or no node has verified it
    */
   public IncomingCall(QuorateClient client, String headerValue) {
     this.client = client;

@@ -61,11 +61,7 @@ public final class SimulatedCluster implements Connector {
     eventLoopCount = size.eventLoopCount();
     config =
         new ClusterConfig(
-            "simulation",
-            null,
-            size.groupCount(),
-            size.replicaCount(),
-            listEndpoints(size.nodeCount()));
+            "simulation", size.groupCount(), size.replicaCount(), listEndpoints(size.nodeCount()));
   }
 
   public void startFoundingNodes() {

@@ -2,8 +2,11 @@ package dev.quorate.testkit.simulation.service;
 
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.TransactionHeader;
 import dev.quorate.testkit.simulation.invariant.Change;
 import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.Observation;
@@ -33,7 +36,7 @@ final class BranchRun {
       ServiceInstance.Session session,
       Scheduler scheduler,
       History history,
-      long transactionId,
+      GlobalTransaction transaction,
       List<Change> changes,
       boolean isRequired,
       Consumer<Response> responder) {
@@ -43,8 +46,17 @@ final class BranchRun {
     this.changes = changes;
     this.isRequired = isRequired;
     this.responder = responder;
-    context = TransactionContext.forTransaction(transactionId);
+    context = createCalleeContext(transaction);
     branch = session.resource().openBranch(context);
+  }
+
+  /** The result has the longest timeout, because a context expires by the real clock. */
+  static TransactionContext createCalleeContext(GlobalTransaction transaction) {
+    return TransactionContext.fromHeader(
+        new TransactionHeader(
+            transaction.getId(),
+            transaction.getContext().getSignature(),
+            Duration.ofMillis(Limits.MAX_TIMEOUT_MS)));
   }
 
   boolean isMember() {

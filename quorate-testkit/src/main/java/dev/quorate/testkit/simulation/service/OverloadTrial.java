@@ -3,7 +3,6 @@ package dev.quorate.testkit.simulation.service;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.client.TransactionContext;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
@@ -124,9 +123,7 @@ public final class OverloadTrial {
 
     private void callBranch(GlobalTransaction transaction, int branchIndex) {
       ServiceInstance.Session callee = callees.get(branchIndex);
-      // The context of the transaction expires by the real clock.
-      Branch branch =
-          callee.resource().openBranch(TransactionContext.forTransaction(transaction.getId()));
+      Branch branch = callee.resource().openBranch(BranchRun.createCalleeContext(transaction));
       LockKey key = LockKey.inNamespace("overload").addInteger(transaction.getId()).build();
       callee
           .process()

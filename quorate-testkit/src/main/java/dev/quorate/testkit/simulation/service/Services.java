@@ -2,6 +2,7 @@ package dev.quorate.testkit.simulation.service;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.Outcome;
 import dev.quorate.testkit.simulation.invariant.Change;
 import dev.quorate.testkit.simulation.invariant.History;
@@ -86,14 +87,14 @@ public final class Services {
 
   /** Starts a branch in a random instance. Returns null, and never responds, if that is down. */
   @Nullable BranchRun callBranch(
-      long transactionId, boolean isRequired, Consumer<BranchRun.Response> responder) {
+      GlobalTransaction transaction, boolean isRequired, Consumer<BranchRun.Response> responder) {
     ServiceInstance.Session callee = scheduler.drawElement(instances).findSession();
     if (callee == null) {
       return null;
     }
     List<Change> changes = drawChanges(callee.database());
     BranchRun branch =
-        new BranchRun(callee, scheduler, history, transactionId, changes, isRequired, responder);
+        new BranchRun(callee, scheduler, history, transaction, changes, isRequired, responder);
     callee
         .process()
         .schedule(
@@ -105,7 +106,7 @@ public final class Services {
   /**
    * Starts branches in one database that acquire again, or commit, long after their first grant.
    */
-  void startLateBranches(long transactionId) {
+  void startLateBranches(GlobalTransaction transaction) {
     if (scheduler.drawElement(instances).findSession() instanceof ServiceInstance.Session callee) {
       for (int count = 0; count < LATE_BRANCH_COUNT; count++) {
         BranchRun branch =
@@ -113,7 +114,7 @@ public final class Services {
                 callee,
                 scheduler,
                 history,
-                transactionId,
+                transaction,
                 drawChanges(callee.database()),
                 /* isRequired= */ false,
                 response -> {});

@@ -76,7 +76,7 @@ final class TransactionRun {
     BranchCall call = new BranchCall();
     call.branch =
         services.callBranch(
-            transaction.getId(),
+            transaction,
             /* isRequired= */ true,
             response -> session.process().execute(() -> call.complete(response)));
     session
@@ -88,12 +88,12 @@ final class TransactionRun {
 
   private void decide() {
     if (scheduler.drawChance(0.03)) {
-      services.startLateBranches(transaction.getId());
+      services.startLateBranches(transaction);
       session.process().schedule(scheduler.drawDelayNanos(5, 50), this::rollBack);
       return;
     }
     if (scheduler.drawChance(0.08)) {
-      services.callBranch(transaction.getId(), /* isRequired= */ false, response -> {});
+      services.callBranch(transaction, /* isRequired= */ false, response -> {});
     }
     if (scheduler.drawChance(0.1)) {
       rollBack();

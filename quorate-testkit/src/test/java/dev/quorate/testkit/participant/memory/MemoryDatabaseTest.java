@@ -103,6 +103,7 @@ class MemoryDatabaseTest {
     return database.commitBranch(
         new BranchCall(
             transactionId,
+            /* signature= */ 0,
             5_000,
             0,
             new BranchWrite(0, 0, statement, operand, LongList.of(ROW)),

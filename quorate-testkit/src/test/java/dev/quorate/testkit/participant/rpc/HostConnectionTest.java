@@ -26,7 +26,12 @@ import org.junit.jupiter.api.Timeout;
 class HostConnectionTest {
   private static final BranchCall CALL =
       new BranchCall(
-          42, 5_000, 1, new BranchWrite(2, 3, Statement.COUNTER_DELTA, -5, LongList.of(9, 4)), 70);
+          42,
+          Long.MIN_VALUE,
+          5_000,
+          1,
+          new BranchWrite(2, 3, Statement.COUNTER_DELTA, -5, LongList.of(9, 4)),
+          70);
   private static final int ANSWERING_INSTANCE = 0;
   private static final int SILENT_INSTANCE = 1;
 
