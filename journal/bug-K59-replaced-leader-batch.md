@@ -15,4 +15,4 @@ That quorum shares a replica with the voters of every election, so no later lead
 refuse, and an external system has no term, while a database learns one only through a running instance. The election would have to wait for the paused instance, which breaks the 2 s bound.
 So a batch that was *received before* an election can be applied after it, including orders that wait for a try-confirm-cancel worker, until the new term is in the database.
 
-**Tests.** The client's `PhaseTwoTest.batchThatArrivesAfterAnElectionIsNotApplied`, and the invariant `ReplacedLeaderConfirmsNothing`.
+**Tests.** The client's `PhaseTwoTest.batchThatArrivesAfterAnElectionIsNotApplied`, and the invariant `ReplacedLeaderConfirmsNothing`, which fails 11 of the first 200 seeds without the fix.

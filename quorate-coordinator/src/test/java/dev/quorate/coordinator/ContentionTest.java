@@ -38,7 +38,9 @@ class ContentionTest {
   void hotRowCommitsAtItsCapacityAndRefusesTheRestEarly(double roundMs) {
     Result result = run(roundMs, 5_000, ContentionTest::drawSale);
 
-    assertThat(result.commitsPerS()).isGreaterThan(150);
+    // The row is held for five rounds: two acquires, the two entries of a commit, and the release.
+    // Messages and local commits add 2.2 ms, and 3% of the holders roll back.
+    assertThat(result.commitsPerS()).isGreaterThan(0.97 * 1_000 / (5 * roundMs + 2.2));
     assertThat(result.p99Ms()).isLessThan(500);
   }
 

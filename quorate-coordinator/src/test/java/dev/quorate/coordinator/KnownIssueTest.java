@@ -10,7 +10,6 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -21,20 +20,6 @@ class KnownIssueTest {
 
   private final TestCluster cluster = new TestCluster();
   private final TestInstance stock = cluster.connectInstance(1);
-  private final TestGroup home = cluster.getGroup(0);
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void unreachableGroupDoesNotPreventACommitAfterAFailover() {
-    long transactionId = stock.prepare(1);
-    cluster.unreachableGroupIds = Set.of(2);
-    home.electLeader();
-
-    cluster.commit(transactionId);
-    cluster.runFor(TestCluster.TIMEOUT_MS);
-
-    assertThat(queryOutcome(transactionId)).isEqualTo(Status.COMMITTED);
-  }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

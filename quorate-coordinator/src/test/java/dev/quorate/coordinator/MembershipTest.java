@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.coordinator.command.Resolve;
+import dev.quorate.coordinator.leader.channel.GroupChannels;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.OrderBatch;
@@ -18,10 +20,9 @@ class MembershipTest {
   private final TestInstance stock = cluster.connectInstance(1);
 
   @Test
-  void grantInAnOldTransactionNeedsBothLogs() {
+  void grantNeedsBothLogs() {
     long first = cluster.begin();
     long second = cluster.begin();
-    cluster.runFor(UnloggedMemberTest.LOGGED_AGE_MS);
 
     for (int groupId : new int[] {0, 1}) {
       cluster.getGroup(groupId).isQuorumLost = true;
@@ -66,7 +67,6 @@ class MembershipTest {
   @Test
   void repeatedEnlistmentIsLoggedOnceAndAnsweredAgain() {
     long transactionId = cluster.begin();
-    cluster.runFor(UnloggedMemberTest.LOGGED_AGE_MS);
     TestGroup home = cluster.getGroup(0);
     long appliedIndex = home.getAppliedIndex();
     home.isQuorumLost = true;
@@ -160,5 +160,30 @@ class MembershipTest {
         .isEqualTo(Status.INVALID_REQUEST);
     assertThat(stock.decide(transactionId, null).getStatus()).isEqualTo(Status.INVALID_REQUEST);
     assertThat(stock.group.getAppliedIndex()).isEqualTo(appliedIndex);
+  }
+
+  @Test
+  void unreachableGroupDoesNotPreventACommitAfterAFailover() {
+    long transactionId = stock.prepare(1);
+    cluster.unreachableGroupIds = Set.of(1, 2);
+
+    cluster.getGroup(0).electLeader();
+
+    assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void retransmittedOutcomesFitInAFrame() {
+    GroupChannels channels = new GroupChannels(0, TestCluster.GROUP_COUNT, 1, cluster.getGroup(0));
+    Resolve outcome =
+        new Resolve(1, 1, false, false, new long[Limits.MAX_BRANCH_COUNT], new long[0]);
+    for (int count = 0; count < 5_000; count++) {
+      channels.get(1).sendResolve(outcome, () -> {});
+    }
+
+    channels.flush(cluster.timeMs, 1);
+    channels.flush(cluster.timeMs + 1_000, 1);
+
+    assertThat(cluster.maxMessageBytes).isBetween(1 << 20, 8 << 20);
   }
 }

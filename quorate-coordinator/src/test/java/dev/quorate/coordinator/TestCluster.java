@@ -23,6 +23,7 @@ final class TestCluster {
   long timeMs = 1_000;
   int roundTripUs;
   int sentProbeCount;
+  int maxMessageBytes;
   final DiagnosticLog diagnostics = new DiagnosticLog(1 << 16, () -> Instant.ofEpochMilli(timeMs));
 
   /** Messages to these groups are held back. */
@@ -95,6 +96,7 @@ final class TestCluster {
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
+    maxMessageBytes = Math.max(maxMessageBytes, content.length);
     messages.add(new Message(groupId, content));
   }
 

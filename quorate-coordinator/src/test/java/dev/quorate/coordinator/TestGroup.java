@@ -1,7 +1,9 @@
 package dev.quorate.coordinator;
 
 import dev.quorate.coordinator.diagnosis.DiagnosticLog;
+import dev.quorate.coordinator.format.CommandBatch;
 import dev.quorate.coordinator.replica.GroupCoordinator;
+import dev.quorate.protocol.TransactionIds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -50,6 +52,19 @@ final class TestGroup implements GroupRuntime {
   void forceRecovery(long wallTimeMs) {
     term = wallTimeMs;
     electLeader();
+  }
+
+  /** Ends the leadership, and logs a begin as release 0.2 did. Returns the transaction's id. */
+  long beginWithUnloggedMembers() {
+    coordinator.stopLeading();
+    long sequence = coordinator.getState().getTransactions().getNextSequence();
+    CommandBatch.Builder begin =
+        CommandBatch.newBuilder()
+            .setFormatVersion(2)
+            .addBeginTimeoutsMs(TestCluster.TIMEOUT_MS)
+            .setAllowsUnloggedMembers(true);
+    coordinator.apply(++appliedIndex, term, getTimeMs(), begin.build().toByteArray());
+    return TransactionIds.create(0, sequence);
   }
 
   void copyState(TestGroup source) throws IOException {

@@ -3,53 +3,22 @@ package dev.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.Vote;
 import java.io.IOException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Rules M1 to M4: members that only the home leader's memory has, and the loss of that leader. */
+/** Rules M1 and M2: the loss of a home leader, also with members that release 0.2 did not log. */
 class UnloggedMemberTest {
-  /** An age at which the members of a transaction are logged. */
-  static final int LOGGED_AGE_MS = 550;
 
   private final TestCluster cluster = new TestCluster();
   private final TestInstance stock = cluster.connectInstance(1);
   private final TestInstance wallet = cluster.connectInstance(2);
   private final TestGroup home = cluster.getGroup(0);
-  private final long transactionId = cluster.begin();
-
-  @Test
-  void grantAndVoteAppendNothingInTheHomeGroup() {
-    long appliedIndex = home.getAppliedIndex();
-
-    assertThat(stock.lock(transactionId, 1).getStatus()).isEqualTo(Status.OK);
-    stock.vote(transactionId, Vote.PREPARED);
-
-    assertThat(home.getAppliedIndex()).isEqualTo(appliedIndex);
-    assertThat(home.coordinator.getInspector().findTransaction(transactionId).branches())
-        .extracting(GroupInspector.BranchView::vote)
-        .containsExactly(Vote.PREPARED);
-  }
-
-  @Test
-  void grantDoesNotWaitForALoggedEnlistmentOfTheSameDelivery() {
-    long closedId = cluster.begin();
-    cluster.rollBack(closedId);
-    home.isQuorumLost = true;
-
-    stock.group.isPaused = true;
-    Call accepted = stock.lock(transactionId, 1);
-    Call refused = stock.lock(closedId, 2);
-    stock.group.isPaused = false;
-    cluster.runFor(100);
-    assertThat(accepted.getStatus()).isEqualTo(Status.OK);
-    assertThat(refused.isAnswered()).isFalse();
-
-    restoreQuorum(home);
-    assertThat(refused.getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
-  }
+  private long transactionId = cluster.begin();
 
   @Test
   void appendedDecisionEndsAcceptance() {
@@ -64,7 +33,7 @@ class UnloggedMemberTest {
   }
 
   @Test
-  void failedVoteRollsBackTheUnloggedMembers() {
+  void failedVoteRollsBackTheOtherMembers() {
     wallet.lock(transactionId, 1);
     stock.lock(transactionId, 1);
 
@@ -75,7 +44,7 @@ class UnloggedMemberTest {
 
   @Test
   void inheritedCommitWaitsForTheScanAndTheVotesOfScannedMembers() throws IOException {
-    stock.lock(transactionId, 1);
+    beginInPreviousRelease(stock);
     cluster.unreachableGroupIds = Set.of(1);
     cluster.replaceLeader(0);
 
@@ -96,8 +65,10 @@ class UnloggedMemberTest {
     cluster.runUntilIdle();
     Runnable sendDuplicateReports = cluster.copyMessages();
     cluster.unreachableGroupIds = Set.of();
-    long laterId = cluster.begin();
+    cluster.runUntilIdle();
+    long laterId = home.beginWithUnloggedMembers();
     stock.lock(laterId, 1);
+    acceptWithoutLog();
 
     home.electLeader();
     sendDuplicateReports.run();
@@ -108,11 +79,13 @@ class UnloggedMemberTest {
   @Test
   void scanReportsAQueuedBranch() {
     long holderId = stock.prepare(2);
-    stock.lock(transactionId, 1);
-    stock.vote(transactionId, Vote.PREPARED);
+    beginInPreviousRelease(stock);
     Call queued = lockInSecondBranch(2);
 
+    cluster.runFor(Timeouts.FAILOVER_MS); // The query for its priority times out.
+    acceptWithoutLog();
     home.electLeader();
+    stock.vote(transactionId, Vote.PREPARED);
     cluster.commit(holderId);
 
     assertThat(queued.getStatus()).isEqualTo(Status.OK);
@@ -121,7 +94,7 @@ class UnloggedMemberTest {
 
   @Test
   void enlistmentBeforeTheScanReportDoesNotDiscardAMember() {
-    stock.lock(transactionId, 1);
+    beginInPreviousRelease(stock);
     cluster.unreachableGroupIds = Set.of(1);
     home.electLeader();
     cluster.rollBack(transactionId);
@@ -138,8 +111,7 @@ class UnloggedMemberTest {
 
   @Test
   void inheritedRollbackReachesEachGroupAfterItsOwnReport() {
-    stock.lock(transactionId, 1);
-    wallet.lock(transactionId, 1);
+    beginInPreviousRelease(stock, wallet);
     cluster.unreachableGroupIds = Set.of(2);
     home.electLeader();
     cluster.runUntilIdle();
@@ -156,7 +128,7 @@ class UnloggedMemberTest {
 
   @Test
   void rollbackBeforeTheReportDoesNotWaitForOtherGroups() {
-    stock.lock(transactionId, 1);
+    beginInPreviousRelease(stock);
     cluster.unreachableGroupIds = Set.of(1, 2);
     home.electLeader();
     cluster.rollBack(transactionId);
@@ -168,21 +140,9 @@ class UnloggedMemberTest {
   }
 
   @Test
-  void oldTransactionCommitsAfterAFailoverWithoutAScan() {
-    stock.lock(transactionId, 1);
-    Call vote = stock.vote(transactionId, Vote.PREPARED);
-    cluster.runFor(LOGGED_AGE_MS + 200);
-    assertThat(vote.isAnswered()).isTrue();
-
-    cluster.unreachableGroupIds = Set.of(1, 2);
-    home.electLeader();
-
-    assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
-  }
-
-  @Test
   void acceptanceOfAReplacedLeaderDoesNotCountForANewResourceLeader() throws IOException {
     cluster.replaceLeader(0);
+    home.isQuorumLost = true;
     assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
     cluster.replaceLeader(1);
 
@@ -192,9 +152,10 @@ class UnloggedMemberTest {
   }
 
   @Test
-  void acceptanceDoesNotCountIfAScanPrecedesTheBranchInTheLog() throws IOException {
+  void successorAnswersAnEnlistmentThatReachedAReplacedLeader() throws IOException {
     stock.group.isQuorumLost = true;
     cluster.replaceLeader(0);
+    home.isQuorumLost = true;
     TestGroup successor = cluster.getGroup(0);
     Call commit = cluster.commit(transactionId);
 
@@ -202,6 +163,7 @@ class UnloggedMemberTest {
     Call acquire = stock.lock(transactionId, 1);
     cluster.setLeader(0, successor);
     restoreQuorum(stock.group);
+    cluster.runFor(300);
 
     assertThat(commit.getStatus()).isEqualTo(Status.COMMITTED);
     assertThat(acquire.getStatus()).isEqualTo(Status.TRANSACTION_CLOSED);
@@ -211,23 +173,43 @@ class UnloggedMemberTest {
   @Test
   void voteIsAnsweredOnlyOnceItIsLogged() {
     stock.lock(transactionId, 1);
+    home.isQuorumLost = true;
     Call vote = stock.vote(transactionId, Vote.PREPARED);
     cluster.runFor(200);
     assertThat(vote.isAnswered()).isFalse();
 
-    cluster.commit(transactionId);
-    cluster.runFor(200);
+    restoreQuorum(home);
     assertThat(vote.getStatus()).isEqualTo(Status.OK);
   }
 
   @Test
-  void unloggedVoteReachesANewHomeLeaderWithoutATimer() {
+  void voteReachesANewHomeLeaderWithoutATimer() {
     stock.lock(transactionId, 1);
     stock.vote(transactionId, Vote.PREPARED);
 
     home.electLeader();
 
     assertThat(cluster.commit(transactionId).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  /** Replaces the transaction by one whose branches in {@code instances} are unlogged members. */
+  private void beginInPreviousRelease(TestInstance... instances) {
+    transactionId = home.beginWithUnloggedMembers();
+    for (TestInstance instance : instances) {
+      Call acquire = instance.lock(transactionId, 1);
+      acceptWithoutLog();
+      assertThat(acquire.getStatus()).isEqualTo(Status.OK);
+    }
+  }
+
+  private void acceptWithoutLog() {
+    GroupMessage.Builder message = GroupMessage.newBuilder().setSourceTerm(1);
+    for (int sequence = 0; sequence < 10; sequence++) {
+      message.addAcknowledgementsBuilder().setDeliveryTerm(1).setDeliverySequence(sequence);
+    }
+    cluster.send(1, message.build().toByteArray());
+    cluster.send(2, message.build().toByteArray());
+    cluster.runUntilIdle();
   }
 
   private Call lockInSecondBranch(int row) {

@@ -119,7 +119,7 @@ public final class Transaction {
     return phase == Phase.OPEN || phase == Phase.CLOSING;
   }
 
-  /** Returns false while a leader may have accepted members that the log lacks (M1). */
+  /** Returns false while release 0.2 may have accepted members that the log lacks (M2). */
   public boolean hasAllMembers() {
     return hasAllMembers;
   }

@@ -83,6 +83,7 @@ public final class Leader {
     context.updateTime();
     sessions.setAppliedIndex(index + context.state.getIndexOffset());
     home.getAdmission().recordAppliedEntry(timeMs);
+    sessions.setSlowLogLatencyMs(home.getAdmission().getSlowLogLatencyMs());
     Proposals.Entry entry = context.proposals.take(index);
     context.state.apply(index, term, timeMs, entry.commands(), entry.callbacks());
   }
@@ -123,9 +124,6 @@ public final class Leader {
       return;
     }
     int sourceGroupId = message.getSourceGroupId();
-    if (message.getSourceTerm() < context.state.getHomeTerm(sourceGroupId)) {
-      return; // A replaced leader still accepts enlistments and votes from its memory (M3).
-    }
     GroupChannel channel = context.channels.get(sourceGroupId);
     for (Acknowledgement acknowledgement : message.getAcknowledgementsList()) {
       channel.handleAcknowledgement(acknowledgement, context.nowMs);

@@ -72,7 +72,7 @@ final class LeaderInspector implements GroupInspector {
         transaction.getRollbackCause(),
         context.nowMs - transaction.getBeginMs(),
         transaction.getDeadlineMs() - transaction.getBeginMs(),
-        context.members.listMembers(transaction).stream()
+        transaction.listMembers().stream()
             .map(
                 each ->
                     new BranchView(each.branchId(), each.groupId(), each.resourceId(), each.vote()))

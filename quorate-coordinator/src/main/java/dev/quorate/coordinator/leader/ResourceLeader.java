@@ -50,7 +50,7 @@ final class ResourceLeader implements ResourceObserver {
     this.checks = new CheckService(context, resources);
     this.votes = new VoteRelay(context, resources);
     this.orphanSweep = new OrphanSweep(context);
-    this.scanResponder = new ScanResponder(context, votes);
+    this.scanResponder = new ScanResponder(context);
   }
 
   void handlePoll(ClientSession session, PollRequest poll) {
@@ -98,7 +98,6 @@ final class ResourceLeader implements ResourceObserver {
     priorityQueries.flush();
     waitMonitor.flush();
     checks.flush();
-    votes.flush();
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {
       resource.dispatcher.flush();
@@ -114,7 +113,6 @@ final class ResourceLeader implements ResourceObserver {
 
   @Override
   public void onParticipationClosed(Resource state, long transactionId) {
-    votes.confirmUnloggedVotes(transactionId);
     if (resources.find(state.getId()) instanceof AttachedResource resource) {
       resource.listWaits(transactionId).forEach(each -> each.refuse(Status.TRANSACTION_CLOSED));
     }

@@ -194,7 +194,7 @@ public final class GroupState {
   }
 
   /** Returns the highest term in which the group {@code groupId} has scanned this one, or 0. */
-  public long getHomeTerm(int groupId) {
+  private long getHomeTerm(int groupId) {
     return homeTerms.getOrDefault(groupId, HomeTerm.getDefaultInstance()).getTerm();
   }
 

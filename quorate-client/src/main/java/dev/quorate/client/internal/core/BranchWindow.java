@@ -21,6 +21,7 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
   private final CongestionMeter meter = new CongestionMeter(TARGET_QUEUE_DELAY_MS);
   private final AdmissionWindow<AcquireCall<?>> window;
   private long nowNanos;
+  private long slowLogLatencyMs;
 
   /**
    * A delay counts for as long again, and diminishes meanwhile. An overloaded loop alternates
@@ -44,7 +45,13 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
     serveCalls(timeNanos);
   }
 
-  void recordQueueDelay(long delayMs, int requestCount, long timeNanos) {
+  /** The replies of one slow write arrive together, so an own delay as long is no congestion. */
+  void setSlowLogLatencyMs(long slowLogLatencyMs) {
+    this.slowLogLatencyMs = slowLogLatencyMs;
+  }
+
+  void recordQueueDelay(long clientDelayMs, long leaderDelayMs, int requestCount, long timeNanos) {
+    long delayMs = Math.max(0, clientDelayMs - slowLogLatencyMs) + leaderDelayMs;
     extendDelay(delayMs, timeNanos);
     meter.recordDelay(delayMs, requestCount);
   }
@@ -52,7 +59,8 @@ final class BranchWindow implements AdmissionWindow.Listener<AcquireCall<?>> {
   void serveCalls(long timeNanos) {
     // Every tick calls this, so a longer gap is a long turn, in which no frame may have been sent.
     extendDelay(
-        NANOSECONDS.toMillis(timeNanos - nowNanos) - Dispatcher.TICK_INTERVAL_MS, timeNanos);
+        NANOSECONDS.toMillis(timeNanos - nowNanos) - Dispatcher.TICK_INTERVAL_MS - slowLogLatencyMs,
+        timeNanos);
     nowNanos = timeNanos;
     window.serveRequests(NANOSECONDS.toMillis(timeNanos));
   }

@@ -232,6 +232,7 @@ final class GroupSession implements LeaderTracker.Listener {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
     leaderQueueDelayMs = replies.getQueueDelayMs();
+    branchWindow.setSlowLogLatencyMs(replies.getSlowLogLatencyMs());
     urgentTransactionIds = replies.getUrgentTransactionIdsList();
     long nowNanos = environment.getTimeNanos();
     for (int index = 0; index < replies.getSucceededRequestIdsCount(); index++) {
@@ -301,7 +302,7 @@ final class GroupSession implements LeaderTracker.Listener {
     }
     int queueDelayMs = queueDelay.getDelayMs(nowNanos);
     branchWindow.recordQueueDelay(
-        queueDelayMs + leaderQueueDelayMs, frame.getRequestCount(), nowNanos);
+        queueDelayMs, leaderQueueDelayMs, frame.getRequestCount(), nowNanos);
     tracker.send(frame.takeContent(queueDelayMs));
   }
 

@@ -15,7 +15,6 @@ import dev.quorate.protocol.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,10 @@ public final class GroupChannel {
 
   private static final int MAX_IN_FLIGHT_COUNT = RecentDeliveries.CAPACITY;
   private static final int MAX_COMMANDS_PER_DELIVERY = 1_024;
+
+  /** Keeps a message with all deliveries in flight below the size limit of a frame. */
+  private static final int MAX_BRANCH_IDS_PER_DELIVERY = 16_384;
+
   private static final int MAX_QUEUED_DELIVERY_COUNT = 256;
   private static final long RETRANSMIT_TIMEOUT_MS = Timeouts.SILENCE_MS;
 
@@ -57,8 +60,6 @@ public final class GroupChannel {
 
   public enum VoteResult {
     LOGGED,
-    /** Only the home leader's memory has the vote (M4). */
-    UNLOGGED,
     /** A rollback may have been decided without the vote (R3). */
     LATE
   }
@@ -69,6 +70,7 @@ public final class GroupChannel {
     final List<Consumer<VoteResult>> voteCallbacks = new ArrayList<>();
     final List<Runnable> resolveCallbacks = new ArrayList<>();
     int commandCount;
+    int resolvedBranchCount;
   }
 
   private record Sealed(Delivery delivery, Batch batch) {}
@@ -101,6 +103,8 @@ public final class GroupChannel {
   public void sendResolve(Resolve outcome, Runnable onLogged) {
     Batch batch = addCommand();
     outcome.writeTo(resolves);
+    batch.resolvedBranchCount +=
+        outcome.preparedBranchIds().length + outcome.unvotedBranchIds().length;
     batch.resolveCallbacks.add(onLogged);
   }
 
@@ -176,10 +180,6 @@ public final class GroupChannel {
     }
     for (int index = 0; index < inFlight.size(); index++) {
       if (inFlight.get(index).delivery().getSequence() == acknowledgement.getDeliverySequence()) {
-        if (acknowledgement.getIsPartial()) {
-          acceptEnlistments(inFlight.get(index).batch(), acknowledgement);
-          return;
-        }
         // Only the oldest delivery restarts the timeout, so a lost one is not overlooked.
         if (index == 0 && retransmitMs != 0) {
           retransmitMs = nowMs + RETRANSMIT_TIMEOUT_MS;
@@ -224,7 +224,8 @@ public final class GroupChannel {
   }
 
   private Batch addCommand() {
-    if (openBatch.commandCount == MAX_COMMANDS_PER_DELIVERY) {
+    if (openBatch.commandCount == MAX_COMMANDS_PER_DELIVERY
+        || openBatch.resolvedBranchCount >= MAX_BRANCH_IDS_PER_DELIVERY) {
       sealBatch();
     }
     openBatch.commandCount++;
@@ -253,17 +254,6 @@ public final class GroupChannel {
     }
   }
 
-  /** Runs the callbacks of the enlistments that {@code partial} accepts, each at most once. */
-  private static void acceptEnlistments(Batch batch, Acknowledgement partial) {
-    BitSet pendingIndexes = new BitSet();
-    partial.getPendingEnlistmentIndexesList().forEach(pendingIndexes::set);
-    for (int index = 0; index < batch.enlistmentCallbacks.size(); index++) {
-      if (!pendingIndexes.get(index)) {
-        batch.enlistmentCallbacks.set(index, _ -> {}).accept(EnlistmentResult.ACCEPTED);
-      }
-    }
-  }
-
   private static void runCallbacks(Batch batch, Acknowledgement acknowledgement) {
     EnlistmentResult[] enlistmentResults = new EnlistmentResult[batch.enlistmentCallbacks.size()];
     Arrays.fill(enlistmentResults, EnlistmentResult.ACCEPTED);
@@ -278,9 +268,6 @@ public final class GroupChannel {
     }
     VoteResult[] voteResults = new VoteResult[batch.voteCallbacks.size()];
     Arrays.fill(voteResults, VoteResult.LOGGED);
-    for (int index : acknowledgement.getUnloggedVoteIndexesList()) {
-      voteResults[index] = VoteResult.UNLOGGED;
-    }
     for (int index : acknowledgement.getLateVoteIndexesList()) {
       voteResults[index] = VoteResult.LATE;
     }

@@ -21,7 +21,6 @@ public final class LeaderContext {
   public final DiagnosticLog diagnostics;
   public final GroupState state;
   public final Proposals proposals;
-  public final UnloggedMembers members;
   public final GroupChannels channels;
   public final MemoryAdmission memory;
   public final ContentionSignal contention = new ContentionSignal(this);
@@ -50,7 +49,6 @@ public final class LeaderContext {
     this.diagnostics = runtime.getDiagnosticLog();
     this.state = state;
     this.proposals = new Proposals(runtime);
-    this.members = new UnloggedMembers(proposals);
     this.channels = new GroupChannels(groupId, groupCount, term, runtime);
     this.memory = new MemoryAdmission(this, runtime.getMemoryBudget());
     this.nowMs = runtime.getTimeMs();

@@ -89,10 +89,7 @@ public final class Proposals {
   }
 
   public void addBegin(int timeoutMs, long initiatorToken, Consumer<Transaction> onResult) {
-    add()
-        .addBeginTimeoutsMs(timeoutMs)
-        .addBeginInitiatorTokens(initiatorToken)
-        .setAllowsUnloggedMembers(true);
+    add().addBeginTimeoutsMs(timeoutMs).addBeginInitiatorTokens(initiatorToken);
     callbacks.begins().add(onResult);
   }
 

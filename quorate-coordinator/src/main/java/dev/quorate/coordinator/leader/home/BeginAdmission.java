@@ -86,12 +86,16 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
    */
   public long recordRequests(RequestBatch batch, long leaderDelayMs) {
     long clientDelayMs = Integer.toUnsignedLong(batch.getQueueDelayMs());
-    long writeMs = Math.max(peakEntryLatencyMs, previousPeakEntryLatencyMs);
-    long excusedMs = writeMs > MAX_TARGET_DELAY_MS ? writeMs : 0;
-    long delayMs = leaderDelayMs + Math.max(0, clientDelayMs - excusedMs);
+    long delayMs = leaderDelayMs + Math.max(0, clientDelayMs - getSlowLogLatencyMs());
     beginMeter.recordDelay(delayMs, batch.getBeginsCount());
     backlogs.recordLeaderDelay(leaderDelayMs);
     return delayMs;
+  }
+
+  /** Returns the highest latency of the recent entries, or 0 if the log is not slow. */
+  public long getSlowLogLatencyMs() {
+    long latencyMs = Math.max(peakEntryLatencyMs, previousPeakEntryLatencyMs);
+    return latencyMs > MAX_TARGET_DELAY_MS ? latencyMs : 0;
   }
 
   /** Returns the latency of the log beyond that of any working disk or network: a queue. */

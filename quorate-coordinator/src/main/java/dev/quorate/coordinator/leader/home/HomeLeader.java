@@ -9,7 +9,6 @@ import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.context.SliceBudget;
-import dev.quorate.coordinator.leader.context.UnloggedMembers;
 import dev.quorate.coordinator.leader.session.ClientSession;
 import dev.quorate.coordinator.leader.session.MessageSigner;
 import dev.quorate.coordinator.leader.session.Request;
@@ -28,6 +27,8 @@ import java.util.List;
 
 /** The leader in its home role: it serves initiators and enforces deadlines. */
 public final class HomeLeader implements HomeObserver {
+
+  private static final long FIRST_DEADLINE_CHECK_MS = 500;
 
   private final LeaderContext context;
   private final MessageSigner signer;
@@ -172,8 +173,6 @@ public final class HomeLeader implements HomeObserver {
     if (transaction.hasAllMembers()) {
       outcomeSender.sendToAllMembers(transaction);
     } else {
-      // A rollback that was appended before its begin was applied did not append the members.
-      context.members.appendMembers(transaction.getId());
       scan.sendToScannedGroups(transaction);
     }
   }
@@ -185,7 +184,6 @@ public final class HomeLeader implements HomeObserver {
 
   @Override
   public void onMembersComplete(Transaction transaction) {
-    context.members.removeTransaction(transaction.getId());
     if (transaction.isDecided()) {
       outcomeSender.sendToAllMembers(transaction);
     }
@@ -213,16 +211,13 @@ public final class HomeLeader implements HomeObserver {
         Reply.newBuilder()
             .setTransactionId(transaction.getId())
             .setTransactionSignature(signer.computeSignature(transaction.getId())));
-    context.members.addTransaction(transaction);
     // Most transactions end before this first check, so long timeouts cost no memory for them.
     deadlines.add(
         transaction.getId(),
-        Math.min(
-            transaction.getDeadlineMs(), transaction.getBeginMs() + UnloggedMembers.MAX_AGE_MS));
+        Math.min(transaction.getDeadlineMs(), transaction.getBeginMs() + FIRST_DEADLINE_CHECK_MS));
   }
 
   private void proposeDecide(Request request, Decide command) {
-    context.members.appendMembers(command.getTransactionId());
     context.proposals.addDecide(
         command, outcome -> finishDecide(request, command.getTransactionId(), outcome));
   }
@@ -261,7 +256,6 @@ public final class HomeLeader implements HomeObserver {
     while (deadlines.hasDue(context.nowMs)) {
       long transactionId = deadlines.removeNext();
       if (table.find(transactionId) instanceof Transaction open && !open.isDecided()) {
-        context.members.appendMembers(transactionId);
         if (open.getDeadlineMs() > context.nowMs) {
           deadlines.add(transactionId, open.getDeadlineMs());
         } else {

@@ -12,9 +12,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Asks every resource group for the members that an earlier home leader may have accepted without
- * the log (M2). A rollback reaches each group after its own report, so an unreachable group retains
- * no locks in the others.
+ * Asks every resource group for the members that a home leader of release 0.2 may have accepted
+ * without the log (M2). A rollback reaches each group after its own report, so an unreachable group
+ * retains no locks in the others.
  */
 public final class MemberScan {
 

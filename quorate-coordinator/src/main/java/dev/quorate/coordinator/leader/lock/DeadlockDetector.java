@@ -85,7 +85,7 @@ public final class DeadlockDetector {
       return;
     }
     LongSet visitedResourceIds = new LongOpenHashSet();
-    for (Member member : context.members.listMembers(target)) {
+    for (Member member : target.listMembers()) {
       if (!member.hasVoted() && visitedResourceIds.add(member.resourceId())) {
         context
             .channels

@@ -17,7 +17,6 @@ import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver.WaitResult;
 import dev.quorate.coordinator.resource.Waiter;
 import dev.quorate.protocol.Limits;
-import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -105,8 +104,6 @@ public final class LockService {
 
   private void submitAcquire(PendingAcquire pending, long[] writeKeys) {
     AcquireRequest acquire = pending.message;
-    int homeGroupId = TransactionIds.getGroupId(acquire.getTransactionId());
-    long homeTerm = context.state.getHomeTerm(homeGroupId);
     context.proposals.addAcquire(
         new Acquire(
             acquire.getResourceId(),
@@ -119,17 +116,9 @@ public final class LockService {
                 : Acquire.UNDECLARED_MARKS,
             acquire.getWaitMs() != 0,
             pending.priority),
-        outcome -> {
-          if (context.state.getHomeTerm(homeGroupId) != homeTerm) {
-            // A scan missed the branch, and a replaced leader may have accepted it (M3).
-            pending.clearAcceptance();
-            sendEnlistment(pending);
-          }
-          handleOutcome(pending, outcome);
-        });
+        outcome -> handleOutcome(pending, outcome));
     // The enlistment leaves after the append and does not wait for the commit. Any outcome that
-    // follows
-    // its acceptance therefore comes later in this log than the branch does (R1).
+    // follows its acceptance therefore comes later in this log than the branch does (R1).
     sendEnlistment(pending);
   }
 

@@ -144,10 +144,6 @@ public final class PendingAcquire {
     answerIfComplete();
   }
 
-  void clearAcceptance() {
-    isAccepted = false;
-  }
-
   void answerIfComplete() {
     if (lockStatus instanceof Status status
         && isAccepted

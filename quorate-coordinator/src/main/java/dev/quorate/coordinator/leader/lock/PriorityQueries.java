@@ -71,7 +71,7 @@ public final class PriorityQueries {
     return context.state.getTransactions().find(query.getTransactionId())
             instanceof Transaction transaction
         ? (int)
-            context.members.listMembers(transaction).stream()
+            transaction.listMembers().stream()
                 .filter(member -> member.branchId() != query.getIgnoredBranchId())
                 .count()
         : 0;

@@ -18,17 +18,15 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Answers a {@code MemberScan}. The report follows the entry that logs the scan's term, so a branch
- * is either in the report or needs an acceptance of that term (M3).
+ * Answers a {@code MemberScan}. The report follows an entry of this leader, so no leader of release
+ * 0.2 can grant another branch.
  */
 public final class ScanResponder {
   private final LeaderContext context;
-  private final VoteRelay votes;
   private final Set<HomeTerm> unappliedTerms = new HashSet<>();
 
-  public ScanResponder(LeaderContext context, VoteRelay votes) {
+  public ScanResponder(LeaderContext context) {
     this.context = context;
-    this.votes = votes;
   }
 
   public void handleScan(GroupMessage scan) {
@@ -38,7 +36,6 @@ public final class ScanResponder {
             .setTerm(scan.getSourceTerm())
             .build();
     if (unappliedTerms.add(homeTerm)) {
-      context.proposals.add().addHomeTerms(homeTerm);
       context.proposals.runAfterApply(
           () -> sendReport(homeTerm, new LongOpenHashSet(scan.getScanTransactionIdsList())));
     }
@@ -62,7 +59,6 @@ public final class ScanResponder {
                 .setMemberLists(lists.takeWords()));
     // The home leader has dropped the deliveries that preceded the report.
     home.scheduleRetransmission();
-    votes.repeatUnloggedVotes(homeTerm.getGroupId());
   }
 
   private MemberList listMembers(Resource resource, long transactionId) {

@@ -144,6 +144,7 @@ public final class ClientSession {
         replies
             .setPosition(position)
             .setQueueDelayMs(queueDelayMs)
+            .setSlowLogLatencyMs(sessions.getSlowLogLatencyMs())
             .addAllUrgentTransactionIds(sessions.getUrgentTransactionIds())
             .build();
     replies = ReplyBatch.newBuilder();

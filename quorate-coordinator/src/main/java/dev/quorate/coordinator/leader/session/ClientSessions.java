@@ -2,6 +2,7 @@ package dev.quorate.coordinator.leader.session;
 
 import dev.quorate.coordinator.ClientConnection;
 import dev.quorate.protocol.Batching;
+import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.wire.LogPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class ClientSessions {
   private final LongSupplier clockMs;
   private final PositionSigner signer;
   private long appliedIndex;
+  private int slowLogLatencyMs;
 
   private record BatchTimeout(ClientSession session, AwaitedReplies awaited, long dueMs) {}
 
@@ -46,6 +48,14 @@ public final class ClientSessions {
 
   public @Nullable ClientSession remove(ClientConnection connection) {
     return sessions.remove(connection);
+  }
+
+  public void setSlowLogLatencyMs(long latencyMs) {
+    slowLogLatencyMs = (int) Math.min(latencyMs, Timeouts.FAILOVER_MS);
+  }
+
+  int getSlowLogLatencyMs() {
+    return slowLogLatencyMs;
   }
 
   public void setAppliedIndex(long appliedIndex) {
