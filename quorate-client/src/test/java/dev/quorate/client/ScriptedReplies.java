@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The replies of a mock leader. A null status leaves that kind of request unanswered. */
 public final class ScriptedReplies {
   public volatile Status attachStatus;
+  public volatile Status pollStatus;
   public volatile Status beginStatus = Status.OK;
   public volatile Status acquireStatus = Status.OK;
   public volatile Status voteStatus = Status.OK;
@@ -24,6 +25,7 @@ public final class ScriptedReplies {
   public volatile int queueDelayMs;
   public volatile boolean reportsOutcomeQueriesAsWaiting;
 
+  public volatile long arrivalIndex;
   private final AtomicLong lastSequence = new AtomicLong();
 
   /** Returns the reply frame for {@code requests}, or null if there is none. */
@@ -46,6 +48,7 @@ public final class ScriptedReplies {
     requests.getAttachesList().forEach(call -> add(batch, call.getRequestId(), attachStatus));
     requests.getAcquiresList().forEach(call -> add(batch, call.getRequestId(), acquireStatus));
     requests.getLeaderChecksList().forEach(call -> add(batch, call.getRequestId(), Status.OK));
+    requests.getPollsList().forEach(call -> add(batch, call.getRequestId(), pollStatus));
     requests.getVotesList().forEach(call -> add(batch, call.getRequestId(), voteStatus));
     requests.getLockChecksList().forEach(call -> add(batch, call.getRequestId(), lockCheckStatus));
     requests
@@ -56,6 +59,9 @@ public final class ScriptedReplies {
     }
     if (reportsOutcomeQueriesAsWaiting && requests.getOutcomeQueriesCount() > 0) {
       return batch.addWaitingRequestIds(requests.getOutcomeQueries(0).getRequestId()).build();
+    }
+    if (arrivalIndex != 0 && requests.getAcquiresCount() > 0) {
+      return batch.putArrivalIndexes(requests.getAcquires(0).getRequestId(), arrivalIndex).build();
     }
     boolean isPing = requests.getSerializedSize() == 0;
     return isPing || batch.getRepliesCount() + batch.getSucceededRequestIdsCount() > 0

@@ -3,11 +3,22 @@ package dev.quorate.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.coordinator.format.GroupMessage;
+import dev.quorate.coordinator.format.Probe;
+import dev.quorate.coordinator.format.WaitStep;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cost of deadlock probes, and their choice of a victim. */
 class DeadlockProbeTest {
@@ -70,6 +81,93 @@ class DeadlockProbeTest {
       assertThat(olderWait.isAnswered()).isFalse();
       assertThat(youngerWait.getStatus()).isEqualTo(Status.DEADLOCK_VICTIM);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void cycleBehindManyReserversOfEachRowHasOneVictim(int cycleLength) {
+    List<Long> cycleIds = new ArrayList<>();
+    for (int row = 0; row < cycleLength; row++) {
+      for (int count = 0; count < 200; count++) {
+        stock.reserve(cluster.begin(), row);
+      }
+      cluster.runFor(1_000);
+      cycleIds.add(cluster.begin());
+      stock.reserve(cycleIds.getLast(), row);
+    }
+
+    List<Call> waits =
+        IntStream.range(0, cycleLength)
+            .mapToObj(index -> stock.lock(cycleIds.get(index), (index + 1) % cycleLength))
+            .toList();
+    cluster.runFor(TestInstance.WAIT_MS / 2);
+
+    assertThat(waits)
+        .filteredOn(Call::isAnswered)
+        .map(Call::getStatus)
+        .containsExactly(Status.DEADLOCK_VICTIM);
+  }
+
+  @Test
+  void probesThatMeasureDifferentAgesSelectOneVictim() {
+    List<Long> ids =
+        Stream.of(cluster.begin(), cluster.begin())
+            .sorted(Comparator.comparingLong(HashCommon::murmurHash3))
+            .toList();
+    List<Call> waits = createUndetectedCycle(ids);
+
+    GroupMessage.Builder message = GroupMessage.newBuilder();
+    for (int ageMs : new int[] {999, 1_001}) {
+      message.addProbes(
+          createProbe(ids.getFirst(), ids.getFirst())
+              .setTargetAgeMs(ageMs)
+              .addPath(
+                  WaitStep.newBuilder()
+                      .setTransactionId(ids.getLast())
+                      .setGroupId(1)
+                      .setResourceId(stock.resource.computeId())
+                      .setWaiterId(3)));
+    }
+    cluster.send(1, message.build().toByteArray());
+    cluster.runUntilIdle();
+
+    assertThat(waits).filteredOn(Call::isAnswered).hasSize(1);
+  }
+
+  @Test
+  void longPathDoesNotHideAShorterOne() {
+    List<Long> ids = List.of(cluster.begin(), cluster.begin(), cluster.begin());
+    List<Call> waits = createUndetectedCycle(ids);
+
+    for (int pathLength : new int[] {14, 0}) {
+      Probe.Builder probe =
+          createProbe(ids.get(0), ids.get(1))
+              .addAllPath(Collections.nCopies(pathLength, WaitStep.getDefaultInstance()));
+      cluster.send(1, GroupMessage.newBuilder().addProbes(probe).build().toByteArray());
+      cluster.runUntilIdle();
+    }
+
+    assertThat(waits).filteredOn(Call::isAnswered).hasSize(1);
+  }
+
+  /** Makes each transaction wait for the next one, and loses their first probes. */
+  private List<Call> createUndetectedCycle(List<Long> ids) {
+    IntStream.range(0, ids.size()).forEach(index -> stock.lock(ids.get(index), index));
+    cluster.unreachableGroupIds = Set.of(0);
+    List<Call> waits =
+        IntStream.range(0, ids.size())
+            .mapToObj(index -> stock.reserve(ids.get(index), (index + 1) % ids.size()))
+            .toList();
+    cluster.dropMessages();
+    cluster.unreachableGroupIds = Set.of();
+    return waits;
+  }
+
+  private Probe.Builder createProbe(long originId, long targetId) {
+    return Probe.newBuilder()
+        .setOriginTransactionId(originId)
+        .setTargetTransactionId(targetId)
+        .setTargetResourceId(stock.resource.computeId());
   }
 
   private List<Long> beginTransactions() {

@@ -11,9 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryBudgetTest {
   private static final long BUDGET_BYTES = 2 << 20;
+  private static final long EMPTY_RESOURCE_BYTES = 8 << 10;
   private static final int KEYS_PER_REQUEST = 100;
 
   private final TestCluster cluster = new TestCluster(CoordinatorSettings.DEFAULTS, BUDGET_BYTES);
@@ -24,27 +27,26 @@ class MemoryBudgetTest {
   @Test
   void beginsAreRefusedBeforeLocksAndDecisionsFreeTheBudget() {
     long openId = cluster.begin();
-    Reply reply = requestBegin();
-    while (reply.getStatus() == Status.OK) {
-      assertThat(lockNewRows(stock, reply.getTransactionId()).getStatus()).isEqualTo(Status.OK);
-      stock.vote(reply.getTransactionId(), Vote.READ_ONLY);
-      reply = requestBegin();
-    }
+    List<TestInstance> instances = connectSmallResources();
+    Reply reply = fillUntilBeginIsRefused(instances);
+
     assertThat(reply.getStatus()).isEqualTo(Status.OVERLOADED);
     assertThat(reply.getDetail()).contains("Node 1", "memory budget of 2 MiB");
 
     assertThat(lockNewRows(wallet, openId).getStatus()).isEqualTo(Status.OK);
     do {
-      reply = lockNewRows(wallet, openId);
+      reply = lockNewRows(selectNextInstance(instances), openId);
     } while (reply.getStatus() == Status.OK);
     assertThat(reply.getStatus()).isEqualTo(Status.OVERLOADED);
     assertThat(cluster.memoryBudget.getUsedBytes())
         .isBetween(BUDGET_BYTES, BUDGET_BYTES * 101 / 100);
 
     wallet.vote(openId, Vote.READ_ONLY);
+    instances.forEach(instance -> instance.vote(openId, Vote.READ_ONLY));
     assertThat(cluster.commit(openId).getStatus()).isEqualTo(Status.COMMITTED);
     cluster.runFor(TestCluster.TIMEOUT_MS + 1_000);
-    assertThat(cluster.memoryBudget.getUsedBytes()).isLessThan(BUDGET_BYTES / 100);
+    assertThat(cluster.memoryBudget.getUsedBytes())
+        .isLessThan(BUDGET_BYTES / 100 + instances.size() * EMPTY_RESOURCE_BYTES);
     assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
   }
 
@@ -74,17 +76,39 @@ class MemoryBudgetTest {
   void backlogGetsNoneOfTheReserveForOpenTransactions() {
     long openId = cluster.begin();
     List<Long> preparedIds = new ArrayList<>();
-    for (Reply reply = requestBegin(); reply.getStatus() == Status.OK; reply = requestBegin()) {
-      lockNewRows(stock, reply.getTransactionId());
-      stock.vote(reply.getTransactionId(), Vote.PREPARED);
-      preparedIds.add(reply.getTransactionId());
+    while (cluster.memoryBudget.getUsedBytes() < BUDGET_BYTES / 4) {
+      preparedIds.add(cluster.begin());
+      lockNewRows(stock, preparedIds.getLast());
+      stock.vote(preparedIds.getLast(), Vote.PREPARED);
     }
-    IntStream.range(0, 35).forEach(_ -> lockNewRows(wallet, openId));
     preparedIds.forEach(cluster::rollBack);
+    fillUntilBeginIsRefused(connectSmallResources());
 
     assertThat(requestBegin().getStatus()).isEqualTo(Status.OVERLOADED);
     assertThat(lockNewRows(stock, openId).getStatus()).isEqualTo(Status.BACKLOG_FULL);
     assertThat(lockNewRows(wallet, openId).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 9_000})
+  void openTransactionsOfOneUnreachableDatabaseLeaveMemoryForTheOthers(int keyCount) {
+    List<Long> transactionIds = IntStream.range(0, 50).mapToObj(_ -> cluster.begin()).toList();
+    transactionIds.forEach(id -> stock.lock(id));
+
+    List<Reply> replies = new ArrayList<>();
+    for (long transactionId : transactionIds) {
+      nextRow += keyCount;
+      replies.add(
+          stock
+              .lock(transactionId, IntStream.range(nextRow - keyCount, nextRow).toArray())
+              .getReply());
+    }
+    transactionIds.forEach(cluster::rollBack);
+
+    assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
+    assertThat(cluster.commit(wallet.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
+    assertThat(replies.getLast().getDetail())
+        .contains("memory budget of 2 MiB", stock.resource.value());
   }
 
   @Test
@@ -145,6 +169,27 @@ class MemoryBudgetTest {
     TestReads reads = new TestReads(stock);
     int[] rows = IntStream.range(0, nextRow).toArray();
     return reads.checkRead(reads.createRead().addAllLockKeys(TestInstance.createKeys(rows)), 100);
+  }
+
+  private List<TestInstance> connectSmallResources() {
+    return IntStream.range(0, 60)
+        .mapToObj(index -> new TestInstance(cluster, 1, "small" + index + "-"))
+        .toList();
+  }
+
+  private TestInstance selectNextInstance(List<TestInstance> instances) {
+    return instances.get(nextRow / KEYS_PER_REQUEST % instances.size());
+  }
+
+  private Reply fillUntilBeginIsRefused(List<TestInstance> instances) {
+    Reply reply = requestBegin();
+    while (reply.getStatus() == Status.OK) {
+      TestInstance instance = selectNextInstance(instances);
+      assertThat(lockNewRows(instance, reply.getTransactionId()).getStatus()).isEqualTo(Status.OK);
+      instance.vote(reply.getTransactionId(), Vote.READ_ONLY);
+      reply = requestBegin();
+    }
+    return reply;
   }
 
   private Reply requestBegin() {

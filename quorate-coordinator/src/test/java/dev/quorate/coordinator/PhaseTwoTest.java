@@ -483,4 +483,24 @@ class PhaseTwoTest {
   private static List<Long> listUndoIds(OrderBatch batch) {
     return batch.getUndosList().stream().map(UndoOrder::getTransactionId).toList();
   }
+
+  @Test
+  void orderThatFailsEveryBatchDoesNotBlockTheOthers() {
+    List<Long> ids = IntStream.range(0, 10).mapToObj(stock::prepare).toList();
+    ids.forEach(cluster::rollBack);
+    cluster.commit(stock.prepare(10));
+
+    for (int count = 0; count < 100 && stock.getStatistics().backlogCount() > 1; count++) {
+      OrderBatch batch = stock.receiveOrders();
+      boolean fails =
+          batch.getUndosList().stream().anyMatch(undo -> undo.getTransactionId() == ids.get(3));
+      stock.report(batch, OrderReport.newBuilder().setFailure(fails ? "connection reset" : ""));
+    }
+    assertThat(stock.getStatistics().backlogCount()).isEqualTo(1);
+
+    for (int count = 0; count < 10 && stock.getStatistics().backlogCount() > 0; count++) {
+      stock.applyOrders();
+    }
+    assertThat(stock.getStatistics().backlogCount()).isZero();
+  }
 }

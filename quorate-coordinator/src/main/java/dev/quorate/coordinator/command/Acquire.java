@@ -47,6 +47,18 @@ public record Acquire(
         (header.flags() >> 1) & MAX_PRIORITY);
   }
 
+  public Acquire withPriority(int newPriority) {
+    return new Acquire(
+        resourceId,
+        transactionId,
+        branchId,
+        writeKeys,
+        reservationKeys,
+        marks,
+        mayWait,
+        newPriority);
+  }
+
   public void writeTo(WordWriter output) {
     output.write(resourceId);
     output.write(transactionId);

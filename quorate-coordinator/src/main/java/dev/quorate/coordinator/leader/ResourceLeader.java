@@ -95,8 +95,10 @@ final class ResourceLeader implements ResourceObserver {
   }
 
   void flush() {
+    resources.getAll().forEach(resource -> resource.dependencies.flush(context.nowMs));
     priorityQueries.flush();
     waitMonitor.flush();
+    deadlockDetector.flush();
     checks.flush();
     orphanSweep.flush();
     for (AttachedResource resource : resources.getAll()) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.Arrays;
 
 /**
  * Who holds each key of one resource. A write lock excludes every other transaction. Reservations
@@ -119,6 +120,17 @@ public final class LockTable {
       }
     }
     return true;
+  }
+
+  /** Returns whether a grant of {@code request} would add no key or mark. */
+  boolean holdsAllKeys(Acquire request) {
+    return holdsAllKeys(request.transactionId(), KeyMode.WRITE, request.writeKeys())
+        && holdsAllKeys(request.transactionId(), KeyMode.RESERVATION, request.reservationKeys())
+        && holdsAllKeys(request.transactionId(), KeyMode.MARK, request.marks());
+  }
+
+  private boolean holdsAllKeys(long transactionId, KeyMode mode, long[] keys) {
+    return Arrays.stream(keys).allMatch(key -> getHolders(mode, key).contains(transactionId));
   }
 
   /** Returns whether {@code waiter} cannot have {@code key} now. */

@@ -18,6 +18,7 @@ import dev.quorate.protocol.wire.Status;
 import dev.quorate.protocol.wire.UndoOrder;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -50,6 +51,7 @@ public final class Resource {
   private final Long2ObjectOpenHashMap<Pending> pending = new Long2ObjectOpenHashMap<>();
   private final LongSortedSet parkedIds = new LongRBTreeSet();
   private final UndoHistory undoHistory = new UndoHistory();
+  private final GrantHistory grantHistory = new GrantHistory();
   private final LongQueue verificationQueue;
   private final LongQueue cleanupQueue;
   private final LongQueue barrierCleanupQueue;
@@ -141,6 +143,27 @@ public final class Resource {
       advanceQueues();
     }
     return queues.find(waiter.id()) == null ? new Answer(Status.OK) : waiter;
+  }
+
+  /** Returns the waiter or the grant of an earlier copy of {@code request}, or null. */
+  public @Nullable AcquireOutcome findEarlierOutcome(Acquire request) {
+    if (request.mayWait() && queues.findEqualWaiter(request) instanceof Waiter waiter) {
+      return waiter;
+    }
+    return open.get(request.transactionId()) instanceof Open holder
+            && LongArraySets.contains(holder.grantedBranchIds(), request.branchId())
+            && locks.holdsAllKeys(request)
+        ? new Answer(Status.OK)
+        : null;
+  }
+
+  /** Estimates by how much a grant of {@code request} raises {@link #estimateSizeBytes}. */
+  public static long estimateGrantBytes(Acquire request) {
+    return HeapSizes.OPEN_PARTICIPATION
+        + HeapSizes.HELD_KEY
+            * (request.writeKeys().length
+                + request.reservationKeys().length
+                + request.marks().length);
   }
 
   public void cancelWait(long waiterId) {
@@ -269,6 +292,15 @@ public final class Resource {
     return undoHistory;
   }
 
+  /**
+   * Returns the keys of a transaction that are known to be granted after the entry {@code index}.
+   */
+  public LongList listKeysGrantedAfter(long transactionId, KeyMode mode, long index) {
+    return open.get(transactionId) instanceof Open holder
+        ? grantHistory.listKeysGrantedAfter(holder, mode, index)
+        : LongList.of();
+  }
+
   public long getNextWaiterId() {
     return nextWaiterId;
   }
@@ -355,6 +387,7 @@ public final class Resource {
         + HeapSizes.OPEN_PARTICIPATION * open.size()
         + locks.estimateHolderBytes()
         + queues.estimateSizeBytes()
+        + grantHistory.estimateSizeBytes()
         + estimateOrderBytes();
   }
 
@@ -399,6 +432,7 @@ public final class Resource {
       }
     }
     observer.onParticipationClosed(this, transactionId);
+    grantHistory.removeHolder(transactionId);
     return open.remove(transactionId);
   }
 
@@ -423,6 +457,9 @@ public final class Resource {
     long[] writeKeys = locks.lock(transactionId, request.writeKeys());
     long[] reservationKeys = locks.reserve(transactionId, request.reservationKeys());
     long[] marks = locks.addMarks(transactionId, request.marks());
+    if (writeKeys.length + reservationKeys.length + marks.length > 0) {
+      grantHistory.recordGrant(holder, clock.getIndex());
+    }
     open.put(
         transactionId,
         holder.withGrant(request.branchId(), clock, writeKeys, reservationKeys, marks));

@@ -1,7 +1,9 @@
 package dev.quorate.coordinator.resource;
 
+import dev.quorate.coordinator.command.Acquire;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,14 @@ public final class WaitQueues {
   private final WaiterSets<Long> writersByKey = WaiterSets.createInPositionOrder();
   private final WaiterSets<Long> reserversByKey = WaiterSets.createInPositionOrder();
 
+  private final WaiterSets<BranchKey> waitersByBranch = WaiterSets.createInArrivalOrder();
   private long slotCount;
+
+  private record BranchKey(long transactionId, long branchId) {
+    BranchKey(Acquire request) {
+      this(request.transactionId(), request.branchId());
+    }
+  }
 
   public boolean isEmpty() {
     return waitersById.isEmpty();
@@ -43,6 +52,17 @@ public final class WaitQueues {
     return waitersByTransaction.copyWaiters(transactionId);
   }
 
+  /** Returns the waiter of the same branch with the same keys and marks, or null. */
+  @Nullable Waiter findEqualWaiter(Acquire request) {
+    return !isEmpty()
+            && waitersByBranch.findFirst(new BranchKey(request)) instanceof Waiter waiter
+            && Arrays.equals(waiter.request().writeKeys(), request.writeKeys())
+            && Arrays.equals(waiter.request().reservationKeys(), request.reservationKeys())
+            && Arrays.equals(waiter.request().marks(), request.marks())
+        ? waiter
+        : null;
+  }
+
   boolean hasWaiterOf(long transactionId) {
     return waitersByTransaction.findFirst(transactionId) != null;
   }
@@ -63,6 +83,7 @@ public final class WaitQueues {
   void add(Waiter waiter) {
     waitersById.put(waiter.id(), waiter);
     waitersByTransaction.add(waiter.getTransactionId(), waiter);
+    waitersByBranch.add(new BranchKey(waiter.request()), waiter);
     slotCount += waiter.getKeyCount();
     for (int index = 0; index < waiter.getKeyCount(); index++) {
       (waiter.isWriteKey(index) ? writersByKey : reserversByKey).add(waiter.getKey(index), waiter);
@@ -74,6 +95,7 @@ public final class WaitQueues {
       throw new IllegalStateException(waiter + " is not queued");
     }
     waitersByTransaction.remove(waiter.getTransactionId(), waiter);
+    waitersByBranch.remove(new BranchKey(waiter.request()), waiter);
     slotCount -= waiter.getKeyCount();
     for (int index = 0; index < waiter.getKeyCount(); index++) {
       (waiter.isWriteKey(index) ? writersByKey : reserversByKey)

@@ -23,6 +23,7 @@ import dev.quorate.coordinator.home.EnlistmentResult;
 import dev.quorate.coordinator.home.HomeObserver;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
+import dev.quorate.coordinator.resource.AcquireOutcome;
 import dev.quorate.coordinator.resource.EntryClock;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.ResourceObserver;
@@ -49,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroupState {
   /** The version of log entries and snapshots that this code writes, and the highest it reads. */
   public static final int FORMAT_VERSION = 3;
+
+  /** From this format version on, a repeated acquire gets the waiter or grant of its first copy. */
+  private static final int REPEATED_ACQUIRE_FORMAT_VERSION = 3;
 
   private static final int MAX_RETAINED_RESOLUTION_COUNT = 1_000;
 
@@ -348,7 +352,13 @@ public final class GroupState {
     WordReader acquires = new WordReader(commands.getAcquires());
     for (int index = 0; acquires.hasNext(); index++) {
       Acquire acquire = Acquire.readFrom(acquires);
-      reportResult(callbacks.acquires(), index, getResource(acquire.resourceId()).acquire(acquire));
+      Resource resource = getResource(acquire.resourceId());
+      AcquireOutcome earlier =
+          commands.getFormatVersion() >= REPEATED_ACQUIRE_FORMAT_VERSION
+              ? resource.findEarlierOutcome(acquire)
+              : null;
+      reportResult(
+          callbacks.acquires(), index, earlier == null ? resource.acquire(acquire) : earlier);
     }
   }
 

@@ -76,6 +76,7 @@ final class AcquireCall<T extends @Nullable Object> extends FutureCall<T> {
     branch.handleAcquireSent();
     request
         .setRequestId(requestId)
+        .setFirstArrivalIndex(getFirstArrivalIndex())
         .setResourceId(getResource().id())
         .setTransactionId(branch.getTransactionId())
         .setTransactionSignature(branch.getSignature())

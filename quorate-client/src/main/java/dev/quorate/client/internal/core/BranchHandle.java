@@ -204,6 +204,7 @@ final class BranchHandle implements Branch {
    */
   void handleBacklogRefusal() {
     isAcquireSent = acquireSendCount > 1;
+    releaseAdmission(dispatcher.getEnvironment().getTimeNanos());
   }
 
   void handleAcquireAnswered(boolean isGranted) {

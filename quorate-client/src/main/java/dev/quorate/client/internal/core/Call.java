@@ -14,6 +14,7 @@ abstract class Call implements Task {
   private final long timeoutNanos;
   private long startNanos;
   private long requestId;
+  private long firstArrivalIndex;
 
   Call(int groupId, long timeoutNanos) {
     this.groupId = groupId;
@@ -71,6 +72,15 @@ abstract class Call implements Task {
 
   final void setRequestId(long requestId) {
     this.requestId = requestId;
+  }
+
+  /** Returns the log index at which the call started to wait for dependencies, or 0 (V6). */
+  final long getFirstArrivalIndex() {
+    return firstArrivalIndex;
+  }
+
+  final void setFirstArrivalIndex(long firstArrivalIndex) {
+    this.firstArrivalIndex = firstArrivalIndex;
   }
 
   final long getStartNanos() {

@@ -78,6 +78,7 @@ final class CheckLocksCall<T> extends FutureCall<T> {
         RequestBatch.LOCK_CHECKS_FIELD_NUMBER,
         request
             .setRequestId(requestId)
+            .setFirstArrivalIndex(getFirstArrivalIndex())
             .setResourceId(resource.id())
             .setWaitMs(LockConversions.computeRemainingWaitMs(waitMs, nowNanos - getStartNanos()))
             .build());

@@ -242,8 +242,16 @@ final class GroupSession implements LeaderTracker.Listener {
       Reply reply = replies.getReplies(index);
       completeCall(reply.getRequestId(), reply, nowNanos);
     }
+    replies.getArrivalIndexesMap().forEach(this::recordArrivalIndex);
     replies.getWaitingRequestIdsList().forEach(pacer::recordWait);
     scheduleFlush();
+  }
+
+  private void recordArrivalIndex(long requestId, long index) {
+    Call call = sentCalls.findCall(requestId);
+    if (call != null) {
+      call.setFirstArrivalIndex(index);
+    }
   }
 
   private void pingIfSilent(long nowNanos) {
@@ -261,7 +269,9 @@ final class GroupSession implements LeaderTracker.Listener {
         pacer.recordReply(requestId, nowNanos);
       }
       call.handleReply(findCause(call, reply));
-    } else if (reply.getStatus() != Status.OK && attachIdsByResourceId.containsValue(requestId)) {
+    } else if (reply.getStatus() == Status.OK) {
+      attachRefusals.remove(requestId);
+    } else if (attachIdsByResourceId.containsValue(requestId)) {
       attachRefusals.put(requestId, reply);
     }
   }
@@ -276,8 +286,17 @@ final class GroupSession implements LeaderTracker.Listener {
 
   private void addToFrame(Call call, long nowNanos) {
     ResourceRoute resource = call.getResource();
-    if (resource != null && !attachIdsByResourceId.containsKey(resource.id())) {
+    // A refused poll is repeated every second, and its attach with it.
+    Reply refusal =
+        resource != null && call.isLongPoll()
+            ? attachRefusals.remove(attachIdsByResourceId.get(resource.id()))
+            : null;
+    if (resource != null
+        && (refusal != null || !attachIdsByResourceId.containsKey(resource.id()))) {
       long attachId = sentCalls.allocateRequestId();
+      if (refusal != null) {
+        attachRefusals.put(attachId, refusal);
+      }
       attachIdsByResourceId.put(resource.id(), attachId);
       frame.addRequest(
           RequestBatch.ATTACHES_FIELD_NUMBER, createAttach(resource, attachId).build());

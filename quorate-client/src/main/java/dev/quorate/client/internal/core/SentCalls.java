@@ -41,14 +41,17 @@ final class SentCalls {
 
   /** Removes and returns the call that has {@code requestId}, or returns null if none has. */
   @Nullable Call removeCall(long requestId) {
-    int slotIndex = computeSlotIndex(requestId);
-    Call call = slots[slotIndex];
-    if (call == null || call.getRequestId() != requestId) {
-      return null;
+    Call call = findCall(requestId);
+    if (call != null) {
+      slots[computeSlotIndex(requestId)] = null;
+      callCount--;
     }
-    slots[slotIndex] = null;
-    callCount--;
     return call;
+  }
+
+  @Nullable Call findCall(long requestId) {
+    Call call = slots[computeSlotIndex(requestId)];
+    return call != null && call.getRequestId() == requestId ? call : null;
   }
 
   /** Removes and returns the matching calls, oldest first. */

@@ -7,8 +7,10 @@ import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.ErrorCode;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.AdmissionWindow;
 import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.DecideRequest;
 import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.RollbackCause;
@@ -54,6 +56,50 @@ class BranchTest extends ClientFixture {
 
     assertThat(getFailure(branch.acquireAsync(KEYS, List.of())).getCode())
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void refusedAttachIsRepeatedOnTheSameConnection() {
+    cluster.scripts[0].attachStatus = Status.LIMIT_EXCEEDED;
+    cluster.scripts[0].pollStatus = Status.PERMISSION_DENIED;
+    Branch branch = openResource().openBranch(context);
+    cluster.runFor(100);
+
+    cluster.scripts[0].attachStatus = Status.OK;
+    cluster.scripts[0].pollStatus = null;
+    cluster.runFor(1_100);
+
+    assertThat(cluster.runUntilDone(branch.acquireAsync(KEYS, List.of()))).isCompleted();
+  }
+
+  @Test
+  void branchesRefusedByFullBacklogLeaveTheAdmissionWindow() {
+    cluster.scripts[0].acquireStatus = Status.BACKLOG_FULL;
+    var resource = openResource();
+    for (int count = 0; count < AdmissionWindow.IDLE_LIMIT; count++) {
+      var unused = resource.openBranch(context).acquireAsync(KEYS, List.of());
+    }
+    cluster.runFor(10);
+
+    cluster.scripts[0].acquireStatus = Status.OK;
+
+    assertThat(cluster.measureMs(() -> resource.openBranch(context).acquireAsync(KEYS, List.of())))
+        .isLessThan(10);
+  }
+
+  @Test
+  void repeatedAcquireNamesItsFirstArrival() {
+    cluster.scripts[0].acquireStatus = null;
+    cluster.scripts[0].arrivalIndex = 5;
+    var unused = openResource().openBranch(context).acquireAsync(KEYS, List.of());
+    cluster.runFor(10);
+
+    cluster.reset(cluster.listOpenConnections().get(0));
+    cluster.runFor(100);
+
+    assertThat(cluster.listRequests(RequestBatch::getAcquiresList))
+        .map(AcquireRequest::getFirstArrivalIndex)
+        .containsExactly(0L, 5L);
   }
 
   @Test

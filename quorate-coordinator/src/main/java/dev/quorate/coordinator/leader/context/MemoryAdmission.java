@@ -10,8 +10,8 @@ import dev.quorate.protocol.wire.Status;
 
 /**
  * Refuses the requests that would exceed the {@link MemoryBudget} of the group's fullest node. As
- * that fills, it refuses the branches of resources with large backlogs, then begins, and then all
- * lock requests. It refuses nothing that frees memory.
+ * that fills, it refuses the lock requests of large resources, then begins, and then all lock
+ * requests. It refuses nothing that frees memory.
  */
 public final class MemoryAdmission {
   /** The rest of the budget lets the open transactions finish. */
@@ -19,6 +19,9 @@ public final class MemoryAdmission {
 
   /** A backlog stops growing before begins are refused, however many databases are down. */
   private static final int MAX_BACKLOG_PER_FREE_BYTE = 16;
+
+  /** Only a resource of at most this size may use the reserve for open transactions. */
+  private static final double SMALL_RESOURCE_SHARE = 0.02;
 
   /** A key is 8 bytes in the log, and its request stays in memory until it is answered. */
   private static final int HEAP_BYTES_PER_LOG_BYTE = 24;
@@ -55,14 +58,25 @@ public final class MemoryAdmission {
         begin, BEGIN_SHARE, (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
   }
 
-  /** Refuses {@code acquire} and returns false, unless there is memory for more locks. */
-  public boolean checkAcquire(Request acquire, Resource resource, long transactionId) {
+  /**
+   * Refuses {@code acquire} and returns false, unless its resource may grow by {@code addedBytes}.
+   */
+  public boolean checkAcquire(
+      Request acquire, Resource resource, long transactionId, long addedBytes) {
     long freeBytes = computeFreeBytes(BEGIN_SHARE);
     long maxBacklogBytes =
         freeBytes > 0
             ? MAX_BACKLOG_PER_FREE_BYTE * freeBytes
             : (long) ((1 - BEGIN_SHARE) * budget.getLimitBytes());
-    if (resource.estimateBacklogBytes() > maxBacklogBytes && resource.find(transactionId) == null) {
+    // Any lock can become backlog, which stays for as long as its database is unreachable.
+    long sizeBytes = resource.estimateSizeBytes() + addedBytes;
+    boolean isTooLarge =
+        addedBytes > 0
+            && sizeBytes > MAX_BACKLOG_PER_FREE_BYTE * (freeBytes - addedBytes)
+            && sizeBytes > SMALL_RESOURCE_SHARE * budget.getLimitBytes();
+    long backlogBytes = resource.estimateBacklogBytes();
+    if ((backlogBytes > maxBacklogBytes || (isTooLarge && backlogBytes > sizeBytes / 2))
+        && resource.find(transactionId) == null) {
       context.counters.increment(Counter.BACKLOG_REFUSALS);
       acquire.refuse(
           Status.BACKLOG_FULL,
@@ -72,6 +86,18 @@ public final class MemoryAdmission {
               + " has "
               + resource.getBacklogCount()
               + " orders that await phase two");
+      return false;
+    }
+    if (isTooLarge) {
+      context.counters.increment(Counter.OVERLOAD_REFUSALS);
+      acquire.refuse(
+          Status.OVERLOADED,
+          describeLimit(BEGIN_SHARE)
+              + ", and "
+              + resource.getName()
+              + " would use "
+              + (sizeBytes >> 10)
+              + " KiB");
       return false;
     }
     return freeBytes > 0 || checkShare(acquire, 1, /* reservedBytes= */ 0);

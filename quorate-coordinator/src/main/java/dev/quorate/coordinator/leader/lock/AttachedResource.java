@@ -29,7 +29,7 @@ public final class AttachedResource {
   AttachedResource(LeaderContext context, Resource state) {
     this.state = state;
     this.id = state.getId();
-    this.dependencies = new DependencyWaits(state.getLocks(), context.memory);
+    this.dependencies = new DependencyWaits(state, context.memory);
     this.binder = new DatabaseBinder(context, state, attachments);
     this.dispatcher = new PhaseTwoDispatcher(context, state, binder);
   }

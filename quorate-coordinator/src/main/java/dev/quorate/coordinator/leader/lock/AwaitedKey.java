@@ -20,6 +20,8 @@ final class AwaitedKey {
   /** Replaces the reader's grant sequence if the dependency does not exclude a holder. */
   private static final long NO_GRANT = -1;
 
+  private static final int MAX_SAMPLE_SIZE = 32;
+
   private static final Comparator<SortKey> COMPARATOR =
       Comparator.comparingLong(SortKey::readerGrantSequence)
           .thenComparingLong(SortKey::excludedHolderId)
@@ -109,16 +111,17 @@ final class AwaitedKey {
       return;
     }
     int sampleSize = Math.min(maxCount + 1, holderCountByGrantSequence.getOrDefault(0L, 0));
-    if (initialHolderSample.size() < sampleSize) {
-      initialHolderSample.clear();
+    LongArrayList sample = sampleSize > MAX_SAMPLE_SIZE ? new LongArrayList() : initialHolderSample;
+    if (sample.size() < sampleSize) {
+      sample.clear();
       allHolders
           .longStream()
           .filter(holderId -> !grantSequences.containsKey(holderId))
           .limit(sampleSize)
-          .forEach(initialHolderSample::add);
+          .forEach(sample::add);
     }
     LongIterator holders =
-        LongIterators.concat(initialHolderSample.iterator(), grantSequences.keySet().iterator());
+        LongIterators.concat(sample.iterator(), grantSequences.keySet().iterator());
     while (result.size() < maxCount && holders.hasNext()) {
       long holderId = holders.nextLong();
       if (grantSequences.get(holderId) >= dependency.sequence) {

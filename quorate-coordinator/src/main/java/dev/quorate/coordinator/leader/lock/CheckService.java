@@ -59,6 +59,7 @@ public final class CheckService {
             resource,
             message.getTransactionId(),
             message.getBranchId(),
+            message.getFirstArrivalIndex(),
             message.getReadsList());
     long waitMs = Integer.toUnsignedLong(message.getWaitMs());
     if (waitMs != 0) {
@@ -74,6 +75,7 @@ public final class CheckService {
       validation.startWait(() -> decidedChecks.add(check));
       waitingChecks.put(check, findBlocker(check));
       session.reportWait(request.id());
+      validation.reportArrival(request, context.runtime);
     }
   }
 

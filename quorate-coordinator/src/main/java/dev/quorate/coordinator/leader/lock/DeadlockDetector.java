@@ -1,14 +1,16 @@
 package dev.quorate.coordinator.leader.lock;
 
 import dev.quorate.coordinator.format.Probe;
+import dev.quorate.coordinator.format.ProbeOrBuilder;
 import dev.quorate.coordinator.format.WaitStep;
 import dev.quorate.coordinator.home.Member;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.leader.context.LeaderContext;
 import dev.quorate.coordinator.leader.context.SliceBudget;
+import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Participation;
-import dev.quorate.coordinator.resource.Resource;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -23,10 +25,13 @@ import java.util.List;
  * or a delay.
  */
 public final class DeadlockDetector {
-  /** Longer cycles, and holders beyond the first few, are left to the lock wait timeout. */
+  /** Longer cycles are left to the lock wait timeout. */
   private static final int MAX_PATH_LENGTH = 16;
 
+  /** A probe reaches further blockers through the {@link FanOutQueue}. */
   private static final int MAX_BLOCKER_COUNT = 16;
+
+  private static final int MAX_VICTIM_COUNT = 1_024;
 
   private static final long AGE_RESOLUTION_MS = 1_000;
 
@@ -39,10 +44,12 @@ public final class DeadlockDetector {
   /** Bounds the work when shared holders make probes multiply. */
   private final SliceBudget budget = new SliceBudget();
 
-  /** Hashes of a probe's id and a transaction that it was sent to, oldest first. */
-  private final LongLinkedOpenHashSet blockerVisits = new LongLinkedOpenHashSet();
+  /** The shortest path length by hash of a probe's id and a transaction, oldest first. */
+  private final Long2IntLinkedOpenHashMap blockerVisits = new Long2IntLinkedOpenHashMap();
 
-  private final LongLinkedOpenHashSet memberVisits = new LongLinkedOpenHashSet();
+  private final Long2IntLinkedOpenHashMap memberVisits = new Long2IntLinkedOpenHashMap();
+  private final LongLinkedOpenHashSet recentVictimIds = new LongLinkedOpenHashSet();
+  private final FanOutQueue fanOuts = new FanOutQueue(this::sendToBlocker);
   private long probeCount;
 
   public DeadlockDetector(LeaderContext context, AttachedResources resources) {
@@ -60,6 +67,10 @@ public final class DeadlockDetector {
   }
 
   public void handleProbe(Probe probe) {
+    if (probe.getTargetTransactionId() == LockTable.NO_TRANSACTION) {
+      abortVictim(probe.getPathList());
+      return;
+    }
     if (!budget.tryConsume(context.nowMs)) {
       return;
     }
@@ -77,11 +88,15 @@ public final class DeadlockDetector {
     }
   }
 
+  public void flush() {
+    fanOuts.flush(context.nowMs);
+  }
+
   private void sendToMembers(Probe probe) {
     Transaction target = context.state.getTransactions().find(probe.getTargetTransactionId());
     if (target == null
         || target.isDecided()
-        || !recordVisit(memberVisits, probe.getId(), probe.getTargetTransactionId())) {
+        || !recordVisit(memberVisits, probe, probe.getTargetTransactionId())) {
       return;
     }
     LongSet visitedResourceIds = new LongOpenHashSet();
@@ -111,16 +126,30 @@ public final class DeadlockDetector {
                     .setResourceId(waiter.resource.id)
                     .setWaiterId(waiter.id));
     if (probe.getTargetTransactionId() == probe.getOriginTransactionId()) {
-      WaitStep victim = selectVictim(extended.getPathList());
-      context.channels.get(victim.getGroupId()).getMessage().addDeadlockVictims(victim);
+      long lowestId =
+          extended.getPathList().stream().mapToLong(WaitStep::getTransactionId).min().orElseThrow();
+      context.getHomeChannel(lowestId).getMessage().addProbes(extended.clearTargetTransactionId());
     } else if (extended.getPathCount() < MAX_PATH_LENGTH) {
       sendToBlockers(waiter, extended);
     }
   }
 
+  /** Every probe of a cycle ends at this leader, so their different ages cause no second victim. */
+  private void abortVictim(List<WaitStep> cycle) {
+    WaitStep victim =
+        cycle.stream()
+            .filter(step -> recentVictimIds.contains(step.getTransactionId()))
+            .findFirst()
+            .orElseGet(() -> selectVictim(cycle));
+    if (recentVictimIds.add(victim.getTransactionId())
+        && recentVictimIds.size() > MAX_VICTIM_COUNT) {
+      recentVictimIds.removeFirstLong();
+    }
+    context.channels.get(victim.getGroupId()).getMessage().addDeadlockVictims(victim);
+  }
+
   /**
-   * Selects among the youngest transactions by hash. Probes measure ages at different moments, so
-   * small differences are ignored; every probe of one cycle then picks the same victim.
+   * Selects among the youngest transactions by hash, because ages are measured at different times.
    */
   private static WaitStep selectVictim(List<WaitStep> cycle) {
     long minAgeMs = cycle.stream().mapToLong(WaitStep::getAgeMs).min().orElseThrow();
@@ -130,29 +159,40 @@ public final class DeadlockDetector {
         .orElseThrow();
   }
 
-  /** Returns false if the probe has reached the transaction before, along another path. */
+  /** Returns false if the probe has reached the transaction before, along a path no longer. */
   private static boolean recordVisit(
-      LongLinkedOpenHashSet visits, long probeId, long transactionId) {
+      Long2IntLinkedOpenHashMap visits, ProbeOrBuilder probe, long transactionId) {
     if (visits.size() > MAX_VISIT_COUNT) {
-      visits.removeFirstLong();
+      visits.removeFirstInt();
     }
-    return visits.add(HashCommon.murmurHash3(probeId) ^ transactionId);
+    long visitHash = HashCommon.murmurHash3(probe.getId()) ^ transactionId;
+    if (visits.getOrDefault(visitHash, Integer.MAX_VALUE) <= probe.getPathCount()) {
+      return false;
+    }
+    visits.put(visitHash, probe.getPathCount());
+    return true;
   }
 
   private void sendToBlockers(PendingAcquire waiter, Probe.Builder probe) {
-    AttachedResource resource = waiter.resource;
-    Resource state = resource.state;
-    List<WaitStep> path = probe.getPathList();
-    for (long blocker : waiter.findProbeTargets(MAX_BLOCKER_COUNT)) {
-      if (state.find(blocker) instanceof Participation.Pending) {
-        resource.dispatcher.expedite(blocker);
-      } else if (path.stream().noneMatch(step -> step.getTransactionId() == blocker)
-          && recordVisit(blockerVisits, probe.getId(), blocker)) {
-        context
-            .getHomeChannel(blocker)
-            .getMessage()
-            .addProbes(probe.setTargetTransactionId(blocker).build());
-      }
+    long[] blockers = waiter.findProbeTargets(MAX_BLOCKER_COUNT);
+    for (long blocker : blockers) {
+      sendToBlocker(waiter, probe, blocker);
+    }
+    // The waiter's own transaction can have been one of the first holders.
+    if (blockers.length >= MAX_BLOCKER_COUNT - 1) {
+      fanOuts.addProbe(waiter, probe, context.nowMs);
+    }
+  }
+
+  private void sendToBlocker(PendingAcquire waiter, Probe.Builder probe, long blocker) {
+    if (waiter.resource.state.find(blocker) instanceof Participation.Pending) {
+      waiter.resource.dispatcher.expedite(blocker);
+    } else if (probe.getPathList().stream().noneMatch(step -> step.getTransactionId() == blocker)
+        && recordVisit(blockerVisits, probe, blocker)) {
+      context
+          .getHomeChannel(blocker)
+          .getMessage()
+          .addProbes(probe.setTargetTransactionId(blocker).build());
     }
   }
 }

@@ -5,9 +5,13 @@ import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.LockTable;
 import dev.quorate.coordinator.resource.Participation;
+import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.protocol.MarkHashes;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -17,9 +21,25 @@ import java.util.Map;
  * holders that are granted while a key is awaited are recorded instead.
  */
 public final class DependencyWaits {
+  private static final long SCAN_INTERVAL_MS = 50;
+
+  /**
+   * A step visits one holder or {@link #KEYS_PER_SCAN_STEP} of its keys. Probes get at least half.
+   */
+  private static final int SCAN_STEPS_PER_INTERVAL = 100_000;
+
+  private static final int KEYS_PER_SCAN_STEP = 16;
+
+  private final Resource resource;
   private final LockTable locks;
   private final MemoryAdmission memory;
   private final Map<HeldKey, AwaitedKey> awaitedKeys = new HashMap<>();
+
+  /** These also await holders that their first copy did not, so they are scanned in turn. */
+  final LinkedHashSet<ReadValidation> repeatedWaits = new LinkedHashSet<>();
+
+  private long nextScanMs;
+  private int remainingScanSteps;
 
   /** The number of awaited dependencies, which orders them among the grants. */
   private long sequence;
@@ -51,9 +71,10 @@ public final class DependencyWaits {
     }
   }
 
-  DependencyWaits(LockTable locks, MemoryAdmission memory) {
+  DependencyWaits(Resource resource, MemoryAdmission memory) {
     this.memory = memory;
-    this.locks = locks;
+    this.resource = resource;
+    this.locks = resource.getLocks();
   }
 
   public int getWaitCount() {
@@ -100,6 +121,41 @@ public final class DependencyWaits {
     if (awaitedKeys.get(dependency.key) instanceof AwaitedKey awaited) {
       awaited.addIncludedHolders(dependency, getHolders(dependency), holders, maxCount);
     }
+  }
+
+  /**
+   * Like {@link #addHolders}, without those that got the key after the entry {@code index}. Returns
+   * false if the result is incomplete because this interval has no scan steps left.
+   */
+  boolean addEarlierHolders(Dependency dependency, long index, LongSet holders, int maxCount) {
+    remainingScanSteps--;
+    for (LongIterator each = getHolders(dependency).iterator();
+        each.hasNext() && holders.size() < maxCount; ) {
+      if (remainingScanSteps <= 0) {
+        return false;
+      }
+      long holderId = each.nextLong();
+      LongList laterKeys = resource.listKeysGrantedAfter(holderId, dependency.key.mode(), index);
+      remainingScanSteps -= 1 + laterKeys.size() / KEYS_PER_SCAN_STEP;
+      if (holderId != dependency.readerId && !laterKeys.contains(dependency.key.hash())) {
+        holders.add(holderId);
+      }
+    }
+    return true;
+  }
+
+  public void flush(long nowMs) {
+    if (nowMs < nextScanMs) {
+      return;
+    }
+    nextScanMs = nowMs + SCAN_INTERVAL_MS;
+    remainingScanSteps = SCAN_STEPS_PER_INTERVAL / 2;
+    for (int count = repeatedWaits.size(); count > 0 && remainingScanSteps > 0; count--) {
+      ReadValidation validation = repeatedWaits.getFirst();
+      repeatedWaits.addLast(validation);
+      validation.skipLaterHolders();
+    }
+    remainingScanSteps += SCAN_STEPS_PER_INTERVAL / 2;
   }
 
   private LongSet getHolders(Dependency dependency) {

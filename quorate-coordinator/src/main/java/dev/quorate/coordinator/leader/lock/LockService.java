@@ -20,6 +20,7 @@ import dev.quorate.protocol.Limits;
 import dev.quorate.protocol.wire.AcquireRequest;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.jspecify.annotations.Nullable;
 
 /** Serves lock requests: admits or refuses them, appends them, and matches the results to them. */
 public final class LockService {
@@ -51,29 +52,56 @@ public final class LockService {
             acquire.getMarksCount(),
             acquire.getReadsList())
         || !resource.binder.checkServer(request)
-        || !checkMarkCount(request, resource, acquire)
         || !checkCapacity(request, resource, acquire.getTransactionId())) {
+      return;
+    }
+    Acquire command = createCommand(acquire);
+    // A repeated request adds nothing to what its first copy was admitted for.
+    AcquireOutcome earlier = resource.state.findEarlierOutcome(command);
+    long addedBytes = earlier == null ? Resource.estimateGrantBytes(command) : 0;
+    if ((earlier == null && !checkMarkCount(request, resource, acquire))
+        || !context.memory.checkAcquire(
+            request, resource.state, acquire.getTransactionId(), addedBytes)) {
       return;
     }
     PendingAcquire pending =
         new PendingAcquire(nextAcquireId++, request, resource, acquire, context);
     ReadValidation validation = pending.validation;
     if (validation == null || validation.isValid()) {
-      requestKeys(pending);
+      requestKeys(pending, command, earlier);
     } else if (acquire.getWaitMs() == 0 || validation.isAnyReadStale()) {
       context.runtime.runLinearizableRead(() -> pending.setLockStatus(Status.LOCK_CONFLICT));
       sendEnlistment(pending);
     } else if (RequestLimits.checkWaitCount(request, resource, validation)) {
       validation.startWait(pending::answerIfComplete);
       waitMonitor.watch(pending);
-      requestKeys(pending);
+      validation.reportArrival(request, context.runtime);
+      requestKeys(pending, command, earlier);
     }
   }
 
-  private void requestKeys(PendingAcquire pending) {
-    AcquireRequest acquire = pending.message;
+  private static Acquire createCommand(AcquireRequest acquire) {
     long[] writeKeys = KeyHashes.hashAll(acquire.getWriteKeysList(), LongArrays.EMPTY_ARRAY);
-    if (acquire.getWaitMs() != 0 && isContended(pending, writeKeys)) {
+    return new Acquire(
+        acquire.getResourceId(),
+        acquire.getTransactionId(),
+        acquire.getBranchId(),
+        writeKeys,
+        KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys),
+        acquire.getDeclaresMarks()
+            ? LongArraySets.copyElements(acquire.getMarksCount(), acquire::getMarks)
+            : Acquire.UNDECLARED_MARKS,
+        acquire.getWaitMs() != 0,
+        /* priority= */ 0);
+  }
+
+  private void requestKeys(
+      PendingAcquire pending, Acquire command, @Nullable AcquireOutcome earlier) {
+    AcquireRequest acquire = pending.message;
+    if (earlier instanceof Waiter waiter) {
+      pending.priority = waiter.request().priority();
+      submitAcquire(pending, command);
+    } else if (command.mayWait() && isContended(pending, command.writeKeys())) {
       // A branch that has only tried to get its keys is a member, but keeps nobody waiting.
       boolean holdsKeys =
           pending.resource.state.find(acquire.getTransactionId()) instanceof Participation own
@@ -81,42 +109,30 @@ public final class LockService {
       priorityQueries.findPriority(
           acquire.getTransactionId(),
           /* ignoredBranchId= */ holdsKeys ? 0 : acquire.getBranchId(),
-          priority -> handlePriority(pending, writeKeys, priority));
+          priority -> handlePriority(pending, command, priority));
     } else {
-      submitAcquire(pending, writeKeys);
+      submitAcquire(pending, command);
     }
   }
 
-  private void handlePriority(PendingAcquire pending, long[] writeKeys, int priority) {
+  private void handlePriority(PendingAcquire pending, Acquire command, int priority) {
     if (pending.isAnswered()) {
       return; // Its wait for dependencies has timed out.
     }
     pending.priority = priority;
     if (!pending.isSessionAttached()) {
       pending.refuse(Status.PERMISSION_DENIED, "The connection was closed or superseded");
-    } else if (admitToQueues(pending, writeKeys)) {
-      submitAcquire(pending, writeKeys);
+    } else if (admitToQueues(pending, command.writeKeys())) {
+      submitAcquire(pending, command);
     } else {
       context.counters.increment(Counter.LOCK_QUEUE_REFUSALS);
       pending.refuse(Status.LOCK_QUEUE_FULL, "The predicted wait for a contended key is too long");
     }
   }
 
-  private void submitAcquire(PendingAcquire pending, long[] writeKeys) {
-    AcquireRequest acquire = pending.message;
+  private void submitAcquire(PendingAcquire pending, Acquire command) {
     context.proposals.addAcquire(
-        new Acquire(
-            acquire.getResourceId(),
-            acquire.getTransactionId(),
-            acquire.getBranchId(),
-            writeKeys,
-            KeyHashes.hashAll(acquire.getReservationKeysList(), writeKeys),
-            acquire.getDeclaresMarks()
-                ? LongArraySets.copyElements(acquire.getMarksCount(), acquire::getMarks)
-                : Acquire.UNDECLARED_MARKS,
-            acquire.getWaitMs() != 0,
-            pending.priority),
-        outcome -> handleOutcome(pending, outcome));
+        command.withPriority(pending.priority), outcome -> handleOutcome(pending, outcome));
     // The enlistment leaves after the append and does not wait for the commit. Any outcome that
     // follows its acceptance therefore comes later in this log than the branch does (R1).
     sendEnlistment(pending);
@@ -154,6 +170,9 @@ public final class LockService {
     }
     AttachedResource resource = pending.resource;
     pending.waiter = waiter;
+    if (resource.waiting.get(waiter.id()) instanceof PendingAcquire firstCopy) {
+      firstCopy.refuse(Status.PERMISSION_DENIED, "The request was repeated on another connection");
+    }
     resource.waiting.put(waiter.id(), pending);
     LockTable locks = resource.state.getLocks();
     if (pending.hotKey == null
@@ -239,7 +258,7 @@ public final class LockService {
           state.getName() + " has " + state.getBacklogCount() + " orders that await phase two");
       return false;
     }
-    return context.memory.checkAcquire(request, state, transactionId);
+    return true;
   }
 
   /** Returns whether the request would probably queue, as far as the log is applied. */

@@ -80,6 +80,7 @@ public final class PendingAcquire {
                 resource,
                 message.getTransactionId(),
                 message.getBranchId(),
+                message.getFirstArrivalIndex(),
                 message.getReadsList());
   }
 
@@ -184,13 +185,18 @@ public final class PendingAcquire {
   long[] findProbeTargets(int maxCount) {
     if (context.nowMs >= probeTargetsExpiryMs) {
       probeTargets = findBlockers(maxCount).toLongArray();
-      int stepCount =
-          message.getWriteKeysCount()
-              + message.getReservationKeysCount()
-              + (validation == null ? 0 : validation.countScanSteps());
-      probeTargetsExpiryMs = context.nowMs + stepCount / PROBED_KEYS_PER_MS;
+      probeTargetsExpiryMs = context.nowMs + computeScanIntervalMs();
     }
     return probeTargets;
+  }
+
+  /** Returns the time that must follow a {@link #findBlockers} for a probe. */
+  int computeScanIntervalMs() {
+    int stepCount =
+        message.getWriteKeysCount()
+            + message.getReservationKeysCount()
+            + (validation == null ? 0 : validation.countScanSteps());
+    return stepCount / PROBED_KEYS_PER_MS;
   }
 
   void recordWaitStart() {

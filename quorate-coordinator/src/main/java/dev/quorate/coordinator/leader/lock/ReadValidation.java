@@ -1,8 +1,10 @@
 package dev.quorate.coordinator.leader.lock;
 
 import com.google.protobuf.ByteString;
+import dev.quorate.coordinator.GroupRuntime;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.Dependency;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.HeldKey;
+import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.KeyMode;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.UndoHistory;
@@ -11,6 +13,7 @@ import dev.quorate.protocol.MarkHashes;
 import dev.quorate.protocol.wire.Read;
 import dev.quorate.protocol.wire.ReadResult;
 import dev.quorate.protocol.wire.Reply;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +24,7 @@ import java.util.List;
  * <p>A write becomes visible only after its grant was applied and answered, so that state has every
  * write that the reads can have seen, provided that this node still led on arrival. The reply must
  * therefore follow a later log entry or quorum round. Nothing about reads is logged: a repeated
- * request is validated again from the same positions.
+ * request is validated again from the same positions, and names the index of its first arrival.
  */
 final class ReadValidation {
   /** The heap that a wait retains for each read or key, and for each dependency. */
@@ -33,6 +36,8 @@ final class ReadValidation {
   private final AttachedResource resource;
   private final long transactionId;
   private final long branchId;
+  private final long arrivalIndex;
+  private final long firstArrivalIndex;
   private final List<ReadState> reads;
 
   /** The dependencies of a check's keys, which have no result of their own. */
@@ -45,13 +50,19 @@ final class ReadValidation {
   private boolean isWaiting;
   private Runnable onDecided = () -> {};
 
-  /** {@code transactionId} is 0 outside a global transaction. */
+  /**
+   * {@code transactionId} is 0 outside a global transaction, and {@code firstArrivalIndex} unless
+   * the request is repeated.
+   */
   ReadValidation(
       GroupState group,
       AttachedResource resource,
       long transactionId,
       long branchId,
+      long firstArrivalIndex,
       List<Read> reads) {
+    this.arrivalIndex = group.getAppliedIndex();
+    this.firstArrivalIndex = firstArrivalIndex;
     this.group = group;
     this.resource = resource;
     this.transactionId = transactionId;
@@ -100,20 +111,57 @@ final class ReadValidation {
   void startWait(Runnable action) {
     onDecided = action;
     isWaiting = true;
+    if (firstArrivalIndex != 0) {
+      resource.dependencies.repeatedWaits.add(this);
+    }
     resource.dependencies.startWait(listDependencies(), estimateWaitBytes());
+  }
+
+  /** Tells the client what a repetition must name. A replaced leader's index could be too low. */
+  void reportArrival(Request request, GroupRuntime runtime) {
+    if (firstArrivalIndex == 0 && !reads.isEmpty()) {
+      runtime.runLinearizableRead(
+          () -> {
+            if (isWaiting) {
+              request.session().reportArrivalIndex(request.id(), arrivalIndex);
+            }
+          });
+    }
+  }
+
+  /** Ends the wait of a repeated request, if every remaining holder followed its first arrival. */
+  void skipLaterHolders() {
+    LongSet holders = new LongArraySet(1);
+    if (addEarlierHolders(holders, 1) && holders.isEmpty()) {
+      reads.forEach(read -> read.undecidedCount = 0);
+      dependencyCount = 0;
+      endWait();
+      onDecided.run();
+    }
+  }
+
+  private boolean addEarlierHolders(LongSet holders, int maxCount) {
+    return listDependencies().stream()
+        .allMatch(
+            each ->
+                resource.dependencies.addEarlierHolders(
+                    each, firstArrivalIndex, holders, maxCount));
   }
 
   /** Stops following the dependencies, if a wait is in progress. */
   void endWait() {
     if (isWaiting) {
       isWaiting = false;
+      resource.dependencies.repeatedWaits.remove(this);
       resource.dependencies.endWait(listDependencies(), estimateWaitBytes());
     }
   }
 
   /** Adds awaited transactions to {@code blockers}, until it has {@code maxCount} elements. */
   void addBlockers(LongSet blockers, int maxCount) {
-    if (isWaiting) {
+    if (isWaiting && firstArrivalIndex != 0) {
+      addEarlierHolders(blockers, maxCount);
+    } else if (isWaiting) {
       listDependencies()
           .forEach(each -> resource.dependencies.addHolders(each, blockers, maxCount));
     }

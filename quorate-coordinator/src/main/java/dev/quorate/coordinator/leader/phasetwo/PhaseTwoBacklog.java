@@ -79,6 +79,35 @@ final class PhaseTwoBacklog {
       return orders.size() + getCleanupCount();
     }
 
+    /**
+     * Separates the cleanup from the orders, or halves the orders. Returns itself if neither
+     * applies.
+     */
+    List<Claim> splitWork() {
+      if (getCleanupCount() > 0 && !orders.isEmpty()) {
+        return List.of(
+            new Claim(
+                List.of(), 0, verificationCount, recordCount, barrierCount, /* isFull= */ false),
+            selectOrders(0, orders.size()));
+      }
+      int middleIndex = orders.size() / 2;
+      return middleIndex == 0
+          ? List.of(this)
+          : List.of(selectOrders(0, middleIndex), selectOrders(middleIndex, orders.size()));
+    }
+
+    private Claim selectOrders(int startIndex, int endIndex) {
+      int selectedRetryCount =
+          Math.clamp(retryCount - (orders.size() - endIndex), 0, endIndex - startIndex);
+      return new Claim(
+          List.copyOf(orders.subList(startIndex, endIndex)),
+          selectedRetryCount,
+          0,
+          0,
+          0,
+          /* isFull= */ false);
+    }
+
     int getCost() {
       return orders.size() * ORDER_COST + getCleanupCount();
     }

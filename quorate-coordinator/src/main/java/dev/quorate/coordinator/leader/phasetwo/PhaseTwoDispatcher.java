@@ -39,6 +39,7 @@ public final class PhaseTwoDispatcher {
   private final LeaderContext context;
   private final Resource resource;
   private final PhaseTwoBacklog backlog;
+  private final FailedClaims failedClaims = new FailedClaims();
   private final PhaseTwoWindow window = new PhaseTwoWindow();
   private final PhaseTwoBackoff batchBackoff = new PhaseTwoBackoff();
 
@@ -194,6 +195,7 @@ public final class PhaseTwoDispatcher {
         || binder.isCheckpointDue()
         || isInspectionDue()
         || claim != null
+        || failedClaims.isClaimDue(nowMs)
         || backlog.isBatchDue(window.getCostLimit(), retryBackoff.hasElapsed(nowMs), nowMs);
   }
 
@@ -239,6 +241,9 @@ public final class PhaseTwoDispatcher {
   private @Nullable SentBatch createBatch(ClientSession session) {
     boolean isEmpty = isProbeDue || binder.isCheckpointDue();
     boolean isInspection = false;
+    if (claim == null) {
+      claim = failedClaims.takeDueClaim(context.nowMs);
+    }
     if (claim == null && !isEmpty) {
       Claim next =
           backlog.claimWork(
@@ -290,6 +295,7 @@ public final class PhaseTwoDispatcher {
         Math.max(sent.message.getNewCheckpoint(), sent.message.getFinalCheckpoint()));
     if (sent.claim != null) {
       claim = null;
+      failedClaims.recordSuccess();
       lastLatencyMs = latencyMs;
       logResults(sent.claim, session, report, latencyMs);
       return;
@@ -347,6 +353,9 @@ public final class PhaseTwoDispatcher {
     if (sent.sendTimesMs.isEmpty()) {
       batch = null;
       isProbeDue = true;
+      if (sent.claim != null && failedClaims.recordFailure(sent.claim, context.nowMs)) {
+        claim = null;
+      }
     }
   }
 

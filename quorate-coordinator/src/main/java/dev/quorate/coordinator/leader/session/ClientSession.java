@@ -72,6 +72,12 @@ public final class ClientSession {
     stopAwaitingReply(requestId);
   }
 
+  public void reportArrivalIndex(long requestId, long index) {
+    replies.putArrivalIndexes(requestId, index);
+    countReply();
+    sendRepliesIfAny();
+  }
+
   /** Sends a frame at the end of this turn, even an empty one. */
   public void scheduleSend() {
     if (!isSendScheduled) {

@@ -1,0 +1,16 @@
+# A failover turned waiting reads into a deadlock
+
+**Found by** a model that tested the real system (core2/04).
+
+**Symptom.** Of two transactions whose waits had no cycle, one became a deadlock victim after the leader stopped.
+
+**Cause.** The repeated request took its dependencies from the holders at its second arrival.
+
+**Fix.** The leader reports the index of the first arrival, and the client repeats it. The report follows a quorum round: a replaced leader's index could precede a grant that the read has seen.
+Every replica records the index of each open grant. A repeated wait still registers for all holders, so every undo reaches it. Its probes skip the later ones, and a scan every 50 ms ends it once only those remain.
+
+**Cost.** 32 bytes per open participation and 40 per grant, one quorum round per waiting read, and up to 50 ms per repeated one.
+
+**Limit.** The wait covers all holders, as before, if the leader fails before its report arrives, or its successor knows the grants only from a snapshot. Without the report, no process knows the order.
+
+**Tests.** `RepeatedRequestTest.waitingReadIgnoresHoldersAfterItsFirstArrival`, `waitingCheckIgnoresOnlyHoldersThatAreKnownToBeLater` and `BranchTest.repeatedAcquireNamesItsFirstArrival`.

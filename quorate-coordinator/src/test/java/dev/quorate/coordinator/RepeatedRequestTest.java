@@ -1,0 +1,146 @@
+package dev.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.coordinator.TestClient.Call;
+import dev.quorate.protocol.Limits;
+import dev.quorate.protocol.wire.AcquireRequest;
+import dev.quorate.protocol.wire.CheckLocksRequest;
+import dev.quorate.protocol.wire.ReadResult;
+import dev.quorate.protocol.wire.Status;
+import dev.quorate.protocol.wire.Vote;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that a client sends again after a reconnect or a failover. */
+class RepeatedRequestTest {
+  private static final long MARK = 77;
+
+  private final TestCluster cluster = new TestCluster();
+  private TestInstance stock = cluster.connectInstance(1);
+  private TestReads reads = new TestReads(stock);
+
+  @Test
+  void grantedRequestDoesNotCountItsOwnKeysOrMarks() {
+    AcquireRequest.Builder request =
+        reads
+            .createAcquire(
+                cluster.begin(), LongStream.rangeClosed(1, Limits.MAX_MARK_COUNT).toArray())
+            .addAllWriteKeys(
+                TestInstance.createKeys(IntStream.range(0, Limits.MAX_KEY_COUNT).toArray()));
+    stock.acquire(request);
+
+    assertThat(stock.acquire(request).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queuedRequestsKeepTheirWaitersAndOrder(boolean isFailover) {
+    long holderId = stock.prepare(1);
+    List<Long> waiterIds = IntStream.range(0, 20).mapToObj(_ -> cluster.begin()).toList();
+    waiterIds.forEach(id -> stock.lock(id, 1));
+    cluster.runFor(1_500);
+
+    reconnect(isFailover);
+    List<Call> calls =
+        waiterIds.reversed().stream()
+            .map(
+                id ->
+                    stock.acquire(
+                        stock
+                            .createAcquire(id)
+                            .addAllWriteKeys(TestInstance.createKeys(1))
+                            .setWaitMs(1_000)))
+            .toList()
+            .reversed();
+    cluster.runFor(900);
+
+    assertThat(stock.getStatistics().waiterCount()).isEqualTo(20);
+    cluster.commit(holderId);
+    for (int index = 0; index < calls.size(); index++) {
+      assertThat(calls.get(index).getStatus()).isEqualTo(Status.OK);
+      stock.vote(waiterIds.get(index), Vote.PREPARED);
+      cluster.commit(waiterIds.get(index));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingReadIgnoresHoldersAfterItsFirstArrival(boolean isFailover) {
+    long writerId = reads.prepareMarks(MARK);
+    List<Long> readerIds = List.of(cluster.begin(), cluster.begin());
+    readerIds.forEach(id -> stock.acquire(reads.createAcquire(id, MARK + 1)));
+    List<AcquireRequest.Builder> requests = new ArrayList<>();
+    for (long readerId : readerIds) {
+      requests.add(reads.createAcquire(readerId, MARK).addReads(reads.createRead(MARK)));
+      stock.acquire(requests.getLast());
+      requests.getLast().setFirstArrivalIndex(getLastArrivalIndex());
+    }
+
+    reconnect(isFailover);
+    List<Call> calls = requests.stream().map(stock::acquire).toList();
+    cluster.runFor(500);
+    assertThat(calls).noneMatch(Call::isAnswered);
+
+    cluster.commit(writerId);
+    cluster.runFor(100);
+    assertThat(calls.getFirst().getStatus()).isEqualTo(Status.OK);
+    assertThat(TestReads.getReadResult(calls.getFirst())).isEqualTo(ReadResult.READ_VALID);
+    assertThat(calls.getLast().isAnswered()).isFalse();
+
+    reads.undoTransaction(readerIds.getFirst());
+    assertThat(TestReads.getReadResult(calls.getLast())).isEqualTo(ReadResult.READ_STALE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingCheckIgnoresOnlyHoldersThatAreKnownToBeLater(boolean isSnapshotLoaded)
+      throws IOException {
+    long writerId = reads.prepareMarks(MARK);
+    CheckLocksRequest.Builder check =
+        CheckLocksRequest.newBuilder().addReads(reads.createRead(MARK)).setWaitMs(1_000);
+    reads.sendCheck(check);
+    check.setFirstArrivalIndex(getLastArrivalIndex());
+    reads.prepareMarks(MARK);
+
+    if (isSnapshotLoaded) {
+      cluster.replaceLeader(1);
+      check.getReadsBuilder(0).setPosition(cluster.getGroup(1).getAppliedIndex());
+    }
+    reconnect(/* isFailover= */ true);
+    Call call = reads.sendCheck(check);
+    cluster.commit(writerId);
+    cluster.runFor(1_100);
+
+    assertThat(TestReads.getReadResult(call))
+        .isEqualTo(isSnapshotLoaded ? ReadResult.READ_UNDECIDED : ReadResult.READ_VALID);
+  }
+
+  @Test
+  void leaderWithoutAQuorumReportsNoArrivalIndex() {
+    reads.prepareMarks(MARK);
+    stock.group.isQuorumLost = true;
+
+    reads.checkRead(reads.createRead(MARK), 1_000);
+
+    assertThat(getLastArrivalIndex()).isZero();
+  }
+
+  private long getLastArrivalIndex() {
+    return stock.lastFrame.getArrivalIndexesMap().values().stream().findAny().orElse(0L);
+  }
+
+  private void reconnect(boolean isFailover) {
+    if (isFailover) {
+      cluster.getGroup(1).electLeader();
+    }
+    stock = cluster.connectInstance(1);
+    reads = new TestReads(stock);
+  }
+}
