@@ -1,4 +1,10 @@
 package dev.quorate.server;
+import dev.quorate.server.admin.ReplicaRequests;
+import dev.quorate.server.admin.GroupStatus;
+import dev.quorate.raft.MembershipChangeResult;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import dev.quorate.server.admin.AdminRequest;
 
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.CheckoutDriver.configureClient;
@@ -101,6 +107,44 @@ class MembershipTest {
     admin.rebalanceReplicas();
     waitForPlacement(List.of(1, 2, 4), GROUP_COUNT);
     assertAllOutcomesAreCommitted(driver);
+  }
+
+  @Test
+  void leaderKeepsTheReplicaCountAgainstAStalePlan() throws Exception {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> sendToLeader(new AdminRequest.RemoveReplica(0, 3)))
+                    .hasMessageContaining("fewer than 3 voters"));
+  }
+
+  @Test
+  void removalDoesNotCountAStoppedLearner() throws Exception {
+    startNewNode(4, 1);
+    startNewNode(5, 1);
+    await().atMost(TIMEOUT).until(() -> admin.describeCluster().listNodeIds().size() == 5);
+    cluster.killNode(4);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> {
+              sendToLeader(new AdminRequest.AddReplica(0, 4));
+              return getFirstGroup().listMemberNodeIds().contains(4);
+            });
+
+    admin.removeNode(3);
+
+    assertThat(getFirstGroup().voterNodeIds()).containsExactly(1, 2, 5);
+  }
+
+  private void sendToLeader(AdminRequest request) throws IOException {
+ReplicaRequests.sendRequest(cluster.getAdminClient(), cluster.getConfig(getFirstGroup().leaderNodeId()).getAdvertisedAddress(), request);
+  }
+
+  private GroupStatus getFirstGroup() throws IOException {
+    return cluster.waitUntil(ClusterStatus::isAvailable).groups().getFirst();
   }
 
   @Test

@@ -1,4 +1,6 @@
 package dev.quorate.server.admin;
+import dev.quorate.raft.Member;
+import dev.quorate.raft.Replica;
 
 import static java.util.stream.Collectors.groupingBy;
 
@@ -22,7 +24,7 @@ final class LeaderRequests {
 
   /** The result stays incomplete if leadership ends before the answer is known. */
   static CompletableFuture<Object> answerRequest(
-      LoopCore core, AdminRequest.ToLeader request, String operatorName) {
+      LoopCore core, AdminRequest.ToLeader request, String operatorName, int replicaCount) {
     HostedGroup group = core.findGroup(request.groupId());
     if (group == null || !group.getReplica().isLeading()) {
       return CompletableFuture.failedFuture(
@@ -36,7 +38,7 @@ final class LeaderRequests {
               : CompletableFuture.failedFuture(
                   new IOException("The leader has no address for node " + add.nodeId()));
       case AdminRequest.RemoveReplica remove ->
-          CompletableFuture.completedFuture(group.getReplica().removeMember(remove.nodeId()));
+          removeReplica(group.getReplica(), remove.nodeId(), replicaCount);
       case AdminRequest.ListTransactions page ->
           readState(
               group, state -> state.listTransactions(page.afterTransactionId(), page.maxCount()));
@@ -69,6 +71,18 @@ final class LeaderRequests {
   }
 
   /** Reads after a quorum round, so that an operator never acts on a replaced leader's state. */
+  /** A command's plan can be stale, as when another command runs. */
+  private static CompletableFuture<Object> removeReplica(Replica replica, int nodeId, int replicaCount) {
+    List<Member> voters = replica.getStatus().membership().getVoters();
+    if (voters.size() <= replicaCount && voters.stream().anyMatch(voter -> voter.nodeId() == nodeId)) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "Without node %d, group %d would have fewer than %d voters; start or replace its stopped members, and repeat the command"
+                  .formatted(nodeId, replica.getStatus().groupId(), replicaCount)));
+    }
+    return CompletableFuture.completedFuture(replica.removeMember(nodeId));
+  }
+
   private static CompletableFuture<Object> readState(
       HostedGroup group, Function<GroupInspector, Object> reader) {
     CompletableFuture<Object> result = new CompletableFuture<>();

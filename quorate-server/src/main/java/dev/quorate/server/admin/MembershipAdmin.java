@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Adds, removes and replaces nodes while the cluster serves. Every operation can be run again after
- * an interruption, and then does what remains. Run one at a time.
+ * an interruption, and then does what remains.
  *
  * <p>Groups change one after another, which bounds the snapshot traffic. A group's new replica is a
  * voter before its old one is removed, so the group never has fewer copies than before.
@@ -140,6 +140,7 @@ public final class MembershipAdmin {
     planner.adjustPlan(plan);
 
     for (GroupStatus group : status.groups()) {
+      group.learnerNodeIds().forEach(nodeId -> plan.replaceStoppedLearner(group.groupId(), nodeId));
       Set<Integer> plannedNodeIds = plan.getMembers(group.groupId());
       for (int nodeId : plannedNodeIds) {
         if (availableNodeIds.contains(nodeId) && !group.voterNodeIds().contains(nodeId)) {

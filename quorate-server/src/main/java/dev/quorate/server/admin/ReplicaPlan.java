@@ -41,6 +41,14 @@ final class ReplicaPlan {
     return membersByGroup.get(groupId);
   }
 
+  /** Replaces a member that cannot become a voter, if an available node can. */
+  void replaceStoppedLearner(int groupId, int nodeId) {
+    SortedSet<Integer> members = getMembers(groupId);
+    if (!availableNodeIds.contains(nodeId) && members.remove(nodeId)) {
+      members.add(findCandidate(members).orElse(nodeId));
+    }
+  }
+
   /** Takes every replica from {@code nodeId}, and gives it to {@code successorId} unless 0. */
   void drainNode(int nodeId, int successorId) {
     availableNodeIds.remove(nodeId);
@@ -66,8 +74,7 @@ final class ReplicaPlan {
         members.remove(members.stream().max(removalPreference).orElseThrow());
       }
       while (members.size() < replicaCount) {
-        Optional<Integer> candidate =
-            availableNodeIds.stream().filter(id -> canJoin(id, members)).min(byReplicaCount);
+        Optional<Integer> candidate = findCandidate(members);
         if (candidate.isEmpty()) {
           throw new AdminException(
               "Each group needs %d replicas without a majority in one zone, but only the nodes %s can host them; add a node first"
@@ -116,6 +123,10 @@ final class ReplicaPlan {
       }
     }
     return false;
+  }
+
+  private Optional<Integer> findCandidate(SortedSet<Integer> members) {
+    return availableNodeIds.stream().filter(id -> canJoin(id, members)).min(byReplicaCount);
   }
 
   private boolean canJoin(int nodeId, SortedSet<Integer> members) {

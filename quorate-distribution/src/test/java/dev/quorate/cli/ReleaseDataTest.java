@@ -1,0 +1,139 @@
+package dev.quorate.cli;
+import dev.quorate.server.admin.AdminClient;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.sql.DataSource;
+import java.nio.file.Files;
+import dev.quorate.client.GlobalTransaction;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Matcher;
+import dev.quorate.server.config.NodeConfig;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.server.QuorateServer;
+import dev.quorate.server.admin.ResourceAdmin;
+import dev.quorate.protocol.ResourceName;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.io.TempDir;
+import dev.quorate.server.admin.TransactionAdmin;
+import dev.quorate.protocol.wire.UndoOrder;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static dev.quorate.cli.ReleaseDataWriter.TIMEOUT;
+import dev.quorate.cli.ReleaseDataWriter.Payment;
+import java.sql.Connection;
+import java.sql.Statement;
+import dev.quorate.client.Outcome;
+
+/**
+ * Starts from a node and a database that a release left when it was killed, with a parked conflict,
+ * pending orders of every kind, undecided transactions, a lock queue and half-finished actions.
+ */
+class ReleaseDataTest {
+  private static final Pattern REBIND_COMMAND = Pattern.compile("rebind (\\w+) (\\p{XDigit}{16})");
+
+  @TempDir Path directory;
+  private AdminClient admin;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1-log", "0.1-snapshot", "0.2-log", "0.2-snapshot"})
+  void pendingWorkSettles(String archiveName) throws Exception {
+    extractArchive("release-" + archiveName + ".zip");
+    NodeConfig config = ReleaseDataWriter.configureNode(directory, 1 << 20);
+    admin = AdminClient.create(List.of(config.getAdvertisedAddress()), null, TIMEOUT);
+    TransactionAdmin transactions = new TransactionAdmin(admin, TIMEOUT);
+    DataSource database = ReleaseDataWriter.openDatabase(directory);
+    Payment payment = new Payment(new CopyOnWriteArrayList<>(), "");
+    assertThat(readBalances(database)).isEqualTo("1,7,100,4,2,95,95,8");
+
+    try (var _ = QuorateServer.start(config, ReleaseDataWriter.ENVIRONMENT);
+        QuorateClient client = ReleaseDataWriter.connectClient(config);
+        QuorateDataSource accounts =
+            openCopy(() -> QuorateDataSource.wrap(client, "accounts", database, ReleaseDataWriter.OPTIONS));
+        var _ = openCopy(() -> ReleaseDataWriter.startParticipant(client, database, payment))) {
+      waitForBalances(database, "1,7,135,4,100,100,100,100");
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> assertThat(payment.callbacks()).containsOnly("confirm pending result", "cancel pending result"));
+      assertThat(Files.readAllLines(directory.resolve("outcomes.txt")))
+          .hasSize(10)
+          .allSatisfy(
+              line -> assertThat(line).endsWith(client.queryOutcome(Long.parseLong(line.split(" ", 2)[0])).name()));
+
+      if (archiveName.startsWith("0.1")) {
+        keepHalfFinishedActions(transactions);
+      }
+      await().atMost(TIMEOUT).until(() -> transactions.listConflicts(0, 10).size() == 1);
+      ReleaseDataWriter.executeSql(database, "UPDATE account SET balance = 1 WHERE id = 2");
+      long parkedId = transactions.listConflicts(0, 10).getFirst().transactionId();
+      transactions.resolveConflict(new ResourceName("accounts"), parkedId, UndoOrder.Mode.VERIFY, "");
+      waitForBalances(database, "1,100,135,4,100,100,100,100");
+
+      try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
+        ReleaseDataWriter.executeSql(accounts, "UPDATE account SET balance = id");
+        transaction.commit();
+      }
+      assertThat(readBalances(database)).isEqualTo("1,2,3,4,5,6,7,8");
+      assertThat(transactions.listConflicts(0, 10)).isEmpty();
+    }
+  }
+
+  /** The changelog's step: release 0.1 deleted the records of finished actions. */
+  private static void keepHalfFinishedActions(TransactionAdmin transactions) throws IOException {
+    await().atMost(TIMEOUT).until(() -> transactions.listConflicts(0, 10).size() == 3);
+    for (var conflict : transactions.listConflicts(0, 10)) {
+      if (conflict.resourceName().equals("payments")) {
+        transactions.resolveConflict(new ResourceName("payments"), conflict.transactionId(), UndoOrder.Mode.KEEP, "");
+      }
+    }
+  }
+
+  /** Release 0.2 bound each resource to the original file, so the copy needs a rebind. */
+  private <T> T openCopy(Callable<T> opener) throws Exception {
+    try {
+      return opener.call();
+    } catch (SQLException | RuntimeException refusal) {
+      Matcher command = REBIND_COMMAND.matcher(refusal.toString());
+      if (!command.find()) {
+        throw refusal;
+      }
+      new ResourceAdmin(admin, TIMEOUT)
+          .rebindResource(new ResourceName(command.group(1)), HexFormat.fromHexDigitsToLong(command.group(2)));
+      return opener.call();
+    }
+  }
+
+  private void extractArchive(String name) throws IOException {
+    try (ZipInputStream archive = new ZipInputStream(getClass().getResourceAsStream(name))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(directory.resolve(entry.getName()));
+        } else {
+          Files.copy(archive, directory.resolve(entry.getName()));
+        }
+      }
+    }
+  }
+
+  private static void waitForBalances(DataSource database, String expected) {
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(readBalances(database)).isEqualTo(expected));
+  }
+
+  private static String readBalances(DataSource database) throws SQLException {
+    try (Connection connection = database.getConnection();
+        Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT group_concat(balance ORDER BY id) FROM account")) {
+      row.next();
+      return row.getString(1);
+    }
+  }
+}
