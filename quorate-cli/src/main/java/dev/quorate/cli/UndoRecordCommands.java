@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.coordinator.GroupInspector.Outcome;
+import dev.quorate.coordinator.GroupInspector.TransactionView;
 import dev.quorate.jdbc.internal.phasetwo.ActionRepair;
 import dev.quorate.jdbc.internal.phasetwo.BranchRepair;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair.Resolution;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.sql.DataSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,6 +35,16 @@ final class UndoRecordCommands {
 
   /** {@code outcome} is what any group knows; EXPIRED if none does. */
   record OrphanedRecord(long transactionId, long branchId, Outcome outcome) {}
+
+  /** A participation that its home group has lost is later discarded without an order. */
+  static boolean expectsOrder(TransactionReport report, ResourceName resource) {
+    boolean isMember =
+        report.transaction() instanceof TransactionView home
+            && home.branches().stream().anyMatch(each -> each.resourceId() == resource.computeId());
+    return report.participations().stream()
+        .filter(each -> each.resourceName().equals(resource.value()))
+        .anyMatch(each -> isMember || each.outcome() != null);
+  }
 
   abstract static class DatabaseSubcommand extends ReportingSubcommand {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
@@ -78,13 +90,10 @@ final class UndoRecordCommands {
         throws IOException, SQLException {
       List<Long> transactionIds =
           repair.listBranches().stream().map(EndedBranch::transactionId).toList();
+      // The groups answer at different times, so an outcome in transit can be in neither report.
+      Set<Long> candidateIds = findUnorderedReports(transactionIds, resource, admin).keySet();
       Map<Long, TransactionReport> unknownReports =
-          admin.inspectTransactions(transactionIds).stream()
-              .filter(
-                  report ->
-                      report.participations().stream()
-                          .noneMatch(each -> each.resourceName().equals(resource.value())))
-              .collect(toMap(TransactionReport::transactionId, identity()));
+          findUnorderedReports(List.copyOf(candidateIds), resource, admin);
       // Reading again leaves out the transactions that settled while the groups were asked.
       List<OrphanedRecord> orphans = new ArrayList<>();
       for (EndedBranch entry : repair.listBranches()) {
@@ -95,6 +104,14 @@ final class UndoRecordCommands {
         }
       }
       return orphans;
+    }
+
+    private static Map<Long, TransactionReport> findUnorderedReports(
+        List<Long> transactionIds, ResourceName resource, TransactionAdmin admin)
+        throws IOException {
+      return admin.inspectTransactions(transactionIds).stream()
+          .filter(report -> !expectsOrder(report, resource))
+          .collect(toMap(TransactionReport::transactionId, identity()));
     }
 
     private static Outcome findOutcome(TransactionReport report) {

@@ -1,38 +1,40 @@
 package dev.quorate.cli;
-import dev.quorate.server.admin.AdminClient;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
-import javax.sql.DataSource;
-import java.nio.file.Files;
-import dev.quorate.client.GlobalTransaction;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.List;
-import java.util.regex.Matcher;
-import dev.quorate.server.config.NodeConfig;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import dev.quorate.client.QuorateClient;
-import dev.quorate.jdbc.QuorateDataSource;
-import dev.quorate.server.QuorateServer;
-import dev.quorate.server.admin.ResourceAdmin;
-import dev.quorate.protocol.ResourceName;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import dev.quorate.server.admin.TransactionAdmin;
-import dev.quorate.protocol.wire.UndoOrder;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+
+import static dev.quorate.cli.ReleaseDataWriter.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static dev.quorate.cli.ReleaseDataWriter.TIMEOUT;
+
 import dev.quorate.cli.ReleaseDataWriter.Payment;
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.protocol.ResourceName;
+import dev.quorate.protocol.wire.UndoOrder;
+import dev.quorate.server.QuorateServer;
+import dev.quorate.server.admin.AdminClient;
+import dev.quorate.server.admin.GroupStatus;
+import dev.quorate.server.admin.ResourceAdmin;
+import dev.quorate.server.admin.TransactionAdmin;
+import dev.quorate.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
-import dev.quorate.client.Outcome;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts from a node and a database that a release left when it was killed, with a parked conflict,
@@ -58,24 +60,43 @@ class ReleaseDataTest {
     try (var _ = QuorateServer.start(config, ReleaseDataWriter.ENVIRONMENT);
         QuorateClient client = ReleaseDataWriter.connectClient(config);
         QuorateDataSource accounts =
-            openCopy(() -> QuorateDataSource.wrap(client, "accounts", database, ReleaseDataWriter.OPTIONS));
+            openCopy(
+                () ->
+                    QuorateDataSource.wrap(
+                        client, "accounts", database, ReleaseDataWriter.OPTIONS));
         var _ = openCopy(() -> ReleaseDataWriter.startParticipant(client, database, payment))) {
       waitForBalances(database, "1,7,135,4,100,100,100,100");
       await()
           .atMost(TIMEOUT)
-          .untilAsserted(() -> assertThat(payment.callbacks()).containsOnly("confirm pending result", "cancel pending result"));
+          .untilAsserted(
+              () ->
+                  assertThat(payment.callbacks())
+                      .containsOnly("confirm pending result", "cancel pending result"));
       assertThat(Files.readAllLines(directory.resolve("outcomes.txt")))
           .hasSize(10)
           .allSatisfy(
-              line -> assertThat(line).endsWith(client.queryOutcome(Long.parseLong(line.split(" ", 2)[0])).name()));
+              line ->
+                  assertThat(line)
+                      .endsWith(client.queryOutcome(Long.parseLong(line.split(" ", 2)[0])).name()));
 
-      if (archiveName.startsWith("0.1")) {
-        keepHalfFinishedActions(transactions);
-      }
-      await().atMost(TIMEOUT).until(() -> transactions.listConflicts(0, 10).size() == 1);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                if (archiveName.startsWith("0.1")) {
+                  keepHalfFinishedActions(transactions);
+                }
+                assertThat(admin.getClusterStatus().groups())
+                    .flatMap(GroupStatus::resources)
+                    .filteredOn(resource -> resource.name().equals("payments"))
+                    .extracting(resource -> resource.backlogCount() + resource.conflictCount())
+                    .containsExactly(0L);
+              });
+      assertThat(transactions.listConflicts(0, 10)).hasSize(1);
       ReleaseDataWriter.executeSql(database, "UPDATE account SET balance = 1 WHERE id = 2");
       long parkedId = transactions.listConflicts(0, 10).getFirst().transactionId();
-      transactions.resolveConflict(new ResourceName("accounts"), parkedId, UndoOrder.Mode.VERIFY, "");
+      transactions.resolveConflict(
+          new ResourceName("accounts"), parkedId, UndoOrder.Mode.VERIFY, "");
       waitForBalances(database, "1,100,135,4,100,100,100,100");
 
       try (GlobalTransaction transaction = client.begin(TIMEOUT)) {
@@ -89,10 +110,10 @@ class ReleaseDataTest {
 
   /** The changelog's step: release 0.1 deleted the records of finished actions. */
   private static void keepHalfFinishedActions(TransactionAdmin transactions) throws IOException {
-    await().atMost(TIMEOUT).until(() -> transactions.listConflicts(0, 10).size() == 3);
     for (var conflict : transactions.listConflicts(0, 10)) {
       if (conflict.resourceName().equals("payments")) {
-        transactions.resolveConflict(new ResourceName("payments"), conflict.transactionId(), UndoOrder.Mode.KEEP, "");
+        transactions.resolveConflict(
+            new ResourceName("payments"), conflict.transactionId(), UndoOrder.Mode.KEEP, "");
       }
     }
   }
@@ -107,7 +128,8 @@ class ReleaseDataTest {
         throw refusal;
       }
       new ResourceAdmin(admin, TIMEOUT)
-          .rebindResource(new ResourceName(command.group(1)), HexFormat.fromHexDigitsToLong(command.group(2)));
+          .rebindResource(
+              new ResourceName(command.group(1)), HexFormat.fromHexDigitsToLong(command.group(2)));
       return opener.call();
     }
   }
@@ -125,13 +147,16 @@ class ReleaseDataTest {
   }
 
   private static void waitForBalances(DataSource database, String expected) {
-    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(readBalances(database)).isEqualTo(expected));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(readBalances(database)).isEqualTo(expected));
   }
 
   private static String readBalances(DataSource database) throws SQLException {
     try (Connection connection = database.getConnection();
         Statement statement = connection.createStatement();
-        ResultSet row = statement.executeQuery("SELECT group_concat(balance ORDER BY id) FROM account")) {
+        ResultSet row =
+            statement.executeQuery("SELECT group_concat(balance ORDER BY id) FROM account")) {
       row.next();
       return row.getString(1);
     }

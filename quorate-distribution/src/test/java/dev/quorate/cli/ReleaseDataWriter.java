@@ -1,35 +1,36 @@
 package dev.quorate.cli;
+
 import dev.quorate.client.ClientConfig;
-import java.util.concurrent.CopyOnWriteArrayList;
-import javax.sql.DataSource;
-import dev.quorate.jdbc.DataSourceOptions;
-import dev.quorate.raft.storage.disk.Disk;
-import java.time.Duration;
-import dev.quorate.server.EmbeddedCluster;
-import dev.quorate.raft.storage.disk.FileIdentity;
-import java.nio.file.Files;
-import java.util.concurrent.FutureTask;
 import dev.quorate.client.GlobalTransaction;
-import dev.quorate.jdbc.tcc.JdbcTccStore;
-import java.util.List;
-import dev.quorate.server.config.NodeConfig;
-import dev.quorate.server.NodeEnvironment;
-import java.nio.file.Path;
+import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
-import dev.quorate.jdbc.QuorateDataSource;
-import dev.quorate.server.QuorateServer;
-import java.sql.SQLException;
-import org.sqlite.SQLiteDataSource;
-import java.util.Set;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.TccAction;
 import dev.quorate.client.tcc.TccOptions;
 import dev.quorate.client.tcc.TccParticipant;
-import dev.quorate.client.TransactionContext;
-import dev.quorate.client.Outcome;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.lang.reflect.Proxy;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.QuorateDataSource;
+import dev.quorate.jdbc.tcc.JdbcTccStore;
+import dev.quorate.raft.storage.disk.Disk;
+import dev.quorate.raft.storage.disk.FileIdentity;
+import dev.quorate.server.EmbeddedCluster;
+import dev.quorate.server.NodeEnvironment;
+import dev.quorate.server.QuorateServer;
+import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeConfigFile;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import javax.sql.DataSource;
+import org.sqlite.SQLiteDataSource;
 
 /**
  * Writes the content of an archive of {@link ReleaseDataTest}. It uses only the API of release 0.1:
@@ -57,7 +58,8 @@ final class ReleaseDataWriter {
           _ -> {});
 
   /** Records its callbacks, and fails those of the request {@code failingRequest}. */
-  record Payment(List<String> callbacks, String failingRequest) implements TccAction<String, String> {
+  record Payment(List<String> callbacks, String failingRequest)
+      implements TccAction<String, String> {
     @Override
     public String getName() {
       return "payment";
@@ -183,15 +185,18 @@ final class ReleaseDataWriter {
     executeSql(database, "UPDATE account SET balance = 7 WHERE id = 2");
     parked.rollback();
     Thread.sleep(5_000);
-    GlobalTransaction credit = prepareTransaction(Outcome.COMMITTED, 3, "balance + 30", "balance + 5");
+    GlobalTransaction credit =
+        prepareTransaction(Outcome.COMMITTED, 3, "balance + 30", "balance + 5");
     GlobalTransaction cleanup = prepareTransaction(Outcome.COMMITTED, 4, "4");
     GlobalTransaction undo = prepareTransaction(Outcome.ROLLED_BACK, 5, "3", "balance - 1");
-    GlobalTransaction reservation = prepareTransaction(Outcome.ROLLED_BACK, 6, "balance + 30", "balance - 5");
+    GlobalTransaction reservation =
+        prepareTransaction(Outcome.ROLLED_BACK, 6, "balance + 30", "balance - 5");
     prepareTransaction(Outcome.ROLLED_BACK, 7, "balance - 5");
     prepareTransaction(Outcome.ROLLED_BACK, 8, "8");
     // These two wait in the lock queue.
     for (int count = 0; count < 2; count++) {
-      Thread.startVirtualThread(new FutureTask<>(() -> prepareTransaction(Outcome.ROLLED_BACK, 8, "9")));
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> prepareTransaction(Outcome.ROLLED_BACK, 8, "9")));
     }
     Thread.sleep(1_000);
     // Phase two cannot write from now on.
@@ -217,7 +222,8 @@ final class ReleaseDataWriter {
     expectedOutcomes.add(transaction.getId() + " " + expected);
     try (var _ = TransactionContext.join(transaction.getContext().getHeaderValue())) {
       for (String balance : balances) {
-        executeSql(accounts, "UPDATE account SET balance = " + balance + " WHERE id = " + accountId);
+        executeSql(
+            accounts, "UPDATE account SET balance = " + balance + " WHERE id = " + accountId);
       }
     }
     return transaction;

@@ -7,6 +7,9 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.coordinator.GroupInspector;
+import dev.quorate.coordinator.GroupInspector.ParticipationState;
+import dev.quorate.coordinator.GroupInspector.ParticipationView;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.QuorateDataSource;
 import dev.quorate.jdbc.QuorateSchema;
@@ -15,8 +18,10 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.CounterChange;
 import dev.quorate.jdbc.internal.undo.UndoEncoding;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.server.EmbeddedCluster;
+import dev.quorate.server.admin.TransactionReport;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.math.BigDecimal;
@@ -88,6 +93,15 @@ class UndoRecordCommandsTest {
         }
       }
     }
+  }
+
+  @Test
+  void lockedRecordIsAnOrphanIfItsHomeGroupLostTheTransaction() {
+    var open = new ParticipationView("stock", 1, ParticipationState.OPEN, 1, null, null);
+    var report =
+        new TransactionReport(1, GroupInspector.Outcome.NOT_ISSUED, null, List.of(open), null);
+
+    assertThat(UndoRecordCommands.expectsOrder(report, new ResourceName("stock"))).isFalse();
   }
 
   private void checkCommittedRecords() throws Exception {

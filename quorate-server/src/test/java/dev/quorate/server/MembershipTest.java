@@ -1,21 +1,20 @@
 package dev.quorate.server;
-import dev.quorate.server.admin.ReplicaRequests;
-import dev.quorate.server.admin.GroupStatus;
-import dev.quorate.raft.MembershipChangeResult;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
-import dev.quorate.server.admin.AdminRequest;
 
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.CheckoutDriver.configureClient;
 import static dev.quorate.server.ClusterTest.assertAllOutcomesAreCommitted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.quorate.server.admin.AdminException;
+import dev.quorate.server.admin.AdminRequest;
 import dev.quorate.server.admin.ClusterStatus;
+import dev.quorate.server.admin.GroupStatus;
 import dev.quorate.server.admin.MembershipAdmin;
 import dev.quorate.server.admin.NodeStatus;
+import dev.quorate.server.admin.ReplicaRequests;
 import dev.quorate.server.config.Address;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
@@ -140,7 +139,10 @@ class MembershipTest {
   }
 
   private void sendToLeader(AdminRequest request) throws IOException {
-ReplicaRequests.sendRequest(cluster.getAdminClient(), cluster.getConfig(getFirstGroup().leaderNodeId()).getAdvertisedAddress(), request);
+    ReplicaRequests.sendRequest(
+        cluster.getAdminClient(),
+        cluster.getConfig(getFirstGroup().leaderNodeId()).getAdvertisedAddress(),
+        request);
   }
 
   private GroupStatus getFirstGroup() throws IOException {

@@ -125,7 +125,9 @@ public final class AdminService {
     return loops
         .callOnLoop(
             loops.getLayout().getLoopIndex(request.groupId()),
-            core -> LeaderRequests.answerRequest(core, request, operatorName, config.cluster().replicasPerGroup()))
+            core ->
+                LeaderRequests.answerRequest(
+                    core, request, operatorName, config.cluster().replicasPerGroup()))
         .thenCompose(answer -> answer);
   }
 

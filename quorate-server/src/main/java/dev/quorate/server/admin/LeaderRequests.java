@@ -1,6 +1,4 @@
 package dev.quorate.server.admin;
-import dev.quorate.raft.Member;
-import dev.quorate.raft.Replica;
 
 import static java.util.stream.Collectors.groupingBy;
 
@@ -8,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.quorate.coordinator.GroupInspector;
 import dev.quorate.protocol.ResourceName;
 import dev.quorate.protocol.TransactionIds;
+import dev.quorate.raft.Member;
+import dev.quorate.raft.Replica;
 import dev.quorate.server.core.HostedGroup;
 import dev.quorate.server.core.LoopCore;
 import java.io.IOException;
@@ -72,9 +72,11 @@ final class LeaderRequests {
 
   /** Reads after a quorum round, so that an operator never acts on a replaced leader's state. */
   /** A command's plan can be stale, as when another command runs. */
-  private static CompletableFuture<Object> removeReplica(Replica replica, int nodeId, int replicaCount) {
+  private static CompletableFuture<Object> removeReplica(
+      Replica replica, int nodeId, int replicaCount) {
     List<Member> voters = replica.getStatus().membership().getVoters();
-    if (voters.size() <= replicaCount && voters.stream().anyMatch(voter -> voter.nodeId() == nodeId)) {
+    if (voters.size() <= replicaCount
+        && voters.stream().anyMatch(voter -> voter.nodeId() == nodeId)) {
       return CompletableFuture.failedFuture(
           new IOException(
               "Without node %d, group %d would have fewer than %d voters; start or replace its stopped members, and repeat the command"

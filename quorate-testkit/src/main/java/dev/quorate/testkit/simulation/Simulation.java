@@ -13,7 +13,6 @@ import dev.quorate.testkit.simulation.service.FinalAudit;
 import dev.quorate.testkit.simulation.service.ModelDatabase;
 import dev.quorate.testkit.simulation.service.OverloadTrial;
 import dev.quorate.testkit.simulation.service.OverloadTrial.Bottleneck;
-import dev.quorate.testkit.simulation.service.RecoveryTrial;
 import dev.quorate.testkit.simulation.service.ServiceInstance;
 import dev.quorate.testkit.simulation.service.ServiceInstance.Defect;
 import dev.quorate.testkit.simulation.service.Services;

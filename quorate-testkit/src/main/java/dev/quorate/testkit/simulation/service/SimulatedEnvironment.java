@@ -9,7 +9,8 @@ import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import java.util.random.RandomGenerator;
 
 /** Runs the client core in a simulated process. */
-record SimulatedEnvironment(SimulatedProcess process, RandomGenerator random, Connector connector)
+public record SimulatedEnvironment(
+    SimulatedProcess process, RandomGenerator random, Connector connector)
     implements ClientEnvironment {
   @Override
   public long getTimeNanos() {

@@ -1,4 +1,4 @@
-package dev.quorate.testkit.simulation.service;
+package dev.quorate.testkit.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,6 +12,7 @@ import dev.quorate.protocol.ResourceName;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
 import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
+import dev.quorate.testkit.simulation.service.SimulatedEnvironment;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package dev.quorate.testkit.simulation.service;
+package dev.quorate.testkit.simulation;
 
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
@@ -6,6 +6,7 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.coordinator.state.GroupState;
 import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.Status;
+import dev.quorate.testkit.simulation.WitnessService.Session;
 import dev.quorate.testkit.simulation.cluster.LimitChoice;
 import dev.quorate.testkit.simulation.cluster.NodeDisk;
 import dev.quorate.testkit.simulation.cluster.SimulatedCluster;
@@ -14,7 +15,6 @@ import dev.quorate.testkit.simulation.invariant.History;
 import dev.quorate.testkit.simulation.invariant.InvariantViolation;
 import dev.quorate.testkit.simulation.runtime.Network;
 import dev.quorate.testkit.simulation.runtime.Scheduler;
-import dev.quorate.testkit.simulation.service.WitnessService.Session;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster under load that loses committed entries several times, and is recovered each time. */
-public final class RecoveryTrial {
+final class RecoveryTrial {
   private static final int ROUND_COUNT = 3;
   private static final int FIRST_SERVICE_HOST_ID = 10;
   private static final int SERVICE_COUNT = 3;
@@ -56,7 +56,7 @@ public final class RecoveryTrial {
 
   private long lostReadPosition;
 
-  public RecoveryTrial(long seed, @Nullable Consumer<String> trace) {
+  RecoveryTrial(long seed, @Nullable Consumer<String> trace) {
     scheduler = new Scheduler(seed);
     history = new History(scheduler, trace);
     history.expectLoss();
@@ -69,7 +69,7 @@ public final class RecoveryTrial {
   }
 
   /** Throws {@link InvariantViolation} if a check fails. */
-  public void runTrial() {
+  void runTrial() {
     cluster.startFoundingNodes();
     for (int index = 0; index < SERVICE_COUNT; index++) {
       services.add(new WitnessService(FIRST_SERVICE_HOST_ID + index, scheduler, cluster));
