@@ -12,6 +12,7 @@ Cost: a survivor that served before the second recovery halts it too, if it retu
 **Rejected, by reasoning.** Confirming at the first command: both survivors would soon be confirmed, and the higher leader would supersede again.
 
 **What remains.** If the later recovery has a second voter before it meets the survivor, the majority wins and the survivor archives its log. No message shows whether the survivor served before
-the second command, a loss that the operator accepted, or after it. Halting in both cases would let any returning survivor stop a majority. The wall time of its last command could tell them apart; that was not tried.
+the second command, a loss that the operator accepted, or after it. Halting in both cases would let any returning survivor stop a majority. No rule keeps both sides' commits, since they may have granted one lock twice. Nor can the survivor refuse to serve: it has the same
+input as if no second recovery had run, and then it must serve. So a loss is unavoidable; only a halt could be added, from a comparison of wall clocks, and it would stop a majority on the word of one wrong clock.
 
 **Tests.** `ForcedRecoveryTest.laterRecoveryHaltsServingSurvivorUntilOperatorChooses`; `survivorThatServedAfterConfirmedRecoveryHalts` is expected to fail.

@@ -9,5 +9,6 @@ Found by a model, testing.
 **Fix.** The refusal says that the node was removed. It stores that, archives its replicas and refuses discovery. A replica that sees a route of a higher term without itself asks that leader.
 
 **What remains.** Old nodes that reach no node of the recovered cluster have the same input as a majority that lost its third member, which must serve. The manual says to keep them stopped.
+`ForcedRecoveryTest.oldMajorityDoesNotServeAfterARecoveryThatItCannotReach` is expected to fail.
 
 **Tests.** `OfflineRecoveryTest.replacedNodesStopServingAfterRecovery`, `replicasOutsideOfRecoveredGroupStopServing`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.quorate.client.ClientConfig;
+import dev.quorate.client.Outcome;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.protocol.wire.Hello;
 import dev.quorate.protocol.wire.LogPosition;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which positions of a client halt a group. */
 class WitnessedPositionTest {
@@ -111,16 +113,32 @@ class WitnessedPositionTest {
     assertThat(beginTransaction()).isGreaterThan(lostId + 100);
   }
 
+  /** A known issue: the restored node has the same input as after a power loss. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void restoredGroupWithoutWitnessKeepsItsOutcome() throws Exception {
+    saveBackup();
+    long id = beginTransaction();
+    restoreBackup();
+
+    try (QuorateClient client = connectClient()) {
+      assertThat(client.queryOutcome(id)).isNotEqualTo(Outcome.EXPIRED);
+    }
+  }
+
   private long beginTransaction() {
-    try (QuorateClient client =
-        QuorateClient.connect(
-            ClientConfig.builder()
-                .setSeeds(List.of(config.getAdvertisedAddress().toString()))
-                .setConnectTimeout(TIMEOUT)
-                .setBeginTimeout(TIMEOUT)
-                .build())) {
+    try (QuorateClient client = connectClient()) {
       return client.beginAsync(TIMEOUT).join().getId();
     }
+  }
+
+  private QuorateClient connectClient() {
+    return QuorateClient.connect(
+        ClientConfig.builder()
+            .setSeeds(List.of(config.getAdvertisedAddress().toString()))
+            .setConnectTimeout(TIMEOUT)
+            .setBeginTimeout(TIMEOUT)
+            .build());
   }
 
   private void saveBackup() throws IOException {

@@ -209,6 +209,47 @@ class ForcedRecoveryTest {
     assertThat(cluster.getNode(3).getStatus().role()).isEqualTo(Role.HALTED);
   }
 
+  /** Nodes 1 and 2 have the same input as if node 3 had only crashed. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void oldMajorityDoesNotServeAfterARecoveryThatItCannotReach() {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(1, 3);
+    getFounders(cluster).forEach(SimulatedNode::kill);
+    cluster.getInvariants().expectLoss();
+    cluster.getNode(3).forceRecovery();
+
+    getFounders(cluster).subList(0, 2).forEach(SimulatedNode::start);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.findLeader()).isEmpty();
+  }
+
+  /** The leader promotes node 4 on responses whose senders have lost their disks. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void lossOfALearnerAndAVoterDuringAPromotionNeedsNoRecovery() {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(1, 3);
+    SimulatedNode leader = cluster.getNode(1);
+    leader.submit(replica -> replica.addMember(4, SimulatedCluster.getAddress(4)));
+    cluster
+        .getNetwork()
+        .setFilter(
+            message ->
+                message.recipientNodeId() < 3
+                    || leader.getStatus().membership().getVoters().size() == 3);
+    cluster.runFor(200);
+    for (SimulatedNode node : List.of(cluster.getNode(3), cluster.getNode(4))) {
+      node.losePower();
+      node.wipeDisk();
+      node.start();
+    }
+
+    cluster.getNetwork().setFilter(_ -> true);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.findLeader()).isPresent();
+  }
+
   /** Recovers on node 3, which stays down, and then on node 1, which node 2 joins as a voter. */
   private static SimulatedCluster recoverAfterAbandonedRecovery(long seed, long clockErrorMs) {
     SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);

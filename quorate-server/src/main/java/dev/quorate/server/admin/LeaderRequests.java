@@ -70,7 +70,6 @@ final class LeaderRequests {
     };
   }
 
-  /** Reads after a quorum round, so that an operator never acts on a replaced leader's state. */
   /** A command's plan can be stale, as when another command runs. */
   private static CompletableFuture<Object> removeReplica(
       Replica replica, int nodeId, int replicaCount) {
@@ -85,6 +84,7 @@ final class LeaderRequests {
     return CompletableFuture.completedFuture(replica.removeMember(nodeId));
   }
 
+  /** Reads after a quorum round, so that an operator never acts on a replaced leader's state. */
   private static CompletableFuture<Object> readState(
       HostedGroup group, Function<GroupInspector, Object> reader) {
     CompletableFuture<Object> result = new CompletableFuture<>();
