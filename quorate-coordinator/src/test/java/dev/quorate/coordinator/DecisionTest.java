@@ -122,6 +122,7 @@ class DecisionTest {
     TestCluster brief = new TestCluster(new CoordinatorSettings(Duration.ofSeconds(20), 10, 10));
     long transactionId = brief.begin();
     brief.commit(transactionId);
+    brief.connectToHome().call((batch, _) -> batch.addAcknowledgedTransactionIds(transactionId));
     brief.runFor(1_000);
 
     brief.timeMs += 60_000;
@@ -212,6 +213,7 @@ class DecisionTest {
     TestCluster brief = new TestCluster(new CoordinatorSettings(Duration.ofSeconds(20), 10, 10));
     long transactionId = brief.begin();
     brief.commit(transactionId);
+    brief.connectToHome().call((batch, _) -> batch.addAcknowledgedTransactionIds(transactionId));
     TestClient client = brief.connectToHome();
 
     brief.runFor(19_000);
@@ -220,6 +222,25 @@ class DecisionTest {
 
     brief.runFor(20_000);
     assertThat(client.queryOutcome(transactionId).getStatus()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void unacknowledgedOutcomesOutlastTheRetentionAndSnapshots() throws IOException {
+    TestCluster brief = new TestCluster(new CoordinatorSettings(Duration.ofSeconds(1), 10, 10));
+    List<Long> ids = IntStream.range(0, 3).mapToObj(_ -> brief.begin()).toList();
+    brief.commit(ids.get(0));
+    brief.commit(ids.get(1));
+    brief.connectToHome().call((batch, _) -> batch.addAcknowledgedTransactionIds(ids.get(1)));
+
+    for (int count = 0; count < 2; count++) {
+      brief.getGroup(0).copyState(brief.getGroup(0));
+      brief.getGroup(0).electLeader();
+      brief.runFor(20_000);
+    }
+
+    assertThat(ids)
+        .map(id -> brief.connectToHome().queryOutcome(id).getStatus())
+        .containsExactly(Status.COMMITTED, Status.EXPIRED, Status.ROLLED_BACK);
   }
 
   @Test

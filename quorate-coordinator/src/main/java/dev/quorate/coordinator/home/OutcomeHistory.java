@@ -1,19 +1,29 @@
 package dev.quorate.coordinator.home;
 
+import dev.quorate.coordinator.resource.LongQueue;
 import dev.quorate.protocol.wire.Status;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The sequence numbers that a group has issued, and which of them rolled back (R9). Numbers are
- * dense within a segment, so an outcome costs less than a bit.
+ * dense within a segment, so an outcome costs less than a bit. An outcome that its initiator has
+ * not acknowledged outlasts its segment.
  */
 public final class OutcomeHistory {
   private static final long SEGMENT_SPAN_MS = 10_000;
   private static final int SEGMENT_BYTES = 256;
+
+  /** Bounds what crashed initiators leave. It is part of the stored format. */
+  private static final int MAX_UNACKNOWLEDGED_COUNT = 65_536;
+
+  /** Ascending: twice the sequence number, plus 1 for a rollback. */
+  private final LongQueue unacknowledgedOutcomes = new LongQueue(0);
 
   private final TreeMap<Long, Segment> segmentsByFirstSequence = new TreeMap<>();
   private @Nullable Segment newest;
@@ -24,6 +34,7 @@ public final class OutcomeHistory {
     private final long firstSequence;
     private final long startMs;
     private final RoaringBitmap rolledBackOffsets;
+    private final RoaringBitmap unacknowledgedOffsets;
     private int count;
     private long lastDecisionMs;
 
@@ -32,12 +43,14 @@ public final class OutcomeHistory {
         int count,
         long startMs,
         long lastDecisionMs,
-        RoaringBitmap rolledBackOffsets) {
+        RoaringBitmap rolledBackOffsets,
+        RoaringBitmap unacknowledgedOffsets) {
       this.firstSequence = firstSequence;
       this.count = count;
       this.startMs = startMs;
       this.lastDecisionMs = lastDecisionMs;
       this.rolledBackOffsets = rolledBackOffsets;
+      this.unacknowledgedOffsets = unacknowledgedOffsets;
     }
 
     public long getFirstSequence() {
@@ -61,6 +74,10 @@ public final class OutcomeHistory {
       return rolledBackOffsets;
     }
 
+    public RoaringBitmap getUnacknowledgedOffsets() {
+      return unacknowledgedOffsets;
+    }
+
     private long getEndSequence() {
       return firstSequence + count;
     }
@@ -82,8 +99,30 @@ public final class OutcomeHistory {
                     segment.count,
                     segment.startMs,
                     segment.lastDecisionMs,
-                    segment.rolledBackOffsets.clone()))
+                    segment.rolledBackOffsets.clone(),
+                    segment.unacknowledgedOffsets.clone()))
         .toList();
+  }
+
+  public List<Long> copyUnacknowledgedOutcomes() {
+    return LongArrayList.toList(unacknowledgedOutcomes.streamElements(1));
+  }
+
+  public void addUnacknowledgedOutcome(long encodedOutcome) {
+    unacknowledgedOutcomes.add(encodedOutcome);
+    unacknowledgedOutcomes.removeBefore(
+        unacknowledgedOutcomes.getEndPosition() - MAX_UNACKNOWLEDGED_COUNT);
+  }
+
+  void setAcknowledged(long sequence, boolean isAcknowledged) {
+    if (findSegment(sequence) instanceof Segment segment) {
+      int offset = (int) (sequence - segment.firstSequence);
+      if (isAcknowledged) {
+        segment.unacknowledgedOffsets.remove(offset);
+      } else {
+        segment.unacknowledgedOffsets.add(offset);
+      }
+    }
   }
 
   private boolean hasDecisionsOnlyBefore(long timeMs) {
@@ -96,7 +135,9 @@ public final class OutcomeHistory {
   }
 
   long estimateSizeBytes() {
-    return (long) SEGMENT_BYTES * segmentsByFirstSequence.size() + outcomeCount / Byte.SIZE;
+    return (long) SEGMENT_BYTES * segmentsByFirstSequence.size()
+        + outcomeCount / Byte.SIZE
+        + unacknowledgedOutcomes.estimateSizeBytes();
   }
 
   void recordBegin(long sequence, long timeMs, long deadlineMs) {
@@ -104,7 +145,8 @@ public final class OutcomeHistory {
     if (segment == null
         || segment.getEndSequence() != sequence
         || timeMs - segment.startMs >= SEGMENT_SPAN_MS) {
-      segment = new Segment(sequence, 0, timeMs, deadlineMs, new RoaringBitmap());
+      segment =
+          new Segment(sequence, 0, timeMs, deadlineMs, new RoaringBitmap(), new RoaringBitmap());
       addSegment(segment);
     }
     segment.count++;
@@ -125,16 +167,24 @@ public final class OutcomeHistory {
   Status getOutcome(long sequence) {
     Segment segment = findSegment(sequence);
     if (segment == null) {
-      return Status.EXPIRED;
+      return findUnacknowledgedOutcome(sequence);
     }
     return segment.rolledBackOffsets.contains((int) (sequence - segment.firstSequence))
         ? Status.ROLLED_BACK
         : Status.COMMITTED;
   }
 
-  void dropDecisionsBefore(long timeMs) {
+  void dropDecisionsBefore(long timeMs, LongPredicate isSequenceUndecided) {
     while (hasDecisionsOnlyBefore(timeMs)) {
-      outcomeCount -= segmentsByFirstSequence.pollFirstEntry().getValue().count;
+      Segment segment = segmentsByFirstSequence.pollFirstEntry().getValue();
+      outcomeCount -= segment.count;
+      for (int offset : segment.unacknowledgedOffsets) {
+        long sequence = segment.firstSequence + offset;
+        // An undecided transaction is past its deadline here, so it can only roll back.
+        boolean isRolledBack =
+            segment.rolledBackOffsets.contains(offset) || isSequenceUndecided.test(sequence);
+        addUnacknowledgedOutcome(2 * sequence + (isRolledBack ? 1 : 0));
+      }
     }
     if (segmentsByFirstSequence.isEmpty()) {
       newest = null;
@@ -148,6 +198,23 @@ public final class OutcomeHistory {
 
   boolean hasSegmentBefore(long sequence) {
     return segmentsByFirstSequence.lowerKey(sequence) != null;
+  }
+
+  private Status findUnacknowledgedOutcome(long sequence) {
+    long startPosition = unacknowledgedOutcomes.getStartPosition();
+    long endPosition = unacknowledgedOutcomes.getEndPosition();
+    while (startPosition < endPosition) {
+      long position = (startPosition + endPosition) / 2;
+      long encodedOutcome = unacknowledgedOutcomes.get(position);
+      if (encodedOutcome / 2 == sequence) {
+        return encodedOutcome % 2 == 1 ? Status.ROLLED_BACK : Status.COMMITTED;
+      } else if (encodedOutcome / 2 < sequence) {
+        startPosition = position + 1;
+      } else {
+        endPosition = position;
+      }
+    }
+    return Status.EXPIRED;
   }
 
   private @Nullable Segment findSegment(long sequence) {

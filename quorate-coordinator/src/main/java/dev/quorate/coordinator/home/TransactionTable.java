@@ -51,7 +51,7 @@ public final class TransactionTable {
   /** While a group retains outcomes, its leader appends a command at least this often. */
   public static final long MAX_COMMAND_INTERVAL_MS = 5_000;
 
-  /** From this format version on, a commit takes two entries, and outages extend the retention. */
+  /** From this format version on, a commit takes two entries, and retention follows R9. */
   private static final int SAVED_COMMIT_FORMAT_VERSION = 3;
 
   private final int groupId;
@@ -155,6 +155,7 @@ public final class TransactionTable {
     addTransaction(transaction);
     undecidedCount++;
     outcomes.recordBegin(sequence, timeMs, transaction.getDeadlineMs());
+    outcomes.setAcknowledged(sequence, formatVersion < SAVED_COMMIT_FORMAT_VERSION);
     return transaction;
   }
 
@@ -304,8 +305,17 @@ public final class TransactionTable {
     }
   }
 
+  /** Lets an outcome that its initiator has learned expire with its retention. */
+  public void acknowledgeOutcome(long transactionId) {
+    outcomes.setAcknowledged(TransactionIds.getSequence(transactionId), true);
+  }
+
   public void dropOutcomes(long retentionMs) {
-    outcomes.dropDecisionsBefore(timeMs - retentionMs);
+    outcomes.dropDecisionsBefore(
+        timeMs - retentionMs,
+        sequence ->
+            find(TransactionIds.create(groupId, sequence)) instanceof Transaction transaction
+                && !transaction.isDecided());
   }
 
   /** Returns COMMITTED, ROLLED_BACK, UNDECIDED or EXPIRED. */

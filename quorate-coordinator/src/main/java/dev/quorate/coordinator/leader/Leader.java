@@ -105,7 +105,8 @@ public final class Leader {
             + handleEach(session, batch.getPollsList(), resource::handlePoll)
             + handleEach(session, batch.getLeaderChecksList(), resource::handleLeaderCheck)
             + handleEach(session, batch.getSignatureChecksList(), signed.signatureCheckHandler);
-    if (requestCount == 0) {
+    batch.getAcknowledgedTransactionIdsList().forEach(home::handleAcknowledgement);
+    if (requestCount + batch.getAcknowledgedTransactionIdsCount() == 0) {
       session.scheduleSend();
     }
   }

@@ -42,7 +42,7 @@ public final class LongQueue {
   }
 
   /** Returns the first of every {@code stride} elements. */
-  LongStream streamElements(int stride) {
+  public LongStream streamElements(int stride) {
     return LongStream.range(0, getSize() / stride)
         .map(index -> get(startPosition + index * stride));
   }
@@ -64,7 +64,7 @@ public final class LongQueue {
     return copy;
   }
 
-  long estimateSizeBytes() {
+  public long estimateSizeBytes() {
     return (long) chunks.size() * CHUNK_LENGTH * Long.BYTES;
   }
 

@@ -316,6 +316,9 @@ public final class GroupState {
     for (int index = 0; index < commands.getForgottenTransactionIdsCount(); index++) {
       transactions.forget(commands.getForgottenTransactionIds(index));
     }
+    for (int index = 0; index < commands.getAcknowledgedTransactionIdsCount(); index++) {
+      transactions.acknowledgeOutcome(commands.getAcknowledgedTransactionIds(index));
+    }
     if (commands.hasOutcomeRetentionMs()) {
       transactions.dropOutcomes(commands.getOutcomeRetentionMs());
     }

@@ -46,6 +46,7 @@ public final class SnapshotReader {
             groupId, header.getTerm(), header.getTimeMs(), header.getNextSequence());
     header.getSkippedSequencesMap().forEach(table::addSkippedSequences);
     table.setLastCommandTimeMs(header.getLastCommandTimeMs());
+    header.getUnacknowledgedOutcomesList().forEach(table.getOutcomes()::addUnacknowledgedOutcome);
     GroupState state = new GroupState(table);
     header.getConflictResolutionsList().forEach(state::addConflictResolution);
     header.getTermStartsList().forEach(state.getTermHistory()::addTerm);

@@ -34,15 +34,13 @@ final class SnapshotRecords {
   private SnapshotRecords() {}
 
   static StoredOutcomeSegment encode(Segment segment) {
-    RoaringBitmap rolledBack = segment.getRolledBackOffsets();
-    ByteBuffer bitmap = ByteBuffer.allocate(rolledBack.serializedSizeInBytes());
-    rolledBack.serialize(bitmap);
     return StoredOutcomeSegment.newBuilder()
         .setFirstSequence(segment.getFirstSequence())
         .setCount(segment.getCount())
         .setStartMs(segment.getStartMs())
         .setLastDecisionMs(segment.getLastDecisionMs())
-        .setRolledBack(ByteString.copyFrom(bitmap.array()))
+        .setRolledBack(encodeBitmap(segment.getRolledBackOffsets()))
+        .setUnacknowledged(encodeBitmap(segment.getUnacknowledgedOffsets()))
         .build();
   }
 
@@ -111,14 +109,15 @@ final class SnapshotRecords {
   }
 
   static Segment decode(StoredOutcomeSegment stored) throws IOException {
-    RoaringBitmap rolledBack = new RoaringBitmap();
-    rolledBack.deserialize(stored.getRolledBack().asReadOnlyByteBuffer());
     return new Segment(
         stored.getFirstSequence(),
         stored.getCount(),
         stored.getStartMs(),
         stored.getLastDecisionMs(),
-        rolledBack);
+        decodeBitmap(stored.getRolledBack()),
+        stored.getUnacknowledged().isEmpty()
+            ? new RoaringBitmap()
+            : decodeBitmap(stored.getUnacknowledged()));
   }
 
   static Transaction decode(StoredTransaction stored) {
@@ -173,6 +172,18 @@ final class SnapshotRecords {
 
   static Waiter decode(StoredWaiter stored) {
     return new Waiter(stored.getWaiterId(), Acquire.readFrom(new WordReader(stored.getRequest())));
+  }
+
+  private static ByteString encodeBitmap(RoaringBitmap bitmap) {
+    ByteBuffer buffer = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+    bitmap.serialize(buffer);
+    return ByteString.copyFrom(buffer.array());
+  }
+
+  private static RoaringBitmap decodeBitmap(ByteString stored) throws IOException {
+    RoaringBitmap bitmap = new RoaringBitmap();
+    bitmap.deserialize(stored.asReadOnlyByteBuffer());
+    return bitmap;
   }
 
   private static long[] decodeMarks(StoredParticipation stored) {

@@ -45,6 +45,7 @@ public final class SnapshotWriter {
             .setFormatVersion(GroupState.FORMAT_VERSION)
             .setTerm(table.getTerm())
             .setTimeMs(table.getTimeMs())
+            .addAllUnacknowledgedOutcomes(table.getOutcomes().copyUnacknowledgedOutcomes())
             .setNextSequence(table.getNextSequence())
             .putAllSkippedSequences(table.getSkippedSequences())
             .setLastCommandTimeMs(table.getLastCommandTimeMs())

@@ -91,7 +91,9 @@ final class RandomLog {
               .addSavedCommitTransactionIds(homeId - branchId);
       case 4 ->
           state.getTransactions().find(homeId) instanceof Transaction found && found.isDecided()
-              ? entry.addForgottenTransactionIds(homeId)
+              ? entry
+                  .addForgottenTransactionIds(homeId)
+                  .addAcknowledgedTransactionIds(homeId - branchId)
               : entry.addExpiredTransactionIds(homeId).setOutcomeRetentionMs(10_000);
       case 5, 6, 7 ->
           entry.addDeliveries(delivery.setResolves(encode(createResolve(holderId)::writeTo)));

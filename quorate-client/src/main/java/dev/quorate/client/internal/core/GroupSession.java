@@ -62,6 +62,7 @@ final class GroupSession implements LeaderTracker.Listener {
   private List<Long> urgentTransactionIds = List.of();
   private @Nullable Runnable holdTimerCanceller;
   private long lastUseNanos;
+  private long lastAcknowledgementNanos;
   private int unreportedBatchCount;
   private long leaderQueueDelayMs;
   private boolean isFlushScheduled;
@@ -122,6 +123,12 @@ final class GroupSession implements LeaderTracker.Listener {
   /** A report is valid only on its batch's connection, which is therefore not idle meanwhile. */
   void addUnreportedBatches(int batchCount) {
     unreportedBatchCount += batchCount;
+  }
+
+  /** Tells the leader that has just replied that the initiator knows the outcome (R9). */
+  void acknowledgeOutcome(long transactionId) {
+    frame.addFields(RequestBatch.newBuilder().addAcknowledgedTransactionIds(transactionId));
+    lastAcknowledgementNanos = environment.getTimeNanos();
   }
 
   int getPendingCount() {
@@ -185,6 +192,12 @@ final class GroupSession implements LeaderTracker.Listener {
 
   void tick(long nowNanos) {
     tracker.tick(nowNanos);
+    if (frame.getRequestCount() == 0
+        && frame.getSizeBytes() > 0
+        && tracker.isAvailable()
+        && nowNanos - lastAcknowledgementNanos >= POLL_PING_INTERVAL_NANOS) {
+      sendFrame(nowNanos);
+    }
     sentCalls.shrinkSlots();
     branchWindow.serveCalls(nowNanos);
     if (nowNanos >= earliestDeadlineNanos) {

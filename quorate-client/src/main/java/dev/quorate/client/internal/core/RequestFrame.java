@@ -34,6 +34,14 @@ final class RequestFrame {
     requestCount++;
   }
 
+  /** Appends fields that are no requests, and so cause no frame to be sent. */
+  void addFields(RequestBatch.Builder fields) {
+    byte[] encoded = fields.build().toByteArray();
+    ensureCapacity(encoded.length);
+    System.arraycopy(encoded, 0, bytes, sizeBytes, encoded.length);
+    sizeBytes += encoded.length;
+  }
+
   int getSizeBytes() {
     return sizeBytes;
   }
@@ -47,10 +55,7 @@ final class RequestFrame {
    */
   ByteBuffer takeContent(int queueDelayMs) {
     if (queueDelayMs > 0) {
-      byte[] field = RequestBatch.newBuilder().setQueueDelayMs(queueDelayMs).build().toByteArray();
-      ensureCapacity(field.length);
-      System.arraycopy(field, 0, bytes, sizeBytes, field.length);
-      sizeBytes += field.length;
+      addFields(RequestBatch.newBuilder().setQueueDelayMs(queueDelayMs));
     }
     ByteBuffer content = ByteBuffer.wrap(bytes, 0, sizeBytes);
     clear();

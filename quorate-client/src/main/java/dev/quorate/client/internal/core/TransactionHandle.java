@@ -10,10 +10,12 @@ import dev.quorate.client.TransactionRolledBackException;
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.client.internal.participant.PendingAcquires;
 import dev.quorate.protocol.TransactionHeader;
+import dev.quorate.protocol.TransactionIds;
 import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link GlobalTransaction}. */
@@ -31,6 +33,9 @@ final class TransactionHandle implements GlobalTransaction {
 
   private volatile TransactionContext.@Nullable Scope scope;
   private volatile boolean isDecisionRequested;
+
+  /** Whether the caller has got an {@link OutcomeUnknownException}, and so may query later. */
+  private volatile boolean wasOutcomeUnknown;
 
   TransactionHandle(Dispatcher dispatcher, TransactionHeader header, long deadlineNanos) {
     this.dispatcher = dispatcher;
@@ -65,7 +70,7 @@ final class TransactionHandle implements GlobalTransaction {
       readFailure = failure;
     }
     try {
-      DecideCall.awaitDecision(dispatcher, getId(), () -> context.trackCommit(requestCommit()));
+      awaitDecision(() -> context.trackCommit(requestCommit()));
     } catch (TransactionRolledBackException rollback) {
       context.markRolledBack();
       throw readFailure == null
@@ -92,7 +97,7 @@ final class TransactionHandle implements GlobalTransaction {
 
   @Override
   public void rollback() {
-    DecideCall.awaitDecision(dispatcher, getId(), this::rollbackAsync);
+    awaitDecision(this::rollbackAsync);
   }
 
   @Override
@@ -143,6 +148,7 @@ final class TransactionHandle implements GlobalTransaction {
               .whenComplete(
                   (ignored, failure) -> {
                     if (failure instanceof OutcomeUnknownException) {
+                      wasOutcomeUnknown = true;
                       startBackgroundRollback(cause);
                     }
                   });
@@ -165,11 +171,28 @@ final class TransactionHandle implements GlobalTransaction {
     }
   }
 
+  /** An interrupt ends the wait, but not the call. */
+  private void awaitDecision(Supplier<CompletableFuture<Void>> decision) {
+    try {
+      DecideCall.awaitDecision(dispatcher, getId(), decision);
+    } catch (OutcomeUnknownException failure) {
+      wasOutcomeUnknown = true;
+      throw failure;
+    }
+  }
+
+  private void acknowledgeOutcome() {
+    if (!wasOutcomeUnknown) {
+      dispatcher.getSession(TransactionIds.getGroupId(getId())).acknowledgeOutcome(getId());
+    }
+  }
+
   private boolean isExpired() {
     return dispatcher.getEnvironment().getTimeNanos() >= deadlineNanos;
   }
 
   private CompletableFuture<Void> submitCall(DecideCall call) {
+    call.setOutcomeListener(this::acknowledgeOutcome);
     if (isExpired()) {
       call.markLate();
     }

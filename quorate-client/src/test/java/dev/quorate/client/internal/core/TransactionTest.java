@@ -169,4 +169,23 @@ class TransactionTest extends ClientFixture {
     assertThat(getFailure(transaction.commitAsync()))
         .isInstanceOf(TransactionRolledBackException.class);
   }
+
+  @Test
+  void initiatorAcknowledgesOnlyTheOutcomesThatItsCallerHasLearned() {
+    GlobalTransaction unknownCommit = beginTransaction();
+    GlobalTransaction unknownRollback = getResult(client.beginAsync(Duration.ofMinutes(1)));
+    cluster.scripts[0].commitStatus = null;
+    cluster.scripts[0].rollbackStatus = null;
+    getFailure(unknownCommit.commitAsync());
+    getFailure(unknownRollback.rollbackAsync());
+    cluster.scripts[0].commitStatus = Status.COMMITTED;
+    cluster.scripts[0].rollbackStatus = Status.ROLLED_BACK;
+
+    GlobalTransaction committed = beginTransaction();
+    getResult(committed.commitAsync());
+    cluster.runFor(1_000);
+
+    assertThat(cluster.listRequests(RequestBatch::getAcknowledgedTransactionIdsList))
+        .containsExactly(committed.getId());
+  }
 }

@@ -141,6 +141,13 @@ public final class HomeLeader implements HomeObserver {
     }
   }
 
+  public void handleAcknowledgement(long transactionId) {
+    if (TransactionIds.getGroupId(transactionId) == context.groupId
+        && !context.proposals.isFull()) {
+      context.proposals.addDeferrable(Long.BYTES).addAcknowledgedTransactionIds(transactionId);
+    }
+  }
+
   public void flush() {
     expireTransactions();
     if (context.nowMs >= nextRetentionCheckMs) {
