@@ -18,6 +18,6 @@ response from a cache, or from a callee that returns no receipt.
 | Count branches that sent an acquire | The client cannot know whether a declined acquire made it a member |
 
 **Left open.** Below a manual `getHeaderValue`, no receipt reaches the initiator, so repetitions are undetected. A `GET` that a proxy redirects to another
-page of a participant looks like a moved resource, and commits; a `POST` that becomes a `GET` rolls back.
+page of a participant looks like a moved resource, and commits; a `POST` that becomes a `GET` rolls back. See bug-calls-repeated-plain-header.md and bug-calls-redirected-get.md.
 
 **Test.** `CallFaultTest`, ten clients by seven proxy faults, on Spring Boot 3.5 and 4; `ReceiptTest` for a failover.

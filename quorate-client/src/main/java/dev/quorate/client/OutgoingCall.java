@@ -1,7 +1,6 @@
 package dev.quorate.client;
 
 import dev.quorate.client.internal.participant.CallReceipts;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * no repetition of its request has written anything else. It is thread-safe.
  */
 public final class OutgoingCall implements AutoCloseable {
-  private final long callId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private final long callId;
   private final TransactionContext context;
   private final CallReceipts receipts;
   private boolean isEnded;
@@ -17,6 +16,7 @@ public final class OutgoingCall implements AutoCloseable {
   OutgoingCall(TransactionContext context) {
     this.context = context;
     receipts = CallReceipts.forContext(context);
+    callId = receipts.createCallId();
     receipts.recordCallStart();
   }
 

@@ -240,12 +240,13 @@ public final class TransactionContext {
   }
 
   /**
-   * Returns a credential that lets its holder join or roll back the transaction. It includes the
-   * remaining time, so get it anew for each call. Log {@link #toString} instead. Unlike with {@link
-   * #beginCall}, the commit does not verify that the recipient ran exactly once.
+   * Returns a credential that lets its holder join or roll back the transaction. Get it anew for
+   * each recipient: if two joins of one value write, the transaction rolls back. Log {@link
+   * #toString} instead. Unlike with {@link #beginCall}, the commit does not verify that the
+   * recipient ran at all.
    */
   public String getHeaderValue() {
-    return formatHeader(/* callId= */ 0, /* isReceipted= */ false);
+    return formatHeader(CallReceipts.forContext(this).createCallId(), /* isReceipted= */ false);
   }
 
   String formatHeader(long callId, boolean isReceipted) {

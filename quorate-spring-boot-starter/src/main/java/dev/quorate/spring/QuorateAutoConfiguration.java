@@ -118,6 +118,12 @@ public final class QuorateAutoConfiguration {
     return new AnnotationValidator(properties::getObject);
   }
 
+  @Bean
+  @Lazy(false)
+  AutoCloseable quorateHostListRegistration(QuorateProperties properties) {
+    return properties.createListedHosts().registerForApplication();
+  }
+
   /** It is lazy, so that only a service with an HTTP or gRPC client needs the properties. */
   @Bean
   @Lazy

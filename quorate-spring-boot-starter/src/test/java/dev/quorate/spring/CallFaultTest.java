@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.quorate.client.QuorateClient;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.FaultProxy.Fault;
 import dev.quorate.spring.HttpPropagationTest.Sender;
@@ -24,10 +25,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -41,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -48,6 +52,9 @@ import org.springframework.context.annotation.Import;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.HttpStatusCode;
 import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.ClientHttpRequestInterceptor;
+import org.springframework.http.client.JdkClientHttpRequestFactory;
+import org.springframework.http.client.reactive.JdkClientHttpConnector;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
 import org.springframework.security.web.SecurityFilterChain;
 import org.springframework.security.web.authentication.HttpStatusEntryPoint;
@@ -66,12 +73,15 @@ import org.springframework.web.servlet.function.RouterFunctions;
 import org.springframework.web.servlet.function.ServerResponse;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 import reactor.core.publisher.Mono;
+import reactor.core.publisher.Sinks;
 
 /** A transaction commits only if each of its calls took effect exactly once. */
 class CallFaultTest {
   private static final HttpClient FOLLOWING_CLIENT =
       TransactionalHttpClient.wrap(
           HttpClient.newBuilder().followRedirects(HttpClient.Redirect.ALWAYS).build());
+
+  private static final int LARGE_BODY_BYTES = 5 << 20;
 
   private static ConfigurableApplicationContext participant;
   private static ConfigurableApplicationContext caller;
@@ -192,6 +202,16 @@ class CallFaultTest {
       return ResponseEntity.status(303).location(URI.create(baseUrl + "/context")).build();
     }
 
+    @RequestMapping("/moved/{orderId}")
+    ResponseEntity<Void> redirectToDebit(@PathVariable String orderId) {
+      return ResponseEntity.status(302).location(URI.create("/debit/" + orderId)).build();
+    }
+
+    @RequestMapping("/large-body")
+    byte[] returnLargeBody() {
+      return new byte[LARGE_BODY_BYTES];
+    }
+
     @RequestMapping("/external-redirect")
     ResponseEntity<Void> redirectToExternalHost() {
       return ResponseEntity.status(302).location(URI.create(formatExternalUrl())).build();
@@ -250,15 +270,13 @@ class CallFaultTest {
             Named.<Sender>of("HttpClient that follows redirects", url -> sendRequest("GET", url))));
   }
 
-  /**
-   * A GET request that is redirected to a page is indistinguishable from one for a moved resource.
-   */
+  /** A stalled body needs a client with a timeout. */
   static Stream<Arguments> listSendersAndFaults() throws ReflectiveOperationException {
     return listSenders()
         .flatMap(
             sender ->
                 Stream.of(Fault.values())
-                    .filter(fault -> fault != Fault.REDIRECT_TO_PAGE)
+                    .filter(fault -> fault != Fault.STALL_BODY)
                     .map(fault -> Arguments.of(sender, fault)));
   }
 
@@ -285,6 +303,8 @@ class CallFaultTest {
 
     if (fault == Fault.NONE || fault == Fault.REPEAT_AFTER_DELAY) {
       assertThat(rollback).isNull();
+    } else if (fault == Fault.TRUNCATE_BODY) {
+      assertThat(rollback).isNotNull();
     }
     assertDebitCount(rollback == null ? 1 : 0);
   }
@@ -363,6 +383,217 @@ class CallFaultTest {
     transactions.runAndRollBack(() -> sendRequest("POST", baseUrl + path + orderId));
 
     assertDebitCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/debit/", "/relay/"})
+  void repeatedRequestWithoutReceiptRollsBack(String path) throws Exception {
+    transactions.runGlobal(
+        () -> {
+          sendWithoutReceipt(Fault.NONE, path);
+          sendWithoutReceipt(Fault.NONE, path);
+        });
+
+    assertThatThrownBy(() -> transactions.runGlobal(() -> sendWithoutReceipt(Fault.REPEAT, path)))
+        .hasMessageContaining("RECEIPT_MISMATCH");
+    assertDebitCount(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The client follows a redirect below the interceptor",
+      withExceptions = AssertionError.class)
+  void proxyRedirectDoesNotSendTheHeaderToExternalHost() {
+    String url = proxy.formatUrl(Fault.REDIRECT_TO_EXTERNAL_HOST, "/debit/" + orderId);
+    List<String> joinedTransactions = new ArrayList<>();
+
+    var unused =
+        catchThrowable(
+            () -> transactions.runGlobal(() -> joinedTransactions.add(sendRequest("GET", url))));
+
+    assertThat(joinedTransactions.get(0)).isEqualTo("null");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells a dropped request from an unused header",
+      withExceptions = AssertionError.class)
+  void droppedRequestWithoutReceiptRollsBack() {
+    transactions.assertRollback(() -> sendWithoutReceipt(Fault.DROP_REQUEST, "/debit/"));
+  }
+
+  @Test
+  void getThatParticipantRedirectsCommits() throws Exception {
+    transactions.runGlobal(() -> sendRequest("GET", baseUrl + "/moved/" + orderId));
+
+    assertDebitCount(1);
+  }
+
+  @Test
+  void timeoutInResponseBodyRollsBack() {
+    Mono<String> body =
+        caller
+            .getBean(WebClient.class)
+            .get()
+            .uri(proxy.formatUrl(Fault.STALL_BODY, "/debit/" + orderId))
+            .retrieve()
+            .bodyToMono(String.class);
+
+    transactions.assertRollback(
+        () -> body.timeout(Duration.ofSeconds(1)).onErrorReturn("").block());
+
+    assertDebitCount(0);
+  }
+
+  @Test
+  void truncatedStreamOfJdkClientRollsBack() {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(proxy.formatUrl(Fault.TRUNCATE_BODY, "/debit/" + orderId)))
+            .build();
+
+    transactions.assertRollback(
+        () ->
+            assertThatThrownBy(
+                    () ->
+                        FOLLOWING_CLIENT
+                            .send(request, HttpResponse.BodyHandlers.ofInputStream())
+                            .body()
+                            .readAllBytes())
+                .isInstanceOf(IOException.class));
+  }
+
+  @Test
+  void largeAndIgnoredResponseBodiesCommit() throws Exception {
+    WebClient client = caller.getBean(WebClient.class);
+    String largeUrl = baseUrl + "/large-body";
+
+    transactions.runGlobal(
+        () -> {
+          client.get().uri(baseUrl + "/debit/" + orderId).retrieve().bodyToMono(Void.class).block();
+          client.get().uri(largeUrl).retrieve().toBodilessEntity().block();
+          assertThat(
+                  client
+                      .get()
+                      .uri(largeUrl)
+                      .retrieve()
+                      .bodyToFlux(byte[].class)
+                      .reduce(0, (sum, bytes) -> sum + bytes.length)
+                      .block())
+              .isEqualTo(LARGE_BODY_BYTES);
+          FOLLOWING_CLIENT
+              .send(
+                  HttpRequest.newBuilder(URI.create(largeUrl)).build(),
+                  HttpResponse.BodyHandlers.ofInputStream())
+              .body()
+              .close();
+        });
+
+    assertDebitCount(1);
+  }
+
+  @Test
+  void clientsOverAWrappedJdkClientMakeOneCall() throws Exception {
+    HttpClient jdkClient = caller.getBean(HttpClient.class);
+    RestClient restClient =
+        caller
+            .getBean(RestClient.Builder.class)
+            .requestFactory(new JdkClientHttpRequestFactory(jdkClient))
+            .build();
+    WebClient webClient =
+        caller
+            .getBean(WebClient.Builder.class)
+            .clientConnector(new JdkClientHttpConnector(jdkClient))
+            .build();
+    String url = baseUrl + "/debit/" + orderId;
+
+    transactions.runGlobal(
+        () -> {
+          restClient.get().uri(url).retrieve().toBodilessEntity();
+          webClient.get().uri(url).retrieve().toBodilessEntity().block();
+        });
+
+    assertDebitCount(2);
+  }
+
+  @Test
+  void chainWithoutTransactionDoesNotJoinThatOfTheEmittingThread() throws Exception {
+    WebClient layeredClient =
+        caller
+            .getBean(WebClient.Builder.class)
+            .clientConnector(new JdkClientHttpConnector(caller.getBean(HttpClient.class)))
+            .build();
+    for (WebClient client : List.of(caller.getBean(WebClient.class), layeredClient)) {
+      Sinks.One<String> token = Sinks.one();
+      CompletableFuture<String> joinedTransaction =
+          token
+              .asMono()
+              .flatMapMany(
+                  value ->
+                      client.get().uri(baseUrl + "/context").retrieve().bodyToMono(String.class))
+              .single()
+              .toFuture();
+
+      transactions.runGlobal(() -> token.tryEmitValue("token").orThrow());
+
+      assertThat(joinedTransaction.get()).isEqualTo("null");
+    }
+  }
+
+  @Test
+  void clientErrorThatALaterFilterTurnsIntoExceptionCommits() throws Exception {
+    var filter =
+        ExchangeFilterFunctions.statusError(
+            HttpStatusCode::is4xxClientError, response -> new NoSuchElementException());
+    ClientHttpRequestInterceptor interceptor =
+        (request, body, execution) -> {
+          execution.execute(request, body).close();
+          throw new NoSuchElementException();
+        };
+    String url = baseUrl + "/absent";
+
+    transactions.runGlobal(
+        () -> {
+          for (var builder :
+              List.of(
+                  caller.getBean(WebClient.Builder.class).clone(),
+                  caller.getBean(WebClient.class).mutate())) {
+            assertThatThrownBy(
+                    () ->
+                        builder
+                            .filter(filter)
+                            .build()
+                            .get()
+                            .uri(url)
+                            .retrieve()
+                            .toBodilessEntity()
+                            .block())
+                .isInstanceOf(NoSuchElementException.class);
+          }
+          for (var builder :
+              List.of(
+                  caller.getBean(RestClient.Builder.class).clone(),
+                  caller.getBean(RestClient.class).mutate())) {
+            assertThatThrownBy(
+                    () ->
+                        builder
+                            .requestInterceptor(interceptor)
+                            .build()
+                            .get()
+                            .uri(url)
+                            .retrieve()
+                            .toBodilessEntity())
+                .isInstanceOf(NoSuchElementException.class);
+          }
+        });
+  }
+
+  @Test
+  void hostListsApplyInATransactionOfTheClientLibrary() throws Exception {
+    try (var transaction = caller.getBean(QuorateClient.class).begin(Duration.ofSeconds(30))) {
+      assertThat(sendRequest("GET", formatExternalUrl())).isEqualTo("null");
+      assertThat(sendRequest("GET", baseUrl + "/context")).isEqualTo(transaction.toString());
+    }
   }
 
   @Test
@@ -497,6 +728,17 @@ class CallFaultTest {
         });
 
     assertDebitCount(1);
+  }
+
+  private void sendWithoutReceipt(Fault fault, String path) {
+    RestClient.create()
+        .get()
+        .uri(proxy.formatUrl(fault, path + orderId))
+        .header(
+            TransactionContext.TRANSACTION_ID_HEADER,
+            TransactionContext.getCurrent().getHeaderValue())
+        .retrieve()
+        .toBodilessEntity();
   }
 
   private void assertDebitCount(int expectedCount) {

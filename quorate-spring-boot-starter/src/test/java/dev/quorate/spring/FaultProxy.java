@@ -2,7 +2,6 @@ package dev.quorate.spring;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.quorate.client.TransactionContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,12 +24,18 @@ final class FaultProxy implements AutoCloseable {
     DROP_REQUEST,
     /** Forwards the request, and closes the connection the first time that it sees the path. */
     DROP_FIRST_RESPONSE,
+    /** Forwards the request, and closes the connection in the response's body. */
+    TRUNCATE_BODY,
+    /** Forwards the request, and never ends the response's body. */
+    STALL_BODY,
     /** Returns the response to the previous request. */
     REPLAY_RESPONSE,
     /** Redirects to the same path of the service, with the same method. */
     REDIRECT,
     /** Redirects to a page of the service. */
-    REDIRECT_TO_PAGE
+    REDIRECT_TO_PAGE,
+    /** Redirects to that page under the host name {@code localhost}. */
+    REDIRECT_TO_EXTERNAL_HOST
   }
 
   private final HttpClient client = HttpClient.newHttpClient();
@@ -63,12 +68,20 @@ final class FaultProxy implements AutoCloseable {
   private void handleExchange(HttpExchange exchange) throws IOException {
     String[] parts = exchange.getRequestURI().getPath().split("/", 3);
     Fault fault = Fault.valueOf(parts[1]);
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(serviceUrl + "/" + parts[2]))
-            .header(
-                TransactionContext.TRANSACTION_ID_HEADER,
-                exchange.getRequestHeaders().getFirst(TransactionContext.TRANSACTION_ID_HEADER))
-            .build();
+    HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(serviceUrl + "/" + parts[2]));
+    exchange
+        .getRequestHeaders()
+        .forEach(
+            (name, values) -> {
+              if (isQuorateHeader(name)) {
+                builder.header(name, values.get(0));
+              }
+            });
+    HttpRequest request = builder.build();
+    if (fault == Fault.STALL_BODY) {
+      sendPartialResponse(exchange, forwardRequest(request));
+      return;
+    }
     try (exchange) {
       switch (fault) {
         case NONE, REPEAT_AFTER_DELAY -> sendResponse(exchange, forwardRequest(request));
@@ -83,8 +96,14 @@ final class FaultProxy implements AutoCloseable {
             sendResponse(exchange, lastResponse);
           }
         }
+        case TRUNCATE_BODY, STALL_BODY -> {
+          sendPartialResponse(exchange, forwardRequest(request));
+          throw new IOException("The server closes the connection of a failed exchange");
+        }
         case REPLAY_RESPONSE -> sendResponse(exchange, lastResponse);
         case REDIRECT -> sendRedirect(exchange, 307, request.uri().toString());
+        case REDIRECT_TO_EXTERNAL_HOST ->
+            sendRedirect(exchange, 302, serviceUrl.replace("127.0.0.1", "localhost") + "/context");
         case REDIRECT_TO_PAGE -> sendRedirect(exchange, 302, serviceUrl + "/context");
       }
     }
@@ -98,16 +117,32 @@ final class FaultProxy implements AutoCloseable {
 
   private static void sendResponse(HttpExchange exchange, HttpResponse<Void> response)
       throws IOException {
+    copyHeaders(exchange, response);
+    exchange.sendResponseHeaders(response.statusCode(), -1);
+  }
+
+  private static void sendPartialResponse(HttpExchange exchange, HttpResponse<Void> response)
+      throws IOException {
+    copyHeaders(exchange, response);
+    exchange.sendResponseHeaders(response.statusCode(), /* responseLength= */ 10);
+    exchange.getResponseBody().write(new byte[3]);
+    exchange.getResponseBody().flush();
+  }
+
+  private static boolean isQuorateHeader(String name) {
+    return name.regionMatches(true, 0, "quorate", 0, 7);
+  }
+
+  private static void copyHeaders(HttpExchange exchange, HttpResponse<Void> response) {
     response
         .headers()
         .map()
         .forEach(
             (name, values) -> {
-              if (name.regionMatches(true, 0, "quorate", 0, 7)) {
+              if (isQuorateHeader(name)) {
                 exchange.getResponseHeaders().put(name, values);
               }
             });
-    exchange.sendResponseHeaders(response.statusCode(), -1);
   }
 
   private static void sendRedirect(HttpExchange exchange, int status, String location)

@@ -183,13 +183,16 @@ public final class Transaction {
 
   /** Every branch in a receipt is a member, so equal counts mean equal sets (R13). */
   boolean matchesReceipts() {
-    return receiptedBranchCount == NO_RECEIPTS
-        || receiptedBranchCount
-            == listMembers().stream()
-                .filter(
-                    member ->
-                        BranchIds.isReceipted(member.branchId()) && member.vote() != Vote.READ_ONLY)
-                .count();
+    if (receiptedBranchCount == NO_RECEIPTS) {
+      return true;
+    }
+    long[] preparedIds =
+        listMembers().stream()
+            .filter(member -> member.vote() != Vote.READ_ONLY)
+            .mapToLong(Member::branchId)
+            .toArray();
+    return receiptedBranchCount == Arrays.stream(preparedIds).filter(BranchIds::isReceipted).count()
+        && !BranchIds.hasRepeatedCall(preparedIds);
   }
 
   void markMembersComplete() {

@@ -1,5 +1,7 @@
 package dev.quorate.spring.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.quorate.client.internal.participant.CallReceipts;
 import dev.quorate.spring.internal.remote.IncomingCall;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
@@ -11,8 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.http.HttpHeaders;
 import org.springframework.http.HttpStatus;
+import org.springframework.util.StringUtils;
 import org.springframework.web.util.UriComponents;
 import org.springframework.web.util.UriComponentsBuilder;
+import org.springframework.web.util.UriUtils;
 
 /**
  * The redirects to and from one participant's request. An HTTP client follows a redirect below the
@@ -25,28 +29,30 @@ final class CallRedirects {
   private static final String RECEIPT_PARAMETER = "quorate-receipt";
 
   private final IncomingCall call;
-  private final CallReceipts receipts;
   private final ParticipantHosts hosts;
-  private final String requestMethod;
   private final String serverName;
   private final int serverPort;
-  private final boolean hasRedirectReceipt;
 
   CallRedirects(HttpServletRequest request, IncomingCall call, ParticipantHosts hosts) {
     this.call = call;
     this.hosts = hosts;
-    receipts = CallReceipts.forContext(call.getContext());
-    requestMethod = request.getMethod();
     serverName = request.getServerName();
     serverPort = request.getServerPort();
     // getParameter would consume the body of a form.
-    hasRedirectReceipt =
-        receipts.tryAddRedirectReceipt(
-            UriComponentsBuilder.newInstance()
-                .query(request.getQueryString())
-                .build()
-                .getQueryParams()
-                .getFirst(RECEIPT_PARAMETER));
+    boolean hasRedirectReceipt =
+        CallReceipts.forContext(call.getContext())
+            .tryAddRedirectReceipt(
+                UriComponentsBuilder.newInstance()
+                    .query(request.getQueryString())
+                    .build()
+                    .getQueryParams()
+                    .getFirst(RECEIPT_PARAMETER));
+    if (!hasRedirectReceipt && !isOriginalRequest(request)) {
+      LOGGER.warn(
+          "Transaction {} rolls back, because a proxy has changed the method or path of a call. A gateway that changes more than a path's prefix must remove the headers Quorate-Request-*",
+          call.getContext());
+      call.markRollbackOnly("a proxy's redirect or rewrite changed the method or path of a call");
+    }
   }
 
   /**
@@ -76,12 +82,8 @@ final class CallRedirects {
 
   /** Makes {@code receipt} reach the caller, whether or not its client follows the response. */
   void forwardReceipt(HttpServletResponse response, String receipt) {
-    if (!hasRedirectReceipt) {
-      response.setHeader(RemoteCall.REQUEST_METHOD_HEADER, requestMethod);
-    }
     String location = findLocation(response);
-    if (location != null
-        && (hasRedirectReceipt || receipts.hasPreparedBranches() || !requestMethod.equals("GET"))) {
+    if (location != null) {
       response.setHeader(
           HttpHeaders.LOCATION,
           UriComponentsBuilder.fromUriString(location)
@@ -89,6 +91,29 @@ final class CallRedirects {
               .build()
               .toUriString());
     }
+  }
+
+  /** A gateway may add or remove a prefix of the path. */
+  private static boolean isOriginalRequest(HttpServletRequest request) {
+    String originalMethod = request.getHeader(RemoteCall.REQUEST_METHOD_HEADER);
+    String originalPath = request.getHeader(RemoteCall.REQUEST_PATH_HEADER);
+    if (originalMethod != null
+        && !originalMethod.equals("HEAD")
+        && !originalMethod.equals(request.getMethod())) {
+      return false;
+    }
+    if (originalPath == null) {
+      return true;
+    }
+    String expected = normalizePath(originalPath);
+    String actual = normalizePath(request.getRequestURI());
+    return expected.isEmpty() == actual.isEmpty()
+        && (expected.endsWith(actual) || actual.endsWith(expected));
+  }
+
+  /** The result has a slash before each segment, and none at its end. */
+  private static String normalizePath(String rawPath) {
+    return StringUtils.cleanPath(UriUtils.decode(rawPath, UTF_8)).replaceAll("/(?=/|$)", "");
   }
 
   private boolean isParticipantLocation(String location) {

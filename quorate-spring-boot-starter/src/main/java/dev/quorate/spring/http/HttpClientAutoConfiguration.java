@@ -44,7 +44,7 @@ public final class HttpClientAutoConfiguration {
               .enlistBuilder(client.mutate())
               .build();
         } else if (bean instanceof RestClient.Builder builder) {
-          new TransactionRequestInterceptor(hosts.getObject()).enlistBuilder(builder);
+          return new TransactionRequestInterceptor(hosts.getObject()).enlistBuilder(builder);
         } else if (bean instanceof RestTemplate template) {
           new TransactionRequestInterceptor(hosts.getObject()).enlistTemplate(template);
         }
@@ -65,7 +65,7 @@ public final class HttpClientAutoConfiguration {
               .enlistBuilder(client.mutate())
               .build();
         } else if (bean instanceof WebClient.Builder builder) {
-          new TransactionExchangeFilter(hosts.getObject()).enlistBuilder(builder);
+          return new TransactionExchangeFilter(hosts.getObject()).enlistBuilder(builder);
         }
         return bean;
       };

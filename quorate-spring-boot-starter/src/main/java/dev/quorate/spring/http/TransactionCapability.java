@@ -11,6 +11,8 @@ import feign.InvocationHandlerFactory;
 import feign.InvocationHandlerFactory.MethodHandler;
 import feign.Request;
 import feign.Response;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.net.URI;
@@ -52,8 +54,8 @@ public final class TransactionCapability implements Capability {
           return client.execute(request, options);
         }
         Response response = client.execute(addHeader(request, call), options);
-        recordResponse(call, request, response);
-        return response;
+        recordResponse(call, response);
+        return observeBody(response, call);
       }
     };
   }
@@ -67,7 +69,10 @@ public final class TransactionCapability implements Capability {
           ? client.execute(request, options, requestContext)
           : call.sendAsync(
               () -> client.execute(addHeader(request, call), options, requestContext),
-              response -> recordResponse(call, request, response));
+              response -> {
+                recordResponse(call, response);
+                return observeBody(response, call);
+              });
     };
   }
 
@@ -133,7 +138,10 @@ public final class TransactionCapability implements Capability {
 
   private static Request addHeader(Request request, RemoteCall call) {
     Map<String, Collection<String>> headers = new LinkedHashMap<>(request.headers());
-    headers.put(TransactionContext.TRANSACTION_ID_HEADER, List.of(call.getHeaderValue()));
+    call.addHttpHeaders(
+        request.httpMethod().name(),
+        URI.create(request.url()),
+        (name, value) -> headers.put(name, List.of(value)));
     return Request.create(
         request.httpMethod(),
         request.url(),
@@ -143,9 +151,22 @@ public final class TransactionCapability implements Capability {
         request.requestTemplate());
   }
 
-  private static void recordResponse(RemoteCall call, Request request, Response response) {
+  private static Response observeBody(Response response, RemoteCall call) {
+    Response.Body body = response.body();
+    try {
+      return body == null || body.isRepeatable()
+          ? response
+          : response.toBuilder()
+              .body(ObservedBodies.observeStream(body.asInputStream(), call), body.length())
+              .build();
+    } catch (IOException failure) {
+      call.recordBodyFailure();
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void recordResponse(RemoteCall call, Response response) {
     call.recordHttpResponse(
-        request.httpMethod().name(),
         response.status(),
         name -> response.headers().getOrDefault(name, List.of()).stream().findFirst().orElse(null));
   }

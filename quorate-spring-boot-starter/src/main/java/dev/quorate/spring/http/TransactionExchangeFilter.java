@@ -20,7 +20,8 @@ import reactor.util.context.Context;
  * Propagates the subscriber's global transaction through a WebClient.
  *
  * <p>Every request of a chain but the first starts on a Reactor thread. A Reactor hook therefore
- * copies the transaction into the subscriber's context; it does nothing outside a transaction.
+ * copies the transaction into the subscriber's context. It also records the absence of one, because
+ * a thread of another transaction may continue the chain.
  */
 public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   static {
@@ -50,7 +51,13 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
   }
 
   WebClient.Builder enlistBuilder(WebClient.Builder builder) {
-    return builder.filters(filters -> ClientFilters.insertFirst(filters, this, RESPONSE_OBSERVER));
+    return new BuilderProxies<>(
+            WebClient.Builder.class,
+            WebClient.class,
+            target ->
+                target.filters(
+                    filters -> ClientFilters.insertFirst(filters, this, RESPONSE_OBSERVER)))
+        .wrapBuilder(builder);
   }
 
   @Override
@@ -73,44 +80,50 @@ public final class TransactionExchangeFilter implements ExchangeFilterFunction {
 
   private static Mono<ClientResponse> exchangeInTransaction(
       ClientRequest request, ExchangeFunction next, RemoteCall call) {
-    ClientRequest requestWithHeader =
-        ClientRequest.from(request)
-            .attribute(RemoteCall.class.getName(), call)
-            .headers(
-                headers ->
-                    headers.set(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue()))
-            .build();
-    return Mono.defer(() -> next.exchange(requestWithHeader))
+    return Mono.defer(() -> next.exchange(addHeaders(request, call)))
+        .flatMap(response -> PrefetchedBodies.prefetchBody(response, call))
         .doOnNext(
             response ->
                 call.recordHttpResponse(
-                    request.method().name(),
-                    response.statusCode().value(),
-                    response.headers().asHttpHeaders()::getFirst))
+                    response.statusCode().value(), response.headers().asHttpHeaders()::getFirst))
         .doOnTerminate(call::close)
         .doOnCancel(call::close);
+  }
+
+  private static ClientRequest addHeaders(ClientRequest request, RemoteCall call) {
+    return ClientRequest.from(request)
+        .attribute(RemoteCall.class.getName(), call)
+        .headers(
+            headers -> call.addHttpHeaders(request.method().name(), request.url(), headers::set))
+        .build();
+  }
+
+  /** Hides the emitting thread's transaction from a connector that propagates it. */
+  private static Mono<ClientResponse> exchangeWithoutTransaction(
+      ClientRequest request, ExchangeFunction next) {
+    return Mono.fromDirect(
+        subscriber -> {
+          try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+            Mono.defer(() -> next.exchange(request)).subscribe(subscriber);
+          }
+        });
   }
 
   private static Mono<ClientResponse> observeResponse(
       ClientRequest request, ExchangeFunction next) {
     if (!(request.attributes().get(RemoteCall.class.getName()) instanceof RemoteCall call)) {
-      return next.exchange(request);
+      return exchangeWithoutTransaction(request, next);
     }
-    return next.exchange(request)
+    return next.exchange(addHeaders(request, call))
         .doFirst(call::beginAttempt)
         .doOnNext(
             response ->
                 call.observeHttpResponse(
-                    request.method().name(),
-                    response.statusCode().value(),
-                    response.headers().asHttpHeaders()::getFirst));
+                    response.statusCode().value(), response.headers().asHttpHeaders()::getFirst));
   }
 
   /** An inner subscription keeps its chain's transaction, whichever thread makes it. */
   private static Publisher<Object> captureTransaction(Publisher<Object> publisher) {
-    if (TransactionContext.getCurrent() == null) {
-      return publisher;
-    }
     SubscriberBinding subscriber = new SubscriberBinding(TransactionContext.captureBinding());
     if (publisher instanceof Mono<Object> mono) {
       return mono.contextWrite(context -> putIfAbsent(context, subscriber));

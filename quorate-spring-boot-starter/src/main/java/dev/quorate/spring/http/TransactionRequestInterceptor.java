@@ -1,9 +1,11 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.spring.internal.context.InterfaceProxies;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import dev.quorate.spring.internal.remote.RemoteCall;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.springframework.core.Ordered;
@@ -42,7 +44,11 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
   }
 
   RestClient.Builder enlistBuilder(RestClient.Builder builder) {
-    return builder.requestInterceptors(this::insertFirst);
+    return new BuilderProxies<>(
+            RestClient.Builder.class,
+            RestClient.class,
+            target -> target.requestInterceptors(this::insertFirst))
+        .wrapBuilder(builder);
   }
 
   void enlistTemplate(RestTemplate template) {
@@ -73,15 +79,33 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
       if (call == null) {
         return execution.execute(request, body);
       }
-      request.getHeaders().set(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue());
+      addHeaders(request, call);
       request.getAttributes().put(RemoteCall.class.getName(), call);
       ClientHttpResponse response = execution.execute(request, body);
-      call.recordHttpResponse(
-          request.getMethod().name(),
-          response.getStatusCode().value(),
-          response.getHeaders()::getFirst);
-      return response;
+      call.recordHttpResponse(response.getStatusCode().value(), response.getHeaders()::getFirst);
+      return observeBody(response, call);
     }
+  }
+
+  private static void addHeaders(HttpRequest request, RemoteCall call) {
+    call.addHttpHeaders(request.getMethod().name(), request.getURI(), request.getHeaders()::set);
+  }
+
+  private static ClientHttpResponse observeBody(ClientHttpResponse response, RemoteCall call) {
+    return InterfaceProxies.createProxy(
+        ClientHttpResponse.class,
+        response,
+        (method, target) -> {
+          try {
+            Object result = target.proceed();
+            return result instanceof InputStream body
+                ? ObservedBodies.observeStream(body, call)
+                : result;
+          } catch (IOException failure) {
+            call.recordBodyFailure();
+            throw failure;
+          }
+        });
   }
 
   private static ClientHttpResponse observeResponse(
@@ -90,11 +114,9 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
       return execution.execute(request, body);
     }
     call.beginAttempt();
+    addHeaders(request, call);
     ClientHttpResponse response = execution.execute(request, body);
-    call.observeHttpResponse(
-        request.getMethod().name(),
-        response.getStatusCode().value(),
-        response.getHeaders()::getFirst);
+    call.observeHttpResponse(response.getStatusCode().value(), response.getHeaders()::getFirst);
     return response;
   }
 

@@ -57,9 +57,9 @@ public final class TransactionalHttpClient extends HttpClient {
       if (call == null) {
         return delegate.send(request, handler);
       }
-      HttpResponse<T> response = delegate.send(addHeader(request, call), handler);
-      recordResponse(call, request, response);
-      return response;
+      HttpResponse<T> response =
+          delegate.send(addHeader(request, call), ObservedBodies.observeHandler(handler, call));
+      return recordResponse(call, response);
     }
   }
 
@@ -76,8 +76,12 @@ public final class TransactionalHttpClient extends HttpClient {
     return call == null
         ? delegate.sendAsync(request, handler, pushHandler)
         : call.sendAsync(
-            () -> delegate.sendAsync(addHeader(request, call), handler, pushHandler),
-            response -> recordResponse(call, request, response));
+            () ->
+                delegate.sendAsync(
+                    addHeader(request, call),
+                    ObservedBodies.observeHandler(handler, call),
+                    pushHandler),
+            response -> recordResponse(call, response));
   }
 
   @Override
@@ -152,20 +156,21 @@ public final class TransactionalHttpClient extends HttpClient {
   }
 
   private @Nullable RemoteCall beginCall(HttpRequest request) {
-    return hosts.beginCall(TransactionContext.getCurrent(), request.uri().getRawAuthority());
+    return request.headers().allValues(TransactionContext.TRANSACTION_ID_HEADER).stream()
+            .anyMatch(RemoteCall::isOpenCall)
+        ? null
+        : hosts.beginCall(TransactionContext.getCurrent(), request.uri().getRawAuthority());
   }
 
   private static HttpRequest addHeader(HttpRequest request, RemoteCall call) {
-    return HttpRequest.newBuilder(request, (name, value) -> true)
-        .setHeader(TransactionContext.TRANSACTION_ID_HEADER, call.getHeaderValue())
-        .build();
+    HttpRequest.Builder builder = HttpRequest.newBuilder(request, (name, value) -> true);
+    call.addHttpHeaders(request.method(), request.uri(), builder::setHeader);
+    return builder.build();
   }
 
-  private static void recordResponse(
-      RemoteCall call, HttpRequest request, HttpResponse<?> response) {
+  private static <T> HttpResponse<T> recordResponse(RemoteCall call, HttpResponse<T> response) {
     call.recordHttpResponse(
-        request.method(),
-        response.statusCode(),
-        name -> response.headers().firstValue(name).orElse(null));
+        response.statusCode(), name -> response.headers().firstValue(name).orElse(null));
+    return response;
   }
 }

@@ -14,7 +14,6 @@ import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadSet;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.client.internal.participant.CallReceipts;
-import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.LockKey;
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.protocol.TransactionIds;
@@ -58,8 +57,7 @@ final class BranchHandle implements Branch {
     this.resource = resource;
     this.context = context;
     receipts = CallReceipts.forContext(context);
-    branchId =
-        BranchIds.createId(dispatcher.getEnvironment().nextRandomLong(), receipts.isReceipted());
+    branchId = receipts.createBranchId(dispatcher.getEnvironment().nextRandomLong());
   }
 
   ResourceRoute getResource() {

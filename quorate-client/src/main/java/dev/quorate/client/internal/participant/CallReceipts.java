@@ -1,9 +1,11 @@
 package dev.quorate.client.internal.participant;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.protocol.BranchIds;
 import dev.quorate.protocol.TransactionHeader;
 import java.util.HexFormat;
 import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,19 +18,31 @@ public final class CallReceipts {
   /** The receipt of a call that has failed or has not joined. */
   public static final String FAILURE_RECEIPT = "failed";
 
+  private static final int ODD_MULTIPLIER = 0x9E3779B9;
+
   private static final Pattern SYNTAX = Pattern.compile("(\\p{XDigit}{16})-(\\d{1,6})");
 
   private final long incomingCallId;
   private final boolean isReceipted;
+
+  /** The same in every execution of the incoming call. */
+  private int callTag;
+
   private volatile boolean isInitiator;
   private int preparedBranchCount;
   private int calleeBranchCount;
   private int openCallCount;
-  private boolean hasCalls;
+  private int callCount;
+  private int branchCount;
+  private long executionBits;
 
   private CallReceipts(long incomingCallId, boolean isReceipted) {
     this.incomingCallId = incomingCallId;
     this.isReceipted = isReceipted;
+    callTag =
+        incomingCallId == 0
+            ? ThreadLocalRandom.current().nextInt()
+            : (int) (incomingCallId >>> Integer.SIZE);
   }
 
   /** Precedes any other use of a {@code context} that was created from {@code header}. */
@@ -43,11 +57,6 @@ public final class CallReceipts {
 
   public void markInitiator() {
     isInitiator = true;
-  }
-
-  /** Returns whether the initiator learns of this context's branches through a receipt. */
-  public boolean isReceipted() {
-    return isReceipted;
   }
 
   /** Returns whether this context's counts and failures reach the commit request. */
@@ -68,8 +77,35 @@ public final class CallReceipts {
     return preparedBranchCount + calleeBranchCount;
   }
 
+  /**
+   * Returns the id of the next outgoing call, which is never 0. Its tag repeats if the incoming
+   * call is repeated, so that the branches of the callees reveal that too.
+   */
+  public synchronized long createCallId() {
+    return (long) deriveTag(++callCount) << Integer.SIZE
+        | ThreadLocalRandom.current().nextLong(1, 1L << Integer.SIZE);
+  }
+
+  public synchronized long createBranchId(long randomBits) {
+    if (isReceipted || incomingCallId == 0) {
+      return BranchIds.createId(randomBits, isReceipted);
+    }
+    int branchIndex = branchCount++;
+    if (branchIndex == 0) {
+      executionBits = randomBits;
+    }
+    return BranchIds.createTaggedId(
+        deriveTag(-(branchIndex / BranchIds.BRANCH_COUNT_PER_CALL_TAG)),
+        executionBits,
+        branchIndex % BranchIds.BRANCH_COUNT_PER_CALL_TAG);
+  }
+
+  /** Is injective in {@code index}. Calls have positive indexes, and branches the others. */
+  private int deriveTag(int index) {
+    return Integer.reverse(callTag * ODD_MULTIPLIER) * ODD_MULTIPLIER + index;
+  }
+
   public synchronized void recordCallStart() {
-    hasCalls = true;
     openCallCount++;
   }
 
@@ -92,8 +128,13 @@ public final class CallReceipts {
   }
 
   /** Like {@link #tryAddReceipt}, for the request that has redirected the incoming call here. */
-  public boolean tryAddRedirectReceipt(@Nullable String receipt) {
-    return tryAddReceipt(incomingCallId, receipt);
+  public synchronized boolean tryAddRedirectReceipt(@Nullable String receipt) {
+    boolean isRedirected = tryAddReceipt(incomingCallId, receipt);
+    if (isRedirected) {
+      // This request continues the call, and does not repeat it.
+      callTag = deriveTag(Integer.MIN_VALUE + calleeBranchCount);
+    }
+    return isRedirected;
   }
 
   /** Returns whether the caller of this context expects a receipt. */
@@ -109,6 +150,6 @@ public final class CallReceipts {
 
   /** Returns the sum of the callees' receipts, or nothing if this context has made no call. */
   public synchronized OptionalInt getCalleeBranchCount() {
-    return hasCalls ? OptionalInt.of(calleeBranchCount) : OptionalInt.empty();
+    return callCount > 0 ? OptionalInt.of(calleeBranchCount) : OptionalInt.empty();
   }
 }

@@ -3,6 +3,7 @@ package dev.quorate.spring.internal.remote;
 import dev.quorate.client.TransactionContext;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.util.PatternMatchUtils;
@@ -14,13 +15,24 @@ import org.springframework.util.PatternMatchUtils;
 public record ParticipantHosts(List<String> participantPatterns, List<String> externalPatterns) {
   /**
    * For a client that the application has enlisted by itself. It stands for the lists that are
-   * attached to each context.
+   * attached to each context, or else for those of the running applications.
    */
   public static final ParticipantHosts OF_CONTEXT = new ParticipantHosts(List.of("*"), List.of());
 
+  private static final List<ParticipantHosts> APPLICATION_HOSTS = new CopyOnWriteArrayList<>();
+
+  /** Makes these lists apply to contexts that have none, until the result is closed. */
+  public AutoCloseable registerForApplication() {
+    APPLICATION_HOSTS.add(this);
+    return () -> APPLICATION_HOSTS.remove(this);
+  }
+
   /** Makes these the lists of the clients that use {@link #OF_CONTEXT}. */
+  @SuppressWarnings("ReferenceEquality")
   public void attachToContext(TransactionContext context) {
-    context.getAttachment(ParticipantHosts.class, () -> this);
+    if (this != OF_CONTEXT) {
+      context.getAttachment(ParticipantHosts.class, () -> this);
+    }
   }
 
   /** Like {@link #isParticipant}, but false for a host that no pattern matches. */
@@ -45,7 +57,9 @@ public record ParticipantHosts(List<String> participantPatterns, List<String> ex
   @SuppressWarnings("ReferenceEquality")
   public boolean isParticipant(TransactionContext context, @Nullable String authority) {
     ParticipantHosts hosts =
-        this == OF_CONTEXT ? context.getAttachment(ParticipantHosts.class, () -> this) : this;
+        this == OF_CONTEXT
+            ? context.getAttachment(ParticipantHosts.class, ParticipantHosts::mergeApplicationHosts)
+            : this;
     String address =
         authority == null
             ? ""
@@ -59,6 +73,12 @@ public record ParticipantHosts(List<String> participantPatterns, List<String> ex
               .formatted(context, address));
     }
     return participantLength > externalLength;
+  }
+
+  private static ParticipantHosts mergeApplicationHosts() {
+    return new ParticipantHosts(
+        APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.participantPatterns.stream()).toList(),
+        APPLICATION_HOSTS.stream().flatMap(hosts -> hosts.externalPatterns.stream()).toList());
   }
 
   private static int findLongestMatch(List<String> patterns, String address) {

@@ -3,17 +3,25 @@ package dev.quorate.spring.internal.remote;
 import dev.quorate.client.OutgoingCall;
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.PendingWork;
-import java.util.Objects;
+import java.net.URI;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One call to a participant. It decides which results prevent the commit. */
 public final class RemoteCall implements AutoCloseable {
-  /** A response header with the method of a request that no participant has redirected. */
+  /** Request headers with which a participant detects that a redirect has changed the request. */
   public static final String REQUEST_METHOD_HEADER = "Quorate-Request-Method";
+
+  public static final String REQUEST_PATH_HEADER = "Quorate-Request-Path";
+
+  private static final Set<String> OPEN_HEADER_VALUES = ConcurrentHashMap.newKeySet();
 
   private static final int MIN_CLIENT_ERROR_STATUS = 400;
   private static final int MIN_SERVER_ERROR_STATUS = 500;
@@ -21,12 +29,20 @@ public final class RemoteCall implements AutoCloseable {
   private final TransactionContext context;
   private final OutgoingCall call;
   private final PendingWork work;
+  private final String headerValue;
+  private final AtomicBoolean isHttpCall = new AtomicBoolean();
   private volatile @Nullable Runnable clientErrorRecorder;
 
   public RemoteCall(TransactionContext context) {
     this.context = context;
     call = context.beginCall();
     work = PendingWork.beginWork(context);
+    headerValue = call.getHeaderValue();
+  }
+
+  /** Returns whether a client in an outer layer has begun a call with {@code headerValue}. */
+  public static boolean isOpenCall(String headerValue) {
+    return OPEN_HEADER_VALUES.contains(headerValue);
   }
 
   static boolean isServerError(int httpStatus) {
@@ -34,18 +50,27 @@ public final class RemoteCall implements AutoCloseable {
   }
 
   public String getHeaderValue() {
-    return call.getHeaderValue();
+    return headerValue;
+  }
+
+  public void addHttpHeaders(String method, URI url, BiConsumer<String, String> headerSetter) {
+    if (isHttpCall.compareAndSet(false, true)) {
+      OPEN_HEADER_VALUES.add(headerValue);
+    }
+    String path = URI.create(url.toASCIIString()).getRawPath();
+    headerSetter.accept(TransactionContext.TRANSACTION_ID_HEADER, headerValue);
+    headerSetter.accept(REQUEST_METHOD_HEADER, method);
+    headerSetter.accept(REQUEST_PATH_HEADER, path == null || path.isEmpty() ? "/" : path);
+  }
+
+  /** The application sees a failed call although it took effect, and may repeat it. */
+  public void recordBodyFailure() {
+    context.markRollbackOnly(
+        "the response body of a call to a participant failed or was cancelled");
   }
 
   /** {@code headers} returns the first value of a response header, or null. */
-  public void recordHttpResponse(
-      String requestMethod, int httpStatus, Function<String, @Nullable String> headers) {
-    if (!requestMethod.equals("GET")
-        && !requestMethod.equals("HEAD")
-        && Objects.equals(headers.apply(REQUEST_METHOD_HEADER), "GET")) {
-      context.markRollbackOnly(
-          "a redirect replaced a " + requestMethod + " request with a GET request");
-    }
+  public void recordHttpResponse(int httpStatus, Function<String, @Nullable String> headers) {
     recordResponse(
         httpStatus,
         headers.apply(TransactionContext.ROLLBACK_ONLY_HEADER) != null,
@@ -56,12 +81,11 @@ public final class RemoteCall implements AutoCloseable {
    * Notes a response before the application's filters see it. If they turn a 4xx status into an
    * exception, {@link #close} records this response.
    */
-  public void observeHttpResponse(
-      String requestMethod, int httpStatus, Function<String, @Nullable String> headers) {
+  public void observeHttpResponse(int httpStatus, Function<String, @Nullable String> headers) {
     clientErrorRecorder =
         httpStatus < MIN_CLIENT_ERROR_STATUS || isServerError(httpStatus)
             ? null
-            : () -> recordHttpResponse(requestMethod, httpStatus, headers);
+            : () -> recordHttpResponse(httpStatus, headers);
   }
 
   /** Discards the observed response, because a filter sends the request again. */
@@ -79,12 +103,12 @@ public final class RemoteCall implements AutoCloseable {
               : "a participant reported a failure");
     }
     call.recordReceipt(receipt);
-    work.endWork();
+    endCall();
   }
 
-  /** Returns the future of {@code sender}, but completed after {@code recorder} has run. */
+  /** Returns the future of {@code sender}, mapped by {@code recorder}. */
   public <T> CompletableFuture<T> sendAsync(
-      Supplier<CompletableFuture<T>> sender, Consumer<T> recorder) {
+      Supplier<CompletableFuture<T>> sender, UnaryOperator<T> recorder) {
     CompletableFuture<T> response;
     try {
       response = sender.get();
@@ -93,13 +117,7 @@ public final class RemoteCall implements AutoCloseable {
       throw failure;
     }
     CompletableFuture<T> result =
-        response.whenComplete(
-            (value, failure) -> {
-              if (value != null) {
-                recorder.accept(value);
-              }
-              close();
-            });
+        response.thenApply(recorder).whenComplete((value, failure) -> close());
     // The caller can fail the result itself, through cancel or orTimeout.
     var unused = result.whenComplete((value, failure) -> close());
     return result;
@@ -113,6 +131,11 @@ public final class RemoteCall implements AutoCloseable {
       recorder.run();
     }
     call.close();
+    endCall();
+  }
+
+  private void endCall() {
+    OPEN_HEADER_VALUES.remove(headerValue);
     work.endWork();
   }
 }
