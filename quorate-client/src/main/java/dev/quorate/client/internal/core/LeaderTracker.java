@@ -1,4 +1,6 @@
 package dev.quorate.client.internal.core;
+import java.util.HashMap;
+import java.util.Map;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -65,8 +67,8 @@ final class LeaderTracker {
   private final List<Link> probes = new ArrayList<>();
   private final Set<ServerAddress> addressesOfRound = new HashSet<>();
 
-  /** The nodes whose connections ended without any answer during this search. */
-  private final Set<ServerAddress> unreachableAddresses = new HashSet<>();
+  /** When each node's connection last ended without any answer during this search. */
+  private final Map<ServerAddress, Long> failureTimesNanos = new HashMap<>();
 
   private @Nullable Link leader;
   private long leaderTerm;
@@ -77,6 +79,8 @@ final class LeaderTracker {
   private long searchStartNanos;
   private long nextRoundNanos;
   private long nextStandbyRoundNanos;
+  private long reconnectionEndNanos;
+  private int reconnectionCount;
   private boolean hasProbeFailed;
   private String lastFailure = "no reply";
 
@@ -106,6 +110,11 @@ final class LeaderTracker {
     return leader != null
         ? !isAvailable()
         : hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SILENCE_NANOS);
+  }
+
+  /** Returns whether a replica answers although all were unreachable within the last second. */
+  boolean isRecovering(long nowNanos) {
+    return nowNanos < reconnectionEndNanos && !areAllReplicasUnreachable();
   }
 
   /** Returns the last node that led or was named as leader, or {@link ClusterView#NO_NODE}. */
@@ -174,7 +183,7 @@ final class LeaderTracker {
     }
     if (++roundCount == 1) {
       searchStartNanos = nowNanos;
-      unreachableAddresses.clear();
+      failureTimesNanos.clear();
     }
     nextRoundNanos = nowNanos + computeBackoffNanos(nowNanos);
     addressesOfRound.clear();
@@ -183,9 +192,17 @@ final class LeaderTracker {
       startProbe(presumedLeader, nowNanos);
       return;
     }
-    view.listReplicaAddresses(groupId).forEach(address -> startProbe(address, nowNanos));
+    List<ServerAddress> replicas = view.listReplicaAddresses(groupId);
+    if (nowNanos < reconnectionEndNanos && !replicas.isEmpty()) {
+      probeOneReplica(replicas, nowNanos);
+    } else {
+      replicas.forEach(address -> startProbe(address, nowNanos));
+    }
     if (nowNanos - searchStartNanos >= SILENCE_NANOS) {
-      startProbe(view.getAnyAddress(environment.nextRandomLong()), nowNanos);
+      ServerAddress anyAddress = view.getAnyAddress(environment.nextRandomLong());
+ if (!replicas.contains(anyAddress)) {
+ startProbe(anyAddress, nowNanos);
+}
     }
   }
 
@@ -215,6 +232,20 @@ final class LeaderTracker {
       }
     }
     followers.forEach(address -> probes.add(new Link(address, nowNanos)));
+  }
+
+  /** When an outage ends, all clients need handshakes at once, and one replica can name the leader. */
+  private void probeOneReplica(List<ServerAddress> replicas, long nowNanos) {
+    nextRoundNanos = nowNanos + addJitter(MILLISECONDS.toNanos(Timeouts.PROBE_MS));
+    probes.stream().filter(probe -> probe.isRedirected).forEach(probe -> probe.repeatPing(nowNanos));
+    if (probes.stream()
+        .noneMatch(probe -> replicas.contains(probe.address) && nowNanos - probe.activeNanos < FAILOVER_NANOS)) {
+      startProbe(replicas.get(Math.floorMod(groupId + reconnectionCount++, replicas.size())), nowNanos);
+    }
+  }
+
+  private boolean areAllReplicasUnreachable() {
+    return failureTimesNanos.keySet().containsAll(view.listReplicaAddresses(groupId));
   }
 
   private boolean isAwaitingPresumedLeader(long nowNanos) {
@@ -275,10 +306,12 @@ final class LeaderTracker {
         leader != null
             && leader.address.equals(address)
             && measureSilenceNanos(nowNanos) >= OUTAGE_NANOS;
+    // An earlier failure may only show that the node was down.
+    boolean isUnreachable = failureTimesNanos.getOrDefault(address, -1L) >= relay.leaderNamedNanos;
     if (roundCount == 0
         || nowNanos - searchStartNanos < FAILOVER_NANOS // A follower may name a failed leader.
         || nowNanos < relay.nextTunnelNanos
-        || !(isSilent || unreachableAddresses.contains(address))
+        || !(isSilent || isUnreachable)
         || relay.address.equals(address)
         || probes.stream().anyMatch(probe -> relay.address.equals(probe.relayAddress))) {
       return;
@@ -329,6 +362,8 @@ final class LeaderTracker {
     private final Connection connection;
     private final LogPosition helloPosition = witnessedPosition;
     private int nodeId;
+    private int namedLeaderNodeId;
+    private long leaderNamedNanos;
     private long nextTunnelNanos;
 
     /** Whether the probe's last ping was answered with a redirect. */
@@ -411,8 +446,8 @@ final class LeaderTracker {
         connection.send(createPing());
       } else {
         handleClosed("refused: " + welcome.getRefusal());
-        unreachableAddresses.remove(address);
       }
+      failureTimesNanos.remove(address);
     }
 
     @Override
@@ -467,7 +502,10 @@ final class LeaderTracker {
       hasProbeFailed |= roundCount > 0 && !equals(leader);
       if (nodeId == ClusterView.NO_NODE) {
         view.suspectAddress(address, environment.getTimeNanos());
-        unreachableAddresses.add(address);
+        failureTimesNanos.put(address, environment.getTimeNanos());
+        if (!isAvailable() && areAllReplicasUnreachable()) {
+ reconnectionEndNanos = environment.getTimeNanos() + OUTAGE_NANOS;
+}
       }
       if (equals(leader)) {
         closeLeader();
@@ -485,6 +523,10 @@ final class LeaderTracker {
         return;
       } else {
         isRedirected = true;
+ if (namedLeaderNodeId != redirect.getLeaderNodeId()) {
+ namedLeaderNodeId = redirect.getLeaderNodeId();
+ leaderNamedNanos = environment.getTimeNanos();
+}
         if (roundCount == 0) {
           return; // No search is under way.
         }

@@ -173,6 +173,40 @@ class FailoverPropertiesTest {
     assertAnsweredWithin(TransactionIds.create(0, 1), 800);
   }
 
+  @Property(tries = 100, seed = "13")
+  void restartOfAllNodesCostsAtMostTwoHandshakes(@ForAll long seed) {
+    beginAndFailLeader(seed, true);
+    cluster.crashNode(2);
+    cluster.crashNode(3);
+    listGroupsOfRepeatedBegins();
+    cluster.connections.clear();
+    cluster.handshakeNanos = TimeUnit.MILLISECONDS.toNanos(400);
+    List.of(1, 2, 3).forEach(cluster::restartNode);
+
+    assertThat(cluster.measureMs(this::beginWithRetries)).isLessThan(1_000);
+    assertThat(cluster.connections.stream().map(link -> link.hello.getGroupId() + " at " + link.nodeId)).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Property(tries = 100, seed = "14")
+  void silentNodeDoesNotHideARestartedMajority(@ForAll long seed, @ForAll boolean isPaused) {
+    beginAndFailLeader(seed, true);
+    cluster.crashNode(2);
+    cluster.crashNode(3);
+    listGroupsOfRepeatedBegins();
+    List.of(1, 2, 3).forEach(cluster::restartNode);
+    if (isPaused) {
+      cluster.pauseNode(2);
+    } else {
+      cluster.unreachableNodeIds.add(2);
+    }
+
+    assertThat(cluster.measureMs(this::beginWithRetries)).isLessThan(1_300);
+  }
+
+  private CompletableFuture<GlobalTransaction> beginWithRetries() {
+    return client.beginAsync(TIMEOUT).exceptionallyCompose(failure -> beginWithRetries());
+  }
+
   private void assertAnsweredWithin(long transactionId, long timeoutMs) {
     var outcome = client.queryOutcomeAsync(transactionId);
     assertThat(cluster.measureMs(() -> outcome)).isLessThan(timeoutMs);

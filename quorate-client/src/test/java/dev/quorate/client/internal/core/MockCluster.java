@@ -112,6 +112,10 @@ final class MockCluster implements ClientEnvironment {
         });
   }
 
+  void restartNode(int nodeId) {
+    crashedNodeIds.remove(nodeId);
+  }
+
   void pauseNode(int nodeId) {
     pausedNodeIds.add(nodeId);
   }
