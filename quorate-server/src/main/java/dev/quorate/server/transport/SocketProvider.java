@@ -1,4 +1,6 @@
 package dev.quorate.server.transport;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import dev.quorate.protocol.TcpOptions;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -55,12 +57,18 @@ final class SocketProvider {
   }
 
   static ServerChannel createServerChannel() {
-    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    return Epoll.isAvailable() ? setLinuxOptions(new EpollServerSocketChannel()) : new NioServerSocketChannel();
   }
 
   static Channel createOutgoingChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    return Epoll.isAvailable() ? setLinuxOptions(new EpollSocketChannel()) : new NioSocketChannel();
   }
+
+  /** An accepted socket inherits them from the listening one. */
+  private static <T extends Channel> T setLinuxOptions(T channel) {
+TcpOptions.lowerRetransmissionTimeout((level, name, value) -> channel.config().setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", level, name), value));
+return channel;
+}
 
   /** Call it before the first connection. */
   void setRevocationSource(Supplier<List<String>> source, BooleanSupplier isSyncComplete) {

@@ -1,4 +1,8 @@
 package dev.quorate.client.internal.netty;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.Channel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import dev.quorate.protocol.TcpOptions;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ClientRuntime;
@@ -77,6 +81,15 @@ public final class NettyRuntime implements ClientRuntime {
     handshakeExecutor.allowCoreThreadTimeOut(true);
   }
 
+  static Channel createChannel() {
+if (!Epoll.isAvailable()) {
+return new NioSocketChannel();
+}
+Channel channel = new EpollSocketChannel();
+TcpOptions.lowerRetransmissionTimeout((level, name, value) -> channel.config().setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", level, name), value));
+return channel;
+}
+
   /** Connects a client on a runtime that stops when the client does. */
   public static QuorateClient connectStandalone(ClientConfig config) {
     NettyRuntime runtime = new NettyRuntime(1);
@@ -132,7 +145,7 @@ public final class NettyRuntime implements ClientRuntime {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channelFactory((ChannelFactory<Channel>) NettyRuntime::createChannel)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     ClientConfig.Tls tls = config.tls();
