@@ -1,4 +1,5 @@
 package dev.quorate.server.core;
+import java.util.ArrayList;
 
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.raft.Replica;
@@ -15,6 +16,10 @@ final class LeaderBalancer {
   /** A node that has just restarted runs cold code, and one that keeps failing must not lead. */
   private static final long REQUIRED_HEALTH_MS = 10_000;
 
+  /** A node that was slow this recently gets no group early, which could pass it back and forth. */
+  private static final long SLOWNESS_RETENTION_MS = 30_000;
+
+  private final Map<Integer, Long> lastSlowMsByNodeId = new HashMap<>();
   private final int nodeId;
   private final long startupEndMs;
 
@@ -35,12 +40,11 @@ final class LeaderBalancer {
     }
     // Loads and delays change too fast during a start for transfers without an observation.
     boolean isStartup = isStarting(nowMs);
-    List<Integer> preferredLeaders =
-        isStartup
-            ? PreferredLeaders.balanceCounts(
-                routes.stream().map(RouteRecord::getMemberNodeIdsList).toList())
-            : PreferredLeaders.balanceLoads(routes);
+    List<Integer> leadersByCount =
+        PreferredLeaders.balanceCounts(routes.stream().map(RouteRecord::getMemberNodeIdsList).toList());
+    List<Integer> preferredLeaders = isStartup ? leadersByCount : PreferredLeaders.balanceLoads(routes);
     for (HostedGroup group : groups) {
+      recordSlowNodes(group, routes.get(group.getGroupId()), nowMs);
       int preferredNodeId = preferredLeaders.get(group.getGroupId());
       int targetNodeId = isStartup ? preferredNodeId : selectFastNode(group, preferredNodeId);
       Replica replica = group.getReplica();
@@ -53,7 +57,10 @@ final class LeaderBalancer {
           last != null && last.nodeId() == targetNodeId && hasReplicated(status, last)
               ? last.healthySinceMs()
               : nowMs;
-      if (nowMs - healthySinceMs < getRequiredHealthMs(status, nowMs)) {
+      // In an overload, a transfer changes the loads that it was based on.
+      boolean isTargetStable =
+          preferredNodeId == leadersByCount.get(group.getGroupId()) && !lastSlowMsByNodeId.containsKey(targetNodeId);
+      if (nowMs - healthySinceMs < getRequiredHealthMs(status, isTargetStable, nowMs)) {
         observations.put(
             group.getGroupId(), new Observation(targetNodeId, status.lastIndex(), healthySinceMs));
       } else {
@@ -70,18 +77,35 @@ final class LeaderBalancer {
     return nowMs < startupEndMs;
   }
 
-  private static int selectFastNode(HostedGroup group, int preferredNodeId) {
+  private void recordSlowNodes(HostedGroup group, RouteRecord route, long nowMs) {
+    lastSlowMsByNodeId.values().removeIf(slowMs -> nowMs - slowMs > SLOWNESS_RETENTION_MS);
     List<Integer> fastNodeIds = group.getFastMemberIds();
+    route.getMemberNodeIdsList().stream()
+        .filter(id -> !fastNodeIds.isEmpty() && !fastNodeIds.contains(id))
+        .forEach(id -> lastSlowMsByNodeId.put(id, nowMs));
+  }
+
+  private static int selectFastNode(HostedGroup group, int preferredNodeId) {
+    List<Integer> fastNodeIds = new ArrayList<>(group.getFastMemberIds());
+    boolean isPreferredFast = fastNodeIds.contains(preferredNodeId);
+    if (isPreferredFast && fastNodeIds.contains(group.getReplica().getLeaderNodeId())) {
+      return preferredNodeId;
+    }
+    // A failed node's last report is fast too.
+    group.getReplica().getStatus().followers().stream()
+        .filter(follower -> !follower.isReachable())
+        .map(ReplicaStatus.Follower::nodeId)
+        .forEach(fastNodeIds::remove);
     return fastNodeIds.isEmpty() || fastNodeIds.contains(preferredNodeId)
         ? preferredNodeId
         : fastNodeIds.get(group.getGroupId() % fastNodeIds.size());
   }
 
-  private long getRequiredHealthMs(ReplicaStatus status, long nowMs) {
+  private long getRequiredHealthMs(ReplicaStatus status, boolean isTargetStable, long nowMs) {
     if (isStarting(nowMs)) {
       return 1;
     }
-    return isDegraded(status) ? Timeouts.FAILOVER_MS : REQUIRED_HEALTH_MS;
+    return isDegraded(status) && isTargetStable ? Timeouts.FAILOVER_MS : REQUIRED_HEALTH_MS;
   }
 
   /**

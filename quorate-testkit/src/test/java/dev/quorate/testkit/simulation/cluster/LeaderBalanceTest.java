@@ -49,6 +49,44 @@ class LeaderBalanceTest {
   }
 
   @Test
+  void onlyTheMuchSlowerNodeOfASlowMajorityLosesItsLeaders() {
+    cluster.setSchedulingDelayUs(1, 6_000);
+    cluster.setSchedulingDelayUs(2, 2_000);
+    scheduler.runFor(12_000);
+    List<Integer> leaderIds = listLeaderIds();
+    assertThat(leaderIds).containsExactlyInAnyOrder(2, 2, 2, 3, 3, 3);
+
+    for (int elapsedS = 0; elapsedS < 30; elapsedS++) {
+      scheduler.runFor(1_000);
+      assertThat(listLeaderIds()).isEqualTo(leaderIds);
+    }
+  }
+
+  @Test
+  void intermittentlySlowSurvivorLosesItsGroupsOnlyOnce() {
+    cluster.getNodes().get(0).crash(/* isPowerLoss= */ false);
+    cluster.setSchedulingDelayUs(2, 2_000);
+    scheduler.runFor(4_000);
+    List<Integer> leaderIds = listLeaderIds();
+    assertThat(leaderIds.get(1)).isEqualTo(3);
+
+    for (int delayUs : List.of(100, 2_000, 100, 2_000)) {
+      cluster.setSchedulingDelayUs(2, delayUs);
+      scheduler.runFor(4_000);
+      assertThat(listLeaderIds()).isEqualTo(leaderIds);
+    }
+  }
+
+  @Test
+  void slowSurvivorDoesNotKeepGroupsForTheFailedNode() {
+    cluster.getNodes().get(0).crash(/* isPowerLoss= */ false);
+    cluster.setSchedulingDelayUs(2, 2_000);
+    scheduler.runFor(4_000);
+
+    assertThat(listLeaderIds()).containsOnly(3);
+  }
+
+  @Test
   void restartedNodeGetsItsGroupsEarlyOnlyIfAnotherNodeFails() {
     cluster.getNodes().get(1).crash(/* isPowerLoss= */ false);
     scheduler.runFor(2_000);
