@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * calling thread. Otherwise waking the callers that retry would saturate the event loop, whose
  * delay would keep the admission window closed.
  *
- * <p>It also counts the backlog: the begins that an outage has delayed. To a leader they look like
+ * <p>It also counts the backlog: the begins that an outage or a pause of this process has delayed. To a leader they look like
  * an overload, and only the client knows that their rate was accepted before.
  */
 final class BeginThrottle {
@@ -23,6 +23,7 @@ final class BeginThrottle {
   private static final double BACKLOG_LIFETIME_MS = 10_000;
 
   private int inFlightCount;
+  private long lastActivityMs;
   private long intervalIndex;
   private int successCount;
   private int previousSuccessCount;
@@ -35,7 +36,7 @@ final class BeginThrottle {
   /** Counts a new begin, or returns the group's latest refusal instead. */
   synchronized @Nullable QuorateException tryStartBegin(long nowNanos) {
     long nowMs = NANOSECONDS.toMillis(nowNanos);
-    advanceInterval(nowMs);
+    recordActivity(nowNanos);
     // A window at most doubles in an interval, so it could not admit more begins than these.
     if (nowMs < overloadEndMs
         && inFlightCount >= AdmissionWindow.MIN_LIMIT + 2 * previousSuccessCount + backlogCount) {
@@ -50,10 +51,22 @@ final class BeginThrottle {
    * than a failover are no outage, because an overloaded leader is often suspected for a moment.
    */
   synchronized void recordDelayedBegin(long waitMs, long nowNanos) {
-    advanceInterval(NANOSECONDS.toMillis(nowNanos));
+    recordActivity(nowNanos);
     isOutageEnding |= waitMs >= Timeouts.FAILOVER_MS;
     if (isOutageEnding && isRateAccepted) {
       backlogCount++;
+    }
+  }
+
+  /** Every tick calls this, so a long gap is a pause, in which begins arrived at the usual rate. */
+  synchronized void recordActivity(long nowNanos) {
+    long nowMs = NANOSECONDS.toMillis(nowNanos);
+    double pauseMs = Math.min((double) (nowMs - lastActivityMs), BACKLOG_LIFETIME_MS);
+    double delayedCount = previousSuccessCount * pauseMs / AdmissionWindow.INTERVAL_MS;
+    lastActivityMs = Math.max(lastActivityMs, nowMs);
+    advanceInterval(nowMs);
+    if (pauseMs >= Timeouts.FAILOVER_MS && isRateAccepted) {
+      backlogCount += delayedCount;
     }
   }
 
@@ -62,6 +75,7 @@ final class BeginThrottle {
   }
 
   synchronized void recordSuccess(long nowNanos) {
+    recordActivity(nowNanos);
     inFlightCount--;
     successCount++;
     isOutageEnding = false;

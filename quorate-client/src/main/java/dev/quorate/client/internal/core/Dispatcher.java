@@ -232,6 +232,7 @@ final class Dispatcher {
     long delayNanos = TICK_INTERVAL_NANOS - nowNanos % TICK_INTERVAL_NANOS;
     environment.schedule(delayNanos, this::tick);
     queueDelay.recordTick(nowNanos, nowNanos + delayNanos);
+    beginThrottle.recordActivity(nowNanos);
     // Rerouting can add sessions, so an iterator would fail.
     for (int index = 0; index < sessions.size(); index++) {
       GroupSession session = sessions.get(index);

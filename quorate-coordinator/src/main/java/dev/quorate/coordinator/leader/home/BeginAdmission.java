@@ -56,6 +56,7 @@ public final class BeginAdmission implements AdmissionWindow.Listener<BeginAdmis
     if (message.getBacklogCount() > 0) {
       backlogs.recordReport(message.getInitiatorToken(), message.getBacklogCount(), context.nowMs);
     }
+    completionMeter.recordBegin(message.getTimeoutMs());
     window.addRequest(new PendingBegin(request, message), context.nowMs);
   }
 

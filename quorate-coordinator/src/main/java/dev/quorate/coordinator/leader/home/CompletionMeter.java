@@ -8,21 +8,32 @@ import dev.quorate.protocol.CongestionMeter;
  *
  * <p>It watches the fastest commit of each interval, which slow transactions and one slow database
  * do not affect. A queue lengthens that gradually. A jump means that the work itself has changed,
- * and becomes part of the base. The time that a slow log adds is no queue either. See
+ * and becomes part of the base. The time that a slow log adds is no queue either. Work that
+ * slows down gradually looks exactly like a queue, so the tolerance grows with the timeouts. See
  * journal/overload.md.
  */
 final class CompletionMeter {
   private static final int TARGET_EXCESS_MS = 500;
+
+  /** The queue of a tenfold overload is ten times the wait that its commits show. */
+  private static final int TIMEOUT_TO_EXCESS_RATIO = 10;
+
+  private static final int NO_BEGIN = Integer.MAX_VALUE;
   private static final long NO_COMMIT = Long.MAX_VALUE;
 
   private final CongestionMeter meter = new CongestionMeter(TARGET_EXCESS_MS);
   private long minDurationMs = NO_COMMIT;
+  private int minTimeoutMs = NO_BEGIN;
   private int logWriteCount;
   private long previousMinDurationMs;
   private long baseDurationMs = NO_COMMIT;
   private long lateDecisionCount;
   private long commitCount;
   private boolean hasTimelyCommit;
+
+  void recordBegin(int timeoutMs) {
+    minTimeoutMs = Math.min(minTimeoutMs, timeoutMs);
+  }
 
   void recordCommit(long durationMs, long remainingMs, int branchCount) {
     if (durationMs < minDurationMs) {
@@ -47,6 +58,10 @@ final class CompletionMeter {
 
   /** Returns the level since the previous call. */
   double takeLevel(long logLatencyMs) {
+    if (minTimeoutMs != NO_BEGIN) {
+      meter.setTargetDelayMs(Math.max(TARGET_EXCESS_MS, minTimeoutMs / TIMEOUT_TO_EXCESS_RATIO));
+      minTimeoutMs = NO_BEGIN;
+    }
     if (minDurationMs != NO_COMMIT) {
       long increaseMs = minDurationMs - previousMinDurationMs;
       baseDurationMs =

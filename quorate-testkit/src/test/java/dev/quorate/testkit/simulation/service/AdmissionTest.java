@@ -1,4 +1,7 @@
 package dev.quorate.testkit.simulation.service;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -40,6 +43,8 @@ class AdmissionTest {
   private final Scheduler scheduler;
   private final List<SimulatedNode> nodes;
   private final ServiceInstance.Session session;
+  private Duration transactionTimeout = Duration.ofSeconds(5);
+  private Executor application = Runnable::run;
 
   AdmissionTest(long seed) {
     scheduler = new Scheduler(seed);
@@ -90,6 +95,52 @@ class AdmissionTest {
     assertThat(callers.stream().filter(caller -> !caller.isCommitted).count()).isZero();
   }
 
+  @Test
+  void gradualSlowdownFarBelowTheTimeoutCausesNoRefusal() {
+    transactionTimeout = Duration.ofSeconds(30);
+    long startNanos = scheduler.getTimeNanos();
+    application =
+        work -> session.process().schedule((scheduler.getTimeNanos() - startNanos) / 2, work);
+    List<Caller> callers = offerLoad(5_000);
+    scheduler.runFor(8_000);
+
+    assertThat(callers.stream().filter(caller -> caller.isRefused).count()).isZero();
+    assertThat(callers.stream().filter(caller -> !caller.isCommitted).count()).isZero();
+  }
+
+  @Test
+  void beginsSucceedWithinTwoSecondsOfAPauseOfTheClient() {
+    session.process().pause();
+    offerLoad(3_000);
+    session.process().resume();
+    List<Caller> callers = offerLoad(5_000);
+    scheduler.runFor(3_000);
+
+    assertThat(callers.stream().filter(caller -> caller.beginMs > 2_000).count()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queueThatAFewTransactionsAvoidKeepsItsGoodput() {
+    transactionTimeout = Duration.ofSeconds(2);
+    AtomicLong startCount = new AtomicLong();
+    AtomicLong queueEndNanos = new AtomicLong(scheduler.getTimeNanos());
+    application =
+        work -> {
+          long dueNanos =
+              startCount.incrementAndGet() % 20 == 0
+                  ? scheduler.getTimeNanos()
+                  : queueEndNanos.updateAndGet(
+                      endNanos -> Math.max(endNanos, scheduler.getTimeNanos()) + 1_000_000);
+          session.process().schedule(dueNanos - scheduler.getTimeNanos(), work);
+        };
+    offerLoad(3_000);
+    List<Caller> callers = offerLoad(1_000);
+    scheduler.runFor(5_000);
+
+    assertThat(callers.stream().filter(caller -> caller.isCommitted).count()).isGreaterThan(700);
+  }
+
   private List<Caller> offerLoad(int durationMs) {
     List<Caller> callers = new ArrayList<>();
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
@@ -111,12 +162,12 @@ class AdmissionTest {
 
     void beginTransaction() {
       process.runOnCompletion(
-          session.client().beginAsync(Duration.ofSeconds(5)),
+          session.client().beginAsync(transactionTimeout),
           (transaction, failure) -> {
             long elapsedMs = NANOSECONDS.toMillis(scheduler.getTimeNanos() - arrivalNanos);
             if (failure == null) {
               beginMs = elapsedMs;
-              runBranches(transaction, BRANCH_COUNT);
+              application.execute(() -> runBranches(transaction, BRANCH_COUNT));
               return;
             }
             isRefused = true;
