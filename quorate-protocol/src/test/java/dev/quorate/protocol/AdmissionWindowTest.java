@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The window in front of a model server, which finishes a fixed number of requests per ms. */
 class AdmissionWindowTest implements AdmissionWindow.Listener<Long> {
@@ -44,6 +45,17 @@ class AdmissionWindowTest implements AdmissionWindow.Listener<Long> {
     runFor(100, capacityPerMs / 2, capacityPerMs);
     runFor(1_000, capacityPerMs / 2, capacityPerMs);
     assertThat(refusalCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12, 13, 15, 17, 19})
+  void mildOverloadKeepsTheServerBusyAndItsQueueShort(int ratePerMs) {
+    runFor(1_000, 5, 10);
+    runFor(3_000, ratePerMs, 10);
+    runFor(3_000, ratePerMs, 10);
+
+    assertThat(finishCount).isEqualTo(30_000);
+    assertThat(maxDelayMs).isLessThan(2 * TARGET_DELAY_MS);
   }
 
   @Test

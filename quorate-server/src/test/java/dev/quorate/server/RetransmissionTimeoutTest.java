@@ -22,10 +22,13 @@ class RetransmissionTimeoutTest {
       throws IOException {
     assumeTrue(
         OS.LINUX.isCurrentOs()
-            && Version.parse(System.getProperty("os.version").split("[^0-9.]", 2)[0]).compareTo(Version.parse("6.15")) >= 0,
+            && Version.parse(System.getProperty("os.version").split("[^0-9.]", 2)[0])
+                    .compareTo(Version.parse("6.15"))
+                >= 0,
         "TCP_RTO_MIN_US needs Linux 6.15");
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, 1);
-        CheckoutDriver driver = new CheckoutDriver(CheckoutDriver.configureClient(cluster.getSeeds()))) {
+        CheckoutDriver driver =
+            new CheckoutDriver(CheckoutDriver.configureClient(cluster.getSeeds()))) {
       int port = cluster.getConfig(1).getAdvertisedAddress().port();
 
       await()
@@ -42,7 +45,8 @@ class RetransmissionTimeoutTest {
   }
 
   private static List<Integer> readTimeoutsMs(String socketFilter) throws IOException {
-    Process process = new ProcessBuilder("ss", "-tin", "state", "established", socketFilter).start();
+    Process process =
+        new ProcessBuilder("ss", "-tin", "state", "established", socketFilter).start();
     return Pattern.compile(" rto:(\\d+)")
         .matcher(new String(process.getInputStream().readAllBytes(), UTF_8))
         .results()

@@ -1,10 +1,10 @@
 package dev.quorate.server.core;
-import java.util.ArrayList;
 
 import dev.quorate.protocol.Timeouts;
 import dev.quorate.raft.Replica;
 import dev.quorate.raft.ReplicaStatus;
 import dev.quorate.server.wire.RouteRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +41,10 @@ final class LeaderBalancer {
     // Loads and delays change too fast during a start for transfers without an observation.
     boolean isStartup = isStarting(nowMs);
     List<Integer> leadersByCount =
-        PreferredLeaders.balanceCounts(routes.stream().map(RouteRecord::getMemberNodeIdsList).toList());
-    List<Integer> preferredLeaders = isStartup ? leadersByCount : PreferredLeaders.balanceLoads(routes);
+        PreferredLeaders.balanceCounts(
+            routes.stream().map(RouteRecord::getMemberNodeIdsList).toList());
+    List<Integer> preferredLeaders =
+        isStartup ? leadersByCount : PreferredLeaders.balanceLoads(routes);
     for (HostedGroup group : groups) {
       recordSlowNodes(group, routes.get(group.getGroupId()), nowMs);
       int preferredNodeId = preferredLeaders.get(group.getGroupId());
@@ -59,7 +61,8 @@ final class LeaderBalancer {
               : nowMs;
       // In an overload, a transfer changes the loads that it was based on.
       boolean isTargetStable =
-          preferredNodeId == leadersByCount.get(group.getGroupId()) && !lastSlowMsByNodeId.containsKey(targetNodeId);
+          preferredNodeId == leadersByCount.get(group.getGroupId())
+              && !lastSlowMsByNodeId.containsKey(targetNodeId);
       if (nowMs - healthySinceMs < getRequiredHealthMs(status, isTargetStable, nowMs)) {
         observations.put(
             group.getGroupId(), new Observation(targetNodeId, status.lastIndex(), healthySinceMs));

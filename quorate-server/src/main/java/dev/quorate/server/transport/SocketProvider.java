@@ -1,7 +1,6 @@
 package dev.quorate.server.transport;
-import io.netty.channel.unix.IntegerUnixChannelOption;
-import dev.quorate.protocol.TcpOptions;
 
+import dev.quorate.protocol.TcpOptions;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -15,6 +14,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -57,7 +57,9 @@ final class SocketProvider {
   }
 
   static ServerChannel createServerChannel() {
-    return Epoll.isAvailable() ? setLinuxOptions(new EpollServerSocketChannel()) : new NioServerSocketChannel();
+    return Epoll.isAvailable()
+        ? setLinuxOptions(new EpollServerSocketChannel())
+        : new NioServerSocketChannel();
   }
 
   static Channel createOutgoingChannel() {
@@ -66,9 +68,13 @@ final class SocketProvider {
 
   /** An accepted socket inherits them from the listening one. */
   private static <T extends Channel> T setLinuxOptions(T channel) {
-TcpOptions.lowerRetransmissionTimeout((level, name, value) -> channel.config().setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", level, name), value));
-return channel;
-}
+    TcpOptions.lowerRetransmissionTimeout(
+        (level, name, value) ->
+            channel
+                .config()
+                .setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", level, name), value));
+    return channel;
+  }
 
   /** Call it before the first connection. */
   void setRevocationSource(Supplier<List<String>> source, BooleanSupplier isSyncComplete) {

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * calling thread. Otherwise waking the callers that retry would saturate the event loop, whose
  * delay would keep the admission window closed.
  *
- * <p>It also counts the backlog: the begins that an outage or a pause of this process has delayed. To a leader they look like
- * an overload, and only the client knows that their rate was accepted before.
+ * <p>It also counts the backlog: the begins that an outage or a pause of this process has delayed.
+ * To a leader they look like an overload, and only the client knows that their rate was accepted
+ * before.
  */
 final class BeginThrottle {
   /** The time constant of the backlog's decay. Services drain it with their spare capacity only. */

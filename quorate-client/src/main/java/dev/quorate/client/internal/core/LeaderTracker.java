@@ -1,6 +1,4 @@
 package dev.quorate.client.internal.core;
-import java.util.HashMap;
-import java.util.Map;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,8 +13,10 @@ import dev.quorate.protocol.wire.RequestBatch;
 import dev.quorate.protocol.wire.Welcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -200,9 +200,9 @@ final class LeaderTracker {
     }
     if (nowNanos - searchStartNanos >= SILENCE_NANOS) {
       ServerAddress anyAddress = view.getAnyAddress(environment.nextRandomLong());
- if (!replicas.contains(anyAddress)) {
- startProbe(anyAddress, nowNanos);
-}
+      if (!replicas.contains(anyAddress)) {
+        startProbe(anyAddress, nowNanos);
+      }
     }
   }
 
@@ -234,13 +234,21 @@ final class LeaderTracker {
     followers.forEach(address -> probes.add(new Link(address, nowNanos)));
   }
 
-  /** When an outage ends, all clients need handshakes at once, and one replica can name the leader. */
+  /**
+   * When an outage ends, all clients need handshakes at once, and one replica can name the leader.
+   */
   private void probeOneReplica(List<ServerAddress> replicas, long nowNanos) {
     nextRoundNanos = nowNanos + addJitter(MILLISECONDS.toNanos(Timeouts.PROBE_MS));
-    probes.stream().filter(probe -> probe.isRedirected).forEach(probe -> probe.repeatPing(nowNanos));
+    probes.stream()
+        .filter(probe -> probe.isRedirected)
+        .forEach(probe -> probe.repeatPing(nowNanos));
     if (probes.stream()
-        .noneMatch(probe -> replicas.contains(probe.address) && nowNanos - probe.activeNanos < FAILOVER_NANOS)) {
-      startProbe(replicas.get(Math.floorMod(groupId + reconnectionCount++, replicas.size())), nowNanos);
+        .noneMatch(
+            probe ->
+                replicas.contains(probe.address)
+                    && nowNanos - probe.activeNanos < FAILOVER_NANOS)) {
+      startProbe(
+          replicas.get(Math.floorMod(groupId + reconnectionCount++, replicas.size())), nowNanos);
     }
   }
 
@@ -504,8 +512,8 @@ final class LeaderTracker {
         view.suspectAddress(address, environment.getTimeNanos());
         failureTimesNanos.put(address, environment.getTimeNanos());
         if (!isAvailable() && areAllReplicasUnreachable()) {
- reconnectionEndNanos = environment.getTimeNanos() + OUTAGE_NANOS;
-}
+          reconnectionEndNanos = environment.getTimeNanos() + OUTAGE_NANOS;
+        }
       }
       if (equals(leader)) {
         closeLeader();
@@ -523,10 +531,10 @@ final class LeaderTracker {
         return;
       } else {
         isRedirected = true;
- if (namedLeaderNodeId != redirect.getLeaderNodeId()) {
- namedLeaderNodeId = redirect.getLeaderNodeId();
- leaderNamedNanos = environment.getTimeNanos();
-}
+        if (namedLeaderNodeId != redirect.getLeaderNodeId()) {
+          namedLeaderNodeId = redirect.getLeaderNodeId();
+          leaderNamedNanos = environment.getTimeNanos();
+        }
         if (roundCount == 0) {
           return; // No search is under way.
         }

@@ -1,8 +1,4 @@
 package dev.quorate.client.internal.netty;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.Channel;
-import io.netty.channel.unix.IntegerUnixChannelOption;
-import dev.quorate.protocol.TcpOptions;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ClientRuntime;
@@ -10,8 +6,11 @@ import dev.quorate.client.ErrorCode;
 import dev.quorate.client.QuorateClient;
 import dev.quorate.client.QuorateException;
 import dev.quorate.client.internal.core.ClientCore;
+import dev.quorate.protocol.TcpOptions;
 import dev.quorate.protocol.Timeouts;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -21,6 +20,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
@@ -82,13 +82,17 @@ public final class NettyRuntime implements ClientRuntime {
   }
 
   static Channel createChannel() {
-if (!Epoll.isAvailable()) {
-return new NioSocketChannel();
-}
-Channel channel = new EpollSocketChannel();
-TcpOptions.lowerRetransmissionTimeout((level, name, value) -> channel.config().setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", level, name), value));
-return channel;
-}
+    if (!Epoll.isAvailable()) {
+      return new NioSocketChannel();
+    }
+    Channel channel = new EpollSocketChannel();
+    TcpOptions.lowerRetransmissionTimeout(
+        (level, name, value) ->
+            channel
+                .config()
+                .setOption(new IntegerUnixChannelOption("TCP_RTO_MIN_US", level, name), value));
+    return channel;
+  }
 
   /** Connects a client on a runtime that stops when the client does. */
   public static QuorateClient connectStandalone(ClientConfig config) {

@@ -184,7 +184,10 @@ class FailoverPropertiesTest {
     List.of(1, 2, 3).forEach(cluster::restartNode);
 
     assertThat(cluster.measureMs(this::beginWithRetries)).isLessThan(1_000);
-    assertThat(cluster.connections.stream().map(link -> link.hello.getGroupId() + " at " + link.nodeId)).hasSizeLessThanOrEqualTo(2);
+    assertThat(
+            cluster.connections.stream()
+                .map(link -> link.hello.getGroupId() + " at " + link.nodeId))
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @Property(tries = 100, seed = "14")

@@ -8,8 +8,8 @@ import dev.quorate.protocol.CongestionMeter;
  *
  * <p>It watches the fastest commit of each interval, which slow transactions and one slow database
  * do not affect. A queue lengthens that gradually. A jump means that the work itself has changed,
- * and becomes part of the base. The time that a slow log adds is no queue either. Work that
- * slows down gradually looks exactly like a queue, so the tolerance grows with the timeouts. See
+ * and becomes part of the base. The time that a slow log adds is no queue either. Work that slows
+ * down gradually looks exactly like a queue, so the tolerance grows with the timeouts. See
  * journal/overload.md.
  */
 final class CompletionMeter {

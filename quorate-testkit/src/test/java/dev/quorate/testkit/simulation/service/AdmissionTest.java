@@ -1,7 +1,4 @@
 package dev.quorate.testkit.simulation.service;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executor;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -24,9 +21,12 @@ import dev.quorate.testkit.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One service at 75% of its capacity, whose callers retry their begins. Nothing is overloaded. */
 @ParameterizedClass
