@@ -38,6 +38,12 @@ public interface Resource extends AutoCloseable {
   long getReadPosition();
 
   /**
+   * Returns a checkpoint that the bound database had stored before this client's latest answered
+   * acquire or check, or 0, without blocking. A database with a lower one lacks commits.
+   */
+  long getMinCheckpoint();
+
+  /**
    * Finds which of {@code keys} are held or reserved, and validates {@code reads}, for a caller
    * outside any global transaction. It costs a quorum round and no log entry.
    *

@@ -203,7 +203,7 @@ public final class JdbcTccStore implements TccStore {
       return;
     }
     try {
-      current.checkDurability();
+      current.checkDurability(null);
     } catch (SQLException refusal) {
       throw new TccStoreException(String.valueOf(refusal.getMessage()), refusal);
     }

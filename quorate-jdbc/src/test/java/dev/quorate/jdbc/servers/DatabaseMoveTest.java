@@ -1,5 +1,10 @@
 package dev.quorate.jdbc.servers;
 
+import com.zaxxer.hikari.HikariDataSource;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
+import dev.quorate.jdbc.internal.session.DurabilityMonitor;
+import dev.quorate.protocol.ResourceName;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
@@ -90,21 +95,23 @@ final class DatabaseMoveTest {
     }
   }
 
-  /** Only a batch reads the checkpoint. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void backupThatIsRestoredInPlaceIsRefusedBeforeTheNextBatch() throws Exception {
-    try (WrappedDatabase wrapped = new WrappedDatabase(Engine.SQLITE)) {
-      ScratchDatabase database = wrapped.getDatabase();
-      createAccount(database.getUrl());
-      WrappedDatabase.createWait().until(() -> !database.queryRows(CHECKPOINT_SQL).isEmpty());
-      wrapped.getInstance().stopClusterDeliveries();
+  void slotOfDisconnectedStandbyRefusesTheFirstBranchAfterAnIdleTime() throws Exception {
+    try (DatabaseServer server = DatabaseServer.start(DatabaseProduct.POSTGRESQL);
+        HikariDataSource pool = new HikariDataSource();
+        Connection connection = DriverManager.getConnection(server.getJdbcUrl("postgres"))) {
+      pool.setJdbcUrl(server.getJdbcUrl("postgres"));
+      AtomicLong nanoClock = new AtomicLong();
+      DurabilityMonitor monitor = new DurabilityMonitor(pool, new ResourceName("stock"), nanoClock::get);
+      String createSlotSql = "SELECT pg_create_physical_replication_slot('%s', true)";
 
-      database.execute("UPDATE quorate_checkpoint SET log_index = 1");
+      Queries.executeSql(connection, createSlotSql.formatted("barman"));
+      nanoClock.addAndGet(TimeUnit.MINUTES.toNanos(1));
+      monitor.checkDatabase(null);
 
-      assertThatThrownBy(
-              () -> wrapped.execute(wrapped.beginTransaction(), "UPDATE account SET balance = 0"))
-          .hasMessageContaining("lacks commits");
+      Queries.executeSql(connection, createSlotSql.formatted("node2"));
+      nanoClock.addAndGet(TimeUnit.MINUTES.toNanos(1));
+      assertThatThrownBy(() -> monitor.checkDatabase(null)).hasMessageContaining("slot node2");
     }
   }
 

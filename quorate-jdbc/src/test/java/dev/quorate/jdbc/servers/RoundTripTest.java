@@ -23,6 +23,9 @@ class RoundTripTest {
   /** Each borrow reads the namespace. A branch that starts with a write borrows twice. */
   private static final int BORROW_COUNT = 2;
 
+  /** The commit of a write reads the checkpoint. */
+  private static final int CHECKPOINT_COUNT = 1;
+
   private static final String READ = "SELECT quantity FROM stock WHERE id = 1";
   private static final SqlWrite UPDATE =
       new SqlWrite(
@@ -46,8 +49,7 @@ class RoundTripTest {
       int rollbackCount = engine.usesConnectorJ() && !isPoolAutoCommit ? 1 : 0;
       // Connector/J commits again after a merged commit, unless SQL has begun the transaction.
       int expectedCount =
-          BORROW_COUNT
-              + rollbackCount
+          BORROW_COUNT + CHECKPOINT_COUNT + rollbackCount
               + switch (engine) {
                 case MARIADB -> isPoolAutoCommit ? 4 : 3;
                 case MYSQL -> isPoolAutoCommit ? 4 : 5;
@@ -69,8 +71,7 @@ class RoundTripTest {
             UPDATE.execute(connection);
           };
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
-          .isEqualTo(
-              switch (engine) {
+          .isEqualTo(CHECKPOINT_COUNT + switch (engine) {
                 case POSTGRESQL -> 6;
                 default ->
                     6
@@ -100,7 +101,7 @@ class RoundTripTest {
           WrappedDatabase wrapped = wrapDatabase(engine, counter, setting)) {
         assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
             .isEqualTo(
-                BORROW_COUNT + 5 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
+                BORROW_COUNT + CHECKPOINT_COUNT + 5 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
       }
     }
   }

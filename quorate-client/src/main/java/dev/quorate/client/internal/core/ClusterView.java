@@ -1,5 +1,6 @@
 package dev.quorate.client.internal.core;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.quorate.client.ClientConfig;
@@ -36,6 +37,7 @@ final class ClusterView {
   private final Map<ServerAddress, Long> suspicionEndsNanos = new HashMap<>();
   private final GroupRoute[] routes;
   private final AtomicLongArray appliedIndexes;
+  private final Map<Long, Long> minCheckpointsByResourceId = new ConcurrentHashMap<>();
   private boolean isAnyLeaderKnown;
 
   ClusterView(ClientConfig config, Welcome welcome) {
@@ -62,6 +64,15 @@ final class ClusterView {
 
   void setAppliedIndex(int groupId, long index) {
     appliedIndexes.set(groupId, index);
+  }
+
+  /** Any thread may call this. */
+  long getMinCheckpoint(long resourceId) {
+    return minCheckpointsByResourceId.getOrDefault(resourceId, 0L);
+  }
+
+  void putMinCheckpoints(Map<Long, Long> checkpointsByResourceId) {
+    minCheckpointsByResourceId.putAll(checkpointsByResourceId);
   }
 
   void updateTopology(Topology topology) {

@@ -89,6 +89,10 @@ final class Dispatcher {
     return view.getAppliedIndex(groupId);
   }
 
+  long getMinCheckpoint(long resourceId) {
+    return view.getMinCheckpoint(resourceId);
+  }
+
   int getGroupCount() {
     return view.getGroupCount();
   }

@@ -244,6 +244,7 @@ final class GroupSession implements LeaderTracker.Listener {
     if (replies.hasPosition()) {
       view.setAppliedIndex(groupId, replies.getPosition().getIndex());
     }
+    view.putMinCheckpoints(replies.getMinCheckpointsMap());
     leaderQueueDelayMs = replies.getQueueDelayMs();
     branchWindow.setSlowLogLatencyMs(replies.getSlowLogLatencyMs());
     urgentTransactionIds = replies.getUrgentTransactionIdsList();

@@ -82,6 +82,11 @@ final class ResourceHandle implements Resource {
   }
 
   @Override
+  public long getMinCheckpoint() {
+    return dispatcher.getMinCheckpoint(route.id());
+  }
+
+  @Override
   public long getReadPosition() {
     return dispatcher.getAppliedIndex(route.groupId());
   }

@@ -117,6 +117,8 @@ public final class DatabaseBinder {
       request.refuse(
           Status.WRONG_DATABASE,
           describeBinding() + (hasServer ? "" : ". This client has claimed no database"));
+    } else if (getServerId() != NO_SERVER) {
+      request.session().putMinCheckpoint(resource.getId(), binding.getCheckpoint());
     }
     return isAllowed;
   }

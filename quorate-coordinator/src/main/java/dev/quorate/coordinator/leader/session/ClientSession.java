@@ -78,6 +78,11 @@ public final class ClientSession {
     sendRepliesIfAny();
   }
 
+  /** Tells the client, in the next frame, which checkpoint a resource's database has stored. */
+  public void putMinCheckpoint(long resourceId, long checkpoint) {
+    replies.putMinCheckpoints(resourceId, checkpoint);
+  }
+
   /** Sends a frame at the end of this turn, even an empty one. */
   public void scheduleSend() {
     if (!isSendScheduled) {

@@ -36,6 +36,11 @@ public record OutsideCatalogReader(PhaseTwoSession phaseTwoSession, SessionSourc
   }
 
   @Override
+  public boolean retainsConnection() {
+    return phaseTwoSession.retainsConnection();
+  }
+
+  @Override
   public boolean hasOtherConnection() {
     return phaseTwoSession.retainsConnection() || sessions.getDialect().getSingleWriter().isEmpty();
   }

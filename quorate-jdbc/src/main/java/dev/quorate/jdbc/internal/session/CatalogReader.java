@@ -17,4 +17,9 @@ public interface CatalogReader {
   default boolean hasOtherConnection() {
     return true;
   }
+
+  /** Returns whether it has a connection even if its callers have exhausted the pool. */
+  default boolean retainsConnection() {
+    return false;
+  }
 }

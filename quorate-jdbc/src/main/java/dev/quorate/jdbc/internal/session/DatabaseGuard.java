@@ -45,6 +45,7 @@ public final class DatabaseGuard {
   private final @Nullable SequenceRebase sequenceRebase;
   private final ServerInspector inspector;
   private final CheckpointTable checkpoints;
+  private final CheckpointSamples checkpointSamples = new CheckpointSamples();
   private final Cache<Connection, Route> serversByDriverConnection =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private final Map<String, String> acceptedServersByEndpoint = new ConcurrentHashMap<>();
@@ -116,6 +117,22 @@ public final class DatabaseGuard {
     }
   }
 
+  /**
+   * Fails if a backup without {@code minCheckpoint} has replaced the database's content. {@code
+   * connection} must read the latest rows.
+   */
+  public void verifyCheckpoint(Connection connection, long minCheckpoint) throws SQLException {
+    if (checkpoints.readCheckpoint(connection) < minCheckpoint) {
+      claimDatabase(connection);
+    }
+  }
+
+  /** Returns whether the snapshot of {@code connection} is at most 2 s behind {@code minCheckpoint}. */
+  public boolean hasRecentCheckpoint(Connection connection, long minCheckpoint) throws SQLException {
+    long recentCheckpoint = checkpointSamples.addSample(minCheckpoint, System.nanoTime());
+    return checkpoints.readCheckpoint(connection) >= recentCheckpoint;
+  }
+
   /** Makes {@link #checkDurability} follow the settings of the database behind {@code pool}. */
   public void monitorDurability(DataSource pool, Dialect dialect) {
     if (dialect.getSingleWriter().isEmpty()) {
@@ -123,11 +140,11 @@ public final class DatabaseGuard {
     }
   }
 
-  /** Fails while the database is known to be able to lose a branch. It runs no SQL. */
-  public void checkDurability() throws SQLException {
+  /** Fails while the database is known to be able to lose a branch. */
+  public void checkDurability(@Nullable CatalogReader callerConnection) throws SQLException {
     DurabilityMonitor monitor = durabilityMonitor;
     if (monitor != null) {
-      monitor.checkDatabase();
+      monitor.checkDatabase(callerConnection);
     }
   }
 

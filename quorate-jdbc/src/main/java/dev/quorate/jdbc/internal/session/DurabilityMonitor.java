@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.session;
 
+import org.jspecify.annotations.Nullable;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,12 +21,15 @@ public final class DurabilityMonitor {
   private static final Duration INTERVAL = Duration.ofSeconds(10);
   private static final Duration REFUSAL_INTERVAL = Duration.ofSeconds(1);
 
+  private static final Duration MAX_RESULT_AGE = INTERVAL.multipliedBy(2);
+
   private final DataSource pool;
 
   private final ResourceName name;
   private final LongSupplier nanoClock;
   private final AtomicBoolean isReading = new AtomicBoolean();
   private volatile long nextReadNanos;
+  private volatile long resultNanos;
   private volatile List<String> risks = List.of();
 
   /** The database must have just passed the check. */
@@ -34,15 +38,18 @@ public final class DurabilityMonitor {
 
     this.name = name;
     this.nanoClock = nanoClock;
-    nextReadNanos = nanoClock.getAsLong() + INTERVAL.toNanos();
+    resultNanos = nanoClock.getAsLong();
+    nextReadNanos = resultNanos + INTERVAL.toNanos();
   }
 
   /**
    * Fails if the latest check has found a risk. The next one gets its own thread, because the
-   * caller may hold the pool's last connection.
+   * caller may hold the pool's last connection. An outdated result is first replaced, through {@code callerConnection} if the caller holds one.
    */
-  public void checkDatabase() throws SQLException {
-    if (nanoClock.getAsLong() - nextReadNanos >= 0 && isReading.compareAndSet(false, true)) {
+  public void checkDatabase(@Nullable CatalogReader callerConnection) throws SQLException {
+    if (nanoClock.getAsLong() - resultNanos >= MAX_RESULT_AGE.toNanos()) {
+      setRisks(callerConnection == null ? queryPool() : callerConnection.readCatalog(DurabilityCheck::listFailoverRisks));
+    } else if (nanoClock.getAsLong() - nextReadNanos >= 0 && isReading.compareAndSet(false, true)) {
       Thread thread = new Thread(this::readRisks, "quorate-durability-check");
       thread.setDaemon(true);
       thread.start();
@@ -50,12 +57,24 @@ public final class DurabilityMonitor {
     DurabilityCheck.checkRisks(risks, name);
   }
 
-  private void readRisks() {
+  private void setRisks(List<String> currentRisks) {
+    risks = currentRisks;
+    resultNanos = nanoClock.getAsLong();
+  }
+
+  private List<String> queryPool() throws SQLException {
     try (Connection connection = pool.getConnection()) {
-      risks = DurabilityCheck.listFailoverRisks(connection);
+      List<String> currentRisks = DurabilityCheck.listFailoverRisks(connection);
       if (!connection.getAutoCommit()) {
         connection.rollback();
       }
+      return currentRisks;
+    }
+  }
+
+  private void readRisks() {
+    try {
+      setRisks(queryPool());
     } catch (SQLException failure) {
       LOGGER.debug("The durability check of {} failed", name, failure);
     } finally {

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import java.sql.Connection;
+import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.client.BranchVote;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
@@ -35,7 +37,7 @@ final class DatabaseCommit {
 
   void runCommit(boolean hasAttemptedWrite, boolean hasChangedSchema) throws SQLException {
     if (hasAttemptedWrite) {
-      participant.guard().verifyTransaction(holder.getSession());
+      verifyDatabase();
     }
     prepareCommit(hasAttemptedWrite, hasChangedSchema);
     mayHaveCommitted = true;
@@ -46,6 +48,48 @@ final class DatabaseCommit {
   boolean hasUnknownResult(Throwable failure) {
     return mayHaveCommitted
         && !(failure instanceof SQLException rejection && isRejection(rejection));
+  }
+
+  private void verifyDatabase() throws SQLException {
+    Session session = holder.getSession();
+    try {
+      participant.guard().verifyTransaction(session);
+      if (session.isWriting()) {
+        verifyCheckpoint(session);
+      }
+    } catch (SQLException failure) {
+      throwUnlessAborted(failure);
+    }
+  }
+
+  /** Fails if the transaction has written to a restored backup. */
+  private void verifyCheckpoint(Session session) throws SQLException {
+    DatabaseGuard guard = participant.guard();
+    long minCheckpoint = participant.resource().getMinCheckpoint();
+    Connection connection = session.getConnectionForSettings();
+    // A serializable read would conflict with phase two, and another role may lack the privilege.
+    boolean canReadCheckpoint =
+        holder.getIsolationLevel() != Connection.TRANSACTION_SERIALIZABLE
+            && !holder.isSessionModified()
+            && holder.getNamespace().equals(participant.poolDefaults().namespace());
+    if (session.getDialect().getSingleWriter().isPresent()
+        || (canReadCheckpoint && holder.hasStatementSnapshots())) {
+      guard.verifyCheckpoint(connection, minCheckpoint);
+    } else if (canReadCheckpoint
+        ? !guard.hasRecentCheckpoint(connection, minCheckpoint)
+        : participant.outsideReader().retainsConnection()) {
+      participant.outsideReader().readCatalog(other -> {
+        guard.verifyCheckpoint(other, minCheckpoint);
+        return true;
+      });
+    }
+  }
+
+  /** The commit of a transaction that the server has aborted is a rollback. */
+  private static void throwUnlessAborted(SQLException failure) throws SQLException {
+    if (!"25P02".equals(failure.getSQLState())) {
+      throw failure;
+    }
   }
 
   /**
@@ -107,10 +151,7 @@ final class DatabaseCommit {
       transaction.recordRefusedWrite();
       throw refusal;
     } catch (SQLException failure) {
-      // The commit of a transaction that the server has aborted is a rollback.
-      if (!"25P02".equals(failure.getSQLState())) {
-        throw failure;
-      }
+      throwUnlessAborted(failure);
     }
   }
 

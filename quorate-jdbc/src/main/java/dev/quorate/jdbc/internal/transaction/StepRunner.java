@@ -250,7 +250,7 @@ final class StepRunner {
     if (step.getAccess() != Step.Access.READ) {
       participant.guard().verifySession(session);
       if (branch != null) {
-        participant.guard().checkDurability();
+        participant.guard().checkDurability(holder);
       }
     }
     session.setIdleTimeout(branch == null ? null : branch.getContext().getRemainingTime());

@@ -62,22 +62,29 @@ final class PostgresqlInspector implements ServerInspector {
 
   /**
    * A sender that is connected to a database serves logical decoding, and no standby. A base backup
-   * has two senders of one name.
+   * has two senders of one name. A disconnected standby leaves only its slot, which nothing but
+   * the name tells from an archiver's.
    */
   @Override
   public Optional<String> findFailoverRisk(Connection connection) throws SQLException {
     return Queries.queryStrings(
             connection,
             """
-            SELECT format('it has a standby, and %s is %L', name, setting)
-            FROM pg_settings
+            SELECT format('it has %s, and %s is %L', standby, name, setting)
+            FROM pg_settings, (
+              SELECT 'a standby' FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+              WHERE a.datid IS NULL
+                AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
+                AND NOT EXISTS (SELECT FROM pg_stat_progress_basebackup
+                  JOIN pg_stat_activity b USING (pid) WHERE b.application_name = r.application_name)
+              UNION ALL
+              SELECT format('the slot %s of a disconnected standby', slot_name)
+              FROM pg_replication_slots
+              WHERE slot_type = 'physical' AND NOT active AND NOT temporary
+                AND wal_status <> 'lost' AND slot_name !~ 'barman|receivewal|archiv'
+            ) AS standbys (standby)
             WHERE (name, setting) IN
-                (('synchronous_standby_names', ''), ('synchronous_commit', 'local'))
-              AND EXISTS (SELECT FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-                WHERE a.datid IS NULL
-                  AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
-                  AND NOT EXISTS (SELECT FROM pg_stat_progress_basebackup
-                    JOIN pg_stat_activity b USING (pid) WHERE b.application_name = r.application_name))
+              (('synchronous_standby_names', ''), ('synchronous_commit', 'local'))
             """)
         .stream()
         .findFirst();
