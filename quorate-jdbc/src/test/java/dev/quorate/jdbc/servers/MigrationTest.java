@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.ArrayList;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,6 +79,34 @@ final class MigrationTest extends EngineTest {
       connection.commit();
     }
     assertThat(database.queryRows("SELECT * FROM stock WHERE id = 1")).containsExactly("1,10,11");
+  }
+
+  @Test
+  void queryOfMigrationToolDoesNotReturnUndoneValue() throws SQLException {
+    createStock();
+    database.execute("CREATE TABLE note (id INT PRIMARY KEY)", "CREATE VIEW stock_view AS SELECT * FROM stock");
+    String query = "SELECT quantity FROM stock WHERE id = 1";
+    List<String> queries = new ArrayList<>(List.of(query, query.replace("stock", "stock_view")));
+    if (engine != Engine.SQLITE) {
+      database.execute("CREATE FUNCTION get_quantity() RETURNS INT %s RETURN (%s)".formatted(chooseSql("", "READS SQL DATA"), query));
+      queries.add("SELECT get_quantity()");
+    }
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 7 WHERE id = 1");
+
+    try (Connection connection = openMigrationConnection(TIMEOUT)) {
+      connection.setAutoCommit(engine == Engine.SQLITE);
+      executeSql(connection, "SELECT count(*) FROM note"); // It would take InnoDB's snapshot.
+      executeSql(connection, "SELECT count(*) FROM " + (engine == Engine.SQLITE ? "sqlite_master" : "information_schema.schemata"));
+      for (String sql : queries) {
+        assertTimesOut(() -> executeSql(connection, sql));
+      }
+      wrapped.rollBack(transaction);
+
+      for (String sql : queries) {
+        assertThat(Queries.queryString(connection, sql)).isEqualTo("10");
+      }
+    }
   }
 
   @Test

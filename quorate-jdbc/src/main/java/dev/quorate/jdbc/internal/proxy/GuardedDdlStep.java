@@ -24,6 +24,7 @@ record GuardedDdlStep(DirectStep ddl, MigrationGuard guard) implements Step {
     Dialect dialect = participant.sessions().getDialect();
     MigrationEffects effects = MigrationEffects.findEffects(sql, dialect.getSyntax());
     if (effects.kind() == MigrationEffects.Kind.NONE
+        || effects.kind() == MigrationEffects.Kind.QUERY
         || effects.kind() == MigrationEffects.Kind.DATA) {
       return null;
     }

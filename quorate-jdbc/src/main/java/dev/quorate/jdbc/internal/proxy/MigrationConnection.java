@@ -32,6 +32,10 @@ public final class MigrationConnection extends JdbcProxy {
   private final DataSource pool;
   private final Dialect dialect;
   private final Duration timeout;
+  
+  /** Set during a statement on MariaDB and MySQL, where the lock would commit {@code delegate}. */
+  private @Nullable Connection lockConnection;
+
   private boolean holdsTableLocks;
   private boolean hasBegunWithSql;
 
@@ -64,7 +68,12 @@ public final class MigrationConnection extends JdbcProxy {
 
   /** Wraps {@code connection}, which is from {@code pool}. */
   public static Connection wrapConnection(
-      DataSource pool, Connection connection, Dialect dialect, Duration timeout) {
+      DataSource pool, Connection connection, Dialect dialect, Duration timeout) throws SQLException {
+    // A snapshot from before a guard could show a write that has been undone since.
+    if (dialect.getSingleWriter().isEmpty()
+        && connection.getTransactionIsolation() != Connection.TRANSACTION_READ_COMMITTED) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    }
     return new MigrationConnection(pool, connection, dialect, timeout)
         .createProxy(Connection.class);
   }
@@ -117,15 +126,25 @@ public final class MigrationConnection extends JdbcProxy {
       statement.runStatement();
       return;
     }
-    if (isInTransaction && dialect.getSingleWriter().isPresent()) {
+    if (isInTransaction && dialect.getSingleWriter().isPresent() && effects.kind() != MigrationEffects.Kind.QUERY) {
       // After a read, another connection's commit would make the write fail.
       Queries.executeSql(delegate, MigrationGuard.SQLITE_LOCK_SQL);
     }
     MigrationGuard guard =
         new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
     guard.awaitCurrentWriters();
-    if (holdsTableLocks || controlsLocks) {
+    if (holdsTableLocks || guard.isEmpty()) {
       statement.runStatement();
+    } else if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
+      try (Connection other = pool.getConnection()) {
+        other.setAutoCommit(true);
+        lockConnection = other;
+        guard.runUnderSessionLock(other, statement);
+      } finally {
+        lockConnection = null;
+      }
+    } else if (controlsLocks && !isInTransaction) {
+      guard.runUnderSessionLock(delegate, statement);
     } else {
       guard.runStatement(isInTransaction, statement);
     }
@@ -152,6 +171,9 @@ public final class MigrationConnection extends JdbcProxy {
    * Uses the migration's own connection if that sees the latest records, since a pool may have one.
    */
   private <T> T readRecords(CatalogReader.CatalogQuery<T> query) throws SQLException {
+    if (lockConnection != null) {
+      return query.runQuery(lockConnection);
+    }
     boolean seesLatestRecords =
         switch (dialect.getConstraintControl()) {
           case MYSQL -> false;

@@ -11,7 +11,7 @@ public final class StaleSchemaException extends SQLTransientException {
     this("The definition of " + table + " has changed");
   }
 
-  StaleSchemaException(String message) {
+  public StaleSchemaException(String message) {
     super(message, "40001");
   }
 }

@@ -13,19 +13,20 @@ import java.util.Set;
  * How a statement that takes no global locks can invalidate a pending undo.
  *
  * @param relations the tables concerned, and possibly other names
+ * @param calls the functions that a query or a write may call
  */
-public record MigrationEffects(Kind kind, List<RelationName> relations) {
+public record MigrationEffects(Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
   private static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
   private static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
 
   /** The forms of such a statement. The handling of each also suits the earlier ones. */
   public enum Kind {
-    /** A query, a setting or additive DDL. */
+    /** A setting or additive DDL. */
     NONE,
-    /** It changes definitions, and can run while the tables are locked. */
+    /** It reads rows. */
+    QUERY,
+    /** It changes definitions. */
     DEFINITION,
-    /** It changes definitions, and MariaDB and MySQL cannot run it under LOCK TABLES. */
-    NEW_NAME,
     /** It changes definitions, and cannot run in a transaction. */
     CONCURRENT,
     /** It writes rows. */
@@ -34,18 +35,22 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
     UNKNOWN
   }
 
+  private MigrationEffects(Kind kind, List<RelationName> relations) {
+    this(kind, relations, List.of());
+  }
+
   /** Returns the joint effects of {@code statements}, which run in one call. */
   public static MigrationEffects findEffects(List<String> statements, SqlSyntax syntax) {
     Kind kind = Kind.NONE;
+    List<FunctionCalls.Call> calls = new ArrayList<>();
     List<RelationName> names = new ArrayList<>();
     for (String sql : statements) {
       MigrationEffects effects = findEffects(sql, syntax);
       kind = Collections.max(List.of(kind, effects.kind));
       names.addAll(effects.relations);
+      calls.addAll(effects.calls);
     }
-    // The other statements may use tables that are not locked.
-    return new MigrationEffects(
-        (kind == Kind.DEFINITION && statements.size() > 1) ? Kind.NEW_NAME : kind, names);
+    return new MigrationEffects(kind, names, calls);
   }
 
   /** Returns the first word of {@code sql} in upper case, or an empty text. */
@@ -63,7 +68,7 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
   public static MigrationEffects findEffects(String sql, SqlSyntax syntax) {
     try {
       Tokens tokens = Lexer.tokenize(sql, syntax);
-      if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD")
+      if (tokens.isKeyword(0, "DO", "CALL", "EXECUTE", "LOAD", "REFRESH")
           || tokens.isSymbol(0, "{")
           || Scripts.isAnonymousBlock(tokens)) {
         return UNKNOWN;
@@ -72,13 +77,17 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
       }
       RelationScanner scanner = new RelationScanner(tokens, Set.of());
       List<RelationName> names = new ArrayList<>(scanner.getWrittenNames());
+      Kind kind = Kind.DATA;
       if (tokens.isKeyword(0, "COPY")) {
         addName(names, tokens, 1);
+      } else if (names.isEmpty()
+          && (tokens.isKeyword(0, "SELECT", "WITH", "TABLE", "VALUES", "SET", "DECLARE") || tokens.isSymbol(0, "("))) {
+        kind = Kind.QUERY;
       } else if (names.isEmpty() || tokens.isKeyword(0, "GRANT", "REVOKE")) {
         return NONE;
       }
       names.addAll(scanner.getReadNames());
-      return new MigrationEffects(Kind.DATA, names);
+      return new MigrationEffects(kind, names, FunctionCalls.findCalls(sql, syntax).calls());
     } catch (SQLException unsupported) {
       return UNKNOWN;
     }
@@ -115,6 +124,8 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
       Kind kind =
           tokens.isKeyword(typeIndex + 1, "CONCURRENTLY") ? Kind.CONCURRENT : Kind.DEFINITION;
       return names.isEmpty() ? UNKNOWN : new MigrationEffects(kind, names);
+    } else if (copiesRows && tokens.isKeyword(typeIndex, "VIEW")) {
+      return new MigrationEffects(Kind.DATA, new RelationScanner(tokens, Set.of()).getReadNames());
     } else if (!tokens.isKeyword(typeIndex, "TABLE", "TABLES")) {
       return !isCreation && tokens.isKeyword(typeIndex, "TYPE", "DOMAIN", "SCHEMA", "DATABASE")
           ? UNKNOWN
@@ -139,7 +150,7 @@ public record MigrationEffects(Kind kind, List<RelationName> relations) {
     if (copiesRows) {
       names.addAll(new RelationScanner(tokens, Set.of()).getReadNames());
     }
-    Kind kind = (isCreation || tokens.isKeyword(0, "RENAME")) ? Kind.NEW_NAME : Kind.DEFINITION;
+    Kind kind = Kind.DEFINITION;
     if (tokens.isKeyword(typeIndex - 1, "TEMPORARY")) {
       // Unlike LOCK TABLES, it does not commit, and it changes no real table.
       return copiesRows && !names.isEmpty() ? new MigrationEffects(Kind.DATA, names) : NONE;

@@ -1,5 +1,9 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.undo.MigrationKeys;
+import dev.quorate.jdbc.internal.undo.Change;
+import java.util.stream.Collectors;
 import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
@@ -172,6 +176,15 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
     return undoRecord.completeRecord(session, schema, assignedKeyTables, outsideReader);
   }
 
+  /** Returns the keys that must be free when this branch commits. */
+  MigrationKeys createMigrationKeys(Dialect dialect) {
+    return contextReads.getEarlierBranches().createMigrationKeys(dialect, listRecordedTables());
+  }
+
+  private Set<TableName> listRecordedTables() {
+    return undoRecord.listChanges(Change.class).stream().map(change -> change.layout().table()).collect(Collectors.toSet());
+  }
+
   void writeUndoRecord(Session session, Checks checks) throws SQLException {
     try {
       if (overlappedAcquire != null) {
@@ -199,6 +212,7 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
       contextReads
           .getEarlierBranches()
           .addBranch(branch.getBranchId(), grantNanosByKey, held.getMarks());
+      contextReads.getEarlierBranches().addTables(listRecordedTables());
       contextReads.recordWrites(held);
     }
     if (overlappedAcquire == null || vote == BranchVote.FAILED) {

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import java.sql.Connection;
 import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.client.BranchVote;
@@ -51,14 +52,29 @@ final class DatabaseCommit {
   }
 
   private void verifyDatabase() throws SQLException {
-    Session session = holder.getSession();
     try {
+      awaitMigrations();
+      Session session = holder.getSession();
       participant.guard().verifyTransaction(session);
       if (session.isWriting()) {
         verifyCheckpoint(session);
       }
     } catch (SQLException failure) {
       throwUnlessAborted(failure);
+    }
+  }
+
+  /** Rolls a branch back while a migration uses its tables, and then replays it. */
+  private void awaitMigrations() throws SQLException {
+    long deadlineNanos = System.nanoTime() + participant.lockWaitTimeout().toNanos();
+    while (locks instanceof BranchLocks branch) {
+      MigrationKeys keys = branch.createMigrationKeys(participant.sessions().getDialect());
+      if (keys.tryShareKeys(holder.getSession().getConnectionForSettings())) {
+        return;
+      }
+      transaction.replayTransaction(
+          new StaleSchemaException("A migration uses a written table"),
+          () -> keys.awaitRelease(holder.getSession().getConnection(), deadlineNanos));
     }
   }
 
@@ -130,6 +146,7 @@ final class DatabaseCommit {
           throw stale;
         }
         transaction.replayTransaction(stale);
+        verifyDatabase();
         transaction.getReads().verifyTableNames(/* precedesCommit= */ true);
         verifyCalls();
         scheduleWriteCount();

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.protocol.LockKey;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class EarlierBranches {
   private final Map<LockKey, Long> grantNanosByKey = new HashMap<>();
   private final Set<Mark> marks = new HashSet<>();
+  private final Set<TableName> tables = new HashSet<>();
   private OptionalLong firstBranchId = OptionalLong.empty();
 
   synchronized void addBranch(long branchId, Map<LockKey, Long> grantTimes, Set<Mark> branchMarks) {
@@ -38,5 +42,17 @@ final class EarlierBranches {
             && grantNanosByKey.keySet().containsAll(locks.getWriteKeys())
             && marks.containsAll(locks.getMarks());
     return isCovered ? firstBranchId : OptionalLong.empty();
+  }
+
+  synchronized void addTables(Set<TableName> recordedTables) {
+    tables.addAll(recordedTables);
+  }
+
+  /** Omits the keys of a migration that must wait for these branches' transaction anyway. */
+  synchronized MigrationKeys createMigrationKeys(Dialect dialect, Set<TableName> recordedTables) {
+    return new MigrationKeys(
+        dialect,
+        recordedTables.stream().filter(table -> !tables.contains(table)).toList(),
+        tables.isEmpty() && !recordedTables.isEmpty());
   }
 }

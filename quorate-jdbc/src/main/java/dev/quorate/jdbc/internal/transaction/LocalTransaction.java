@@ -316,11 +316,15 @@ public final class LocalTransaction {
   }
 
   void replayTransaction(StaleSchemaException cause) throws SQLException {
+    replayTransaction(cause, () -> {});
+  }
+
+  void replayTransaction(StaleSchemaException cause, StepRunner.ReplayWait wait) throws SQLException {
     releaseFollowers(Outcome.NOT_APPLIED);
     try {
       new StepRunner(
               participant, holder, log, getConditions(null), new EmptyStep(Access.WRITE), true)
-          .replayTransaction(cause);
+          .replayTransaction(cause, wait);
     } catch (QuorateException refusal) {
       throw CoordinatorErrors.translateRefusal(refusal);
     }

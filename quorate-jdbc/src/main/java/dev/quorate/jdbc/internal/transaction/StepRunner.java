@@ -96,9 +96,10 @@ final class StepRunner {
   }
 
   /** Rolls back, and runs the steps of the log again with fresh definitions. */
-  void replayTransaction(StaleSchemaException cause) throws SQLException {
+  void replayTransaction(StaleSchemaException cause, ReplayWait wait) throws SQLException {
     participant.catalog().invalidateSchema();
     rollBackForReplay(cause);
+    wait.awaitReplay();
     runStep();
   }
 
@@ -393,5 +394,11 @@ final class StepRunner {
     // A locking scan can deadlock with another transaction's undo, which the caller cannot avoid.
     return (isStale || dialect.isDeadlock(failure) || failure instanceof ConcurrentInsertException)
         && ++failedAttemptCount < MAX_FAILED_ATTEMPT_COUNT;
+  }
+
+  /** Runs between a rollback and its replay. */
+  @FunctionalInterface
+  interface ReplayWait {
+    void awaitReplay() throws SQLException;
   }
 }

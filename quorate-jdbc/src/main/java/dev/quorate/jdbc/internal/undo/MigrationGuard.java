@@ -1,5 +1,12 @@
 package dev.quorate.jdbc.internal.undo;
 
+import java.util.regex.Pattern;
+import java.util.List;
+import java.util.ArrayList;
+import dev.quorate.jdbc.internal.undo.MigrationLock.Scope;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
+import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
@@ -17,14 +24,19 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Runs one statement that could invalidate an undo, once no undo record names its tables. A branch
- * stores its record before it releases a table, so the check is final under that table's lock.
+ * Runs one statement that could invalidate an undo, or read a value that is undone, under a {@link
+ * MigrationLock} and once no undo record names its tables.
  */
 public final class MigrationGuard {
   /** Takes SQLite's write lock. */
   public static final String SQLITE_LOCK_SQL = "DELETE FROM main." + UndoTable.NAME + " WHERE 0";
 
-  /** A commit's records go while the tables are locked, but an undo needs them. */
+  /** Catalogs, and the tables of Quorate and of migration tools, which no branch writes. */
+  private static final Pattern SYSTEM_TABLE =
+      Pattern.compile(
+          "(?i)(pg_catalog|information_schema|performance_schema|mysql|sys)\\..*|.*\\.(quorate_.*|sqlite_.*|flyway_schema_history|databasechangelog(lock)?)");
+
+  /** The transaction of a record may itself wait for a branch that the lock delays. */
   private static final Duration MAX_LOCKED_WAIT = Duration.ofSeconds(1);
 
   private static final long POLL_INTERVAL_MS = 20;
@@ -43,9 +55,6 @@ public final class MigrationGuard {
   private final Set<TableName> tables = new HashSet<>();
   private boolean mayConcernAnyTable;
 
-  /** Under LOCK TABLES, a statement cannot name a missing or unlocked table. */
-  private boolean namesUnlockedTable;
-
   /** {@code recordReader} must see all committed rows, whatever {@code connection} has locked. */
   public MigrationGuard(
       Connection connection,
@@ -61,104 +70,131 @@ public final class MigrationGuard {
     kind = effects.kind();
     mayConcernAnyTable = kind == Kind.UNKNOWN;
     for (RelationName name : Set.copyOf(effects.relations())) {
-      TableName resolved =
-          dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
+      TableName resolved = dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
       if (resolved != null) {
-        dialect.loadTable(connection, resolved).ifPresent(this::addTable);
+        addTable(resolved);
       }
-      namesUnlockedTable |= resolved == null || !tables.contains(resolved);
     }
+    mayConcernAnyTable = mayConcernAnyTable || callsStoredFunction(effects.calls());
+  }
+
+  /** Returns whether the statement concerns no table that a branch can write. */
+  public boolean isEmpty() {
+    return tables.isEmpty() && !mayConcernAnyTable;
   }
 
   /** Waits, without a lock, for the transactions that have a record of the tables now. */
   public void awaitCurrentWriters() throws SQLException {
-    Set<Long> transactionIds = findWriters(mayConcernAnyTable);
+    Set<Long> transactionIds = findWriters();
     while (!transactionIds.isEmpty()) {
       pauseBeforePoll();
-      transactionIds.retainAll(findWriters(mayConcernAnyTable));
+      transactionIds.retainAll(findWriters());
     }
   }
 
   /** Follows {@link #awaitCurrentWriters}. It fails with 40001 if writers remain at the timeout. */
   public void runStatement(boolean isInTransaction, GuardedStatement statement)
       throws SQLException {
-    boolean isMysql = dialect.getConstraintControl() == ConstraintControl.MYSQL;
-    if (tables.isEmpty()) {
-      statement.runStatement();
-      return;
-    } else if (isMysql && kind == Kind.DATA) {
-      runUnderRowLocks(isInTransaction, statement);
-      return;
+    if (dialect.getConstraintControl() == ConstraintControl.MYSQL
+        || (!isInTransaction && (kind == Kind.CONCURRENT || kind == Kind.UNKNOWN))) {
+      runUnderSessionLock(connection, statement);
+    } else {
+      runLocked(connection, isInTransaction ? Scope.OPEN_TRANSACTION : Scope.NEW_TRANSACTION, statement);
     }
-    boolean canRunLocked =
-        kind != Kind.CONCURRENT && !(isMysql && (kind == Kind.NEW_NAME || namesUnlockedTable));
-    while (!tryRunLocked(isInTransaction, canRunLocked ? statement : () -> {})) {
-      awaitCurrentWriters();
-    }
-    if (!canRunLocked) {
-      statement.runStatement();
-    }
-  }
-
-  private boolean tryRunLocked(boolean isInTransaction, GuardedStatement statement)
-      throws SQLException {
-    MigrationLock lock = new MigrationLock(connection, dialect, isInTransaction);
-    lock.acquireLock(tables);
-    boolean hasWriters;
-    try {
-      long endNanos = System.nanoTime() + MAX_LOCKED_WAIT.toNanos();
-      hasWriters = !findWriters(false).isEmpty();
-      while (hasWriters && System.nanoTime() - endNanos < 0) {
-        pauseBeforePoll();
-        hasWriters = !findWriters(false).isEmpty();
-      }
-      if (!hasWriters) {
-        statement.runStatement();
-      }
-    } catch (SQLException | RuntimeException failure) {
-      lock.releaseAfterFailure(failure);
-      throw failure;
-    }
-    lock.releaseLock(/* keepsChanges= */ !hasWriters);
-    return !hasWriters;
   }
 
   /**
-   * LOCK TABLES would commit. InnoDB locks the rows that a write uses, so an earlier writer that
-   * ends while they are locked has not undone one of them.
+   * Like {@link #runStatement}, for a statement that may begin or end transactions. On MariaDB and
+   * MySQL it commits the open transaction of {@code lockConnection}.
    */
-  private void runUnderRowLocks(boolean isInTransaction, GuardedStatement statement)
-      throws SQLException {
-    if (!isInTransaction) {
-      Queries.executeSql(connection, "BEGIN");
-    }
-    boolean mustRollBack = !isInTransaction;
-    try {
+  public void runUnderSessionLock(Connection lockConnection, GuardedStatement statement) throws SQLException {
+    boolean hasSessionLocks =
+        switch (dialect.getConstraintControl()) {
+          case MYSQL -> true;
+          case SQLITE -> false;
+          // Behind a pooler, the release could reach another session.
+          case POSTGRESQL -> Dialects.findProvider(lockConnection.getMetaData()).getServerInspector().keepsServer(lockConnection);
+        };
+    if (hasSessionLocks) {
+      runLocked(lockConnection, Scope.SESSION, statement);
+    } else {
       statement.runStatement();
-      mustRollBack = true;
-      awaitCurrentWriters();
-      mustRollBack = false;
-    } finally {
-      if (mustRollBack || !isInTransaction) {
-        Queries.executeSql(connection, mustRollBack ? "ROLLBACK" : "COMMIT");
-      }
     }
   }
 
-  private void addTable(TableMetadata table) {
+  private void runLocked(Connection lockConnection, Scope scope, GuardedStatement statement) throws SQLException {
+    if (isEmpty()) {
+      statement.runStatement();
+      return;
+    }
+    MigrationKeys keys = new MigrationKeys(dialect, mayConcernAnyTable ? Set.of() : tables, mayConcernAnyTable);
+    MigrationLock lock = new MigrationLock(lockConnection, dialect, keys, scope);
+    while (!tryRunLocked(lock, statement)) {
+      lock.abandonLock();
+      pauseBeforePoll();
+      awaitCurrentWriters();
+    }
+    lock.releaseLock(/* keepsChanges= */ true);
+  }
+
+  private boolean tryRunLocked(MigrationLock lock, GuardedStatement statement) throws SQLException {
+    try {
+      if (!lock.tryAcquireLock()) {
+        return false;
+      }
+      long endNanos = System.nanoTime() + MAX_LOCKED_WAIT.toNanos();
+      while (!findWriters().isEmpty()) {
+        if (System.nanoTime() - endNanos >= 0 || System.nanoTime() - deadlineNanos >= 0) {
+          return false;
+        }
+        sleepPollInterval();
+      }
+      lock.keepLock();
+      statement.runStatement();
+      return true;
+    } catch (SQLException | RuntimeException | Error failure) {
+      lock.releaseAfterFailure(failure);
+      throw failure;
+    }
+  }
+
+  private void addTable(TableName name) throws SQLException {
+    if (tables.contains(name) || SYSTEM_TABLE.matcher(name.schema() + "." + name.name()).matches()) {
+      return;
+    }
+    TableMetadata table = dialect.loadTable(connection, name).orElse(null);
+    if (table == null) {
+      return;
+    }
     // A view or a partition stands for other tables.
     mayConcernAnyTable |= !table.readDefinition().sources().isEmpty();
-    if (table.refusalReason() == null && !table.name().name().startsWith("quorate_")) {
+    if (table.refusalReason() == null) {
       tables.add(table.name());
-      mayConcernAnyTable |=
-          kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
+      mayConcernAnyTable |= kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
     }
+  }
+
+  private boolean callsStoredFunction(List<Call> calls) throws SQLException {
+    StoredCode storedCode = dialect.getStoredCode();
+    if (storedCode == null) {
+      return false;
+    }
+    List<String> names = new ArrayList<>();
+    for (Call call : calls) {
+      String name = dialect.foldIdentifier(call.name());
+      if (!call.isPlain() || !storedCode.isBuiltInFunction(name, call.hasArguments())) {
+        names.add(name);
+      }
+    }
+    return !names.isEmpty()
+        && storedCode.findFunctions(connection, names.stream().distinct().toList()).stream()
+            .anyMatch(function -> !function.schema().equals("pg_catalog"));
   }
 
   /** Returns the ids of the transactions with a record of the tables, or of any table. */
-  private Set<Long> findWriters(boolean includesAnyTable) throws SQLException {
+  private Set<Long> findWriters() throws SQLException {
     Set<Long> transactionIds = new HashSet<>();
-    if (includesAnyTable || !tables.isEmpty()) {
+    if (!isEmpty()) {
       String sql =
           "SELECT transaction_id, payload FROM %s WHERE payload IS NOT NULL"
               .formatted(
@@ -169,7 +205,7 @@ public final class MigrationGuard {
                   reader,
                   sql,
                   row ->
-                      (includesAnyTable || namesTable(row.getBytes(2)))
+                      (mayConcernAnyTable || namesTable(row.getBytes(2)))
                           && transactionIds.add(row.getLong(1))));
     }
     return transactionIds;
@@ -187,12 +223,16 @@ public final class MigrationGuard {
               .formatted(mayConcernAnyTable ? "this database" : tables),
           "40001");
     }
+    sleepPollInterval();
+  }
+
+  static void sleepPollInterval() throws SQLException {
     try {
       Thread.sleep(POLL_INTERVAL_MS);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new SQLException(
-          "Interrupted while waiting for global transactions", "HY008", interrupted);
+          "Interrupted while waiting for a migration lock", "HY008", interrupted);
     }
   }
 }

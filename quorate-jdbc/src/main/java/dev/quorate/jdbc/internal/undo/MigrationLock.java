@@ -2,78 +2,121 @@ package dev.quorate.jdbc.internal.undo;
 
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.Set;
 
-/** Keeps all other writers off some tables, on the connection that runs a migration's statement. */
+/** Keeps branches from committing, by {@link MigrationKeys} or by SQLite's write lock. */
 final class MigrationLock {
   private static final String SAVEPOINT = "SAVEPOINT quorate_migration";
 
   /** ER_DBACCESS_DENIED_ERROR. */
   private static final int ACCESS_DENIED = 1044;
 
+  /** What owns the lock. On MariaDB and MySQL that must be the session. */
+  enum Scope {
+    OPEN_TRANSACTION,
+    NEW_TRANSACTION,
+    SESSION
+  }
+
   private final Connection connection;
   private final Dialect dialect;
-  private final boolean isInTransaction;
+  private final MigrationKeys keys;
+  private final Scope scope;
 
-  MigrationLock(Connection connection, Dialect dialect, boolean isInTransaction) {
+  MigrationLock(Connection connection, Dialect dialect, MigrationKeys keys, Scope scope) {
     this.connection = connection;
     this.dialect = dialect;
-    this.isInTransaction = isInTransaction;
+    this.keys = keys;
+    this.scope = scope;
   }
 
-  void acquireLock(Set<TableName> tables) throws SQLException {
-    List<String> names = tables.stream().map(dialect::quoteTable).sorted().toList();
-    if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
-      try {
-        Queries.executeSql(connection, "LOCK TABLES " + String.join(" WRITE, ", names) + " WRITE");
-      } catch (SQLException failure) {
-        throw failure.getErrorCode() == ACCESS_DENIED
-            ? SqlErrors.createRefusal("this DDL on " + tables + " without GRANT LOCK TABLES")
-            : failure;
-      }
-      return;
+  /**
+   * Returns false if a branch or another migration is in the way for a second. The caller must then
+   * call {@link #abandonLock}.
+   */
+  boolean tryAcquireLock() throws SQLException {
+    if (scope != Scope.SESSION) {
+      Queries.executeSql(connection, scope == Scope.OPEN_TRANSACTION ? SAVEPOINT : "BEGIN");
     }
-    Queries.executeSql(connection, isInTransaction ? SAVEPOINT : "BEGIN");
+    if (dialect.getSingleWriter().isPresent()) {
+      Queries.executeSql(connection, MigrationGuard.SQLITE_LOCK_SQL);
+      return true;
+    }
     try {
-      Queries.executeSql(
+      if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
+        return tryAcquireMysqlLock();
+      }
+      String function = scope == Scope.SESSION ? "pg_advisory_lock" : "pg_advisory_xact_lock";
+      Queries.queryString(
           connection,
-          dialect.getConstraintControl() == ConstraintControl.SQLITE
-              ? MigrationGuard.SQLITE_LOCK_SQL
-              : "LOCK TABLE " + String.join(", ", names) + " IN EXCLUSIVE MODE");
+          "SELECT set_config('lock_timeout', '1s', true), %s, set_config('lock_timeout', ?, true)"
+              .formatted(keys.formatKeys(function + "(%s)", ", ")),
+          Queries.queryString(connection, "SHOW lock_timeout"));
+      return true;
     } catch (SQLException failure) {
-      releaseAfterFailure(failure);
-      throw failure;
+      if (dialect.classifyFailure(failure) == FailureKind.LOCK_TIMEOUT) {
+        return false;
+      }
+      throw failure.getErrorCode() == ACCESS_DENIED
+          ? SqlErrors.createRefusal("this DDL or migration without GRANT LOCK TABLES")
+          : failure;
     }
   }
 
-  /** With {@code keepsChanges}, an open transaction keeps the lock too. */
-  void releaseLock(boolean keepsChanges) throws SQLException {
-    if (dialect.getConstraintControl() == ConstraintControl.MYSQL) {
-      Queries.executeSql(connection, "UNLOCK TABLES");
-    } else if (!isInTransaction) {
-      Queries.executeSql(connection, keepsChanges ? "COMMIT" : "ROLLBACK");
-    } else {
-      if (!keepsChanges) {
-        Queries.executeSql(connection, "ROLLBACK TO " + SAVEPOINT);
-      }
+  /** Precedes the guarded statement. An open transaction then keeps the lock until its end. */
+  void keepLock() throws SQLException {
+    if (scope == Scope.OPEN_TRANSACTION) {
       Queries.executeSql(connection, "RELEASE " + SAVEPOINT);
     }
   }
 
-  /** Leaves an open transaction as {@code failure} has left it. */
-  void releaseAfterFailure(Exception failure) {
+  /** Replaces {@link #keepLock}. */
+  void abandonLock() throws SQLException {
+    if (scope == Scope.OPEN_TRANSACTION) {
+      Queries.executeSql(connection, "ROLLBACK TO " + SAVEPOINT);
+      Queries.executeSql(connection, "RELEASE " + SAVEPOINT);
+    }
+    releaseLock(/* keepsChanges= */ false);
+  }
+
+  /** Leaves an open transaction as it is. */
+  void releaseLock(boolean keepsChanges) throws SQLException {
+    if (scope == Scope.NEW_TRANSACTION) {
+      Queries.executeSql(connection, keepsChanges ? "COMMIT" : "ROLLBACK");
+    } else if (scope == Scope.SESSION) {
+      Queries.executeSql(
+          connection,
+          dialect.getConstraintControl() == ConstraintControl.MYSQL
+              ? "DO " + keys.formatKeys("RELEASE_LOCK('quorate_%s')", ", ")
+              : "SELECT " + keys.formatKeys("pg_advisory_unlock(%s)", ", "));
+    }
+  }
+
+  void releaseAfterFailure(Throwable failure) {
     try {
-      if (!isInTransaction || dialect.getConstraintControl() == ConstraintControl.MYSQL) {
-        releaseLock(/* keepsChanges= */ false);
-      }
+      releaseLock(/* keepsChanges= */ false);
     } catch (SQLException releaseFailure) {
       failure.addSuppressed(releaseFailure);
     }
+  }
+
+  /** LOCK TABLES waits for the branches that have found the keys free. */
+  private boolean tryAcquireMysqlLock() throws SQLException {
+    if (!MigrationKeys.queryCondition(connection, keys.formatKeys("GET_LOCK('quorate_%s', 1)", " AND "))) {
+      return false;
+    }
+    String timeoutS = Queries.queryString(connection, "SELECT @@lock_wait_timeout");
+    Queries.executeSql(connection, "SET lock_wait_timeout = 1");
+    try {
+      Queries.executeSql(connection, "LOCK TABLES " + keys.formatCheckpointTable() + " WRITE");
+      Queries.executeSql(connection, "UNLOCK TABLES");
+    } finally {
+      Queries.executeSql(connection, "SET lock_wait_timeout = " + timeoutS);
+    }
+    return true;
   }
 }

@@ -1,0 +1,176 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.servers.WrappedDatabase.createWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.proxy.MigrationConnection;
+import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.sql.MigrationEffects;
+import dev.quorate.jdbc.internal.undo.MigrationGuard;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Transactions that overlap a guarded statement of a migration. */
+final class MigrationOverlapTest {
+  private static final String ENGINES = "dev.quorate.jdbc.servers.ConcurrentCaptureTest#listEngines";
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
+  private static final String UPDATE_SQL = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";
+  private static final String CALL_SQL = "CALL backfill()";
+
+  @ParameterizedTest
+  @MethodSource(ENGINES)
+  void noBranchCommitsDuringStatementThatCannotHoldTableLock(Engine engine) throws Exception {
+    String ddl =
+        engine.isMysqlFamily()
+            ? "RENAME TABLE stock TO item"
+            : "CREATE UNIQUE INDEX CONCURRENTLY by_quantity ON stock (quantity)";
+    try (WrappedDatabase wrapped = createDatabase(engine, SHORT_TIMEOUT)) {
+      for (String sql : List.of(ddl, CALL_SQL, "SELECT quantity FROM stock")) {
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        runGuarded(
+            wrapped,
+            sql,
+            TestCluster.TIMEOUT,
+            () ->
+                assertThatThrownBy(() -> wrapped.execute(transaction, UPDATE_SQL), "%s", sql)
+                    .hasMessageContaining("migration"));
+        wrapped.rollBack(transaction);
+      }
+      runGuarded(wrapped, ddl, TestCluster.TIMEOUT, () -> wrapped.assertUndone("note", "INSERT INTO note VALUES (1)"));
+      wrapped.assertUndone("stock", UPDATE_SQL);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENGINES)
+  void branchReleasesItsRowAndIsReplayedAfterTheStatement(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(engine, TestCluster.TIMEOUT)) {
+      ScratchDatabase database = wrapped.getDatabase();
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      CompletableFuture<Void> write = new CompletableFuture<>();
+      List<CompletableFuture<Void>> commits = new ArrayList<>();
+      WrappedDatabase.ConnectionAction branch =
+          connection -> {
+            connection.setAutoCommit(false);
+            executeSql(connection, UPDATE_SQL);
+            write.complete(null);
+            connection.commit();
+          };
+
+      runGuarded(
+          wrapped,
+          CALL_SQL,
+          TestCluster.TIMEOUT,
+          () -> {
+            commits.add(wrapped.runAsync(transaction, branch));
+            CompletableFuture.anyOf(write, commits.get(0)).join();
+            database.execute("UPDATE stock SET quantity = quantity * 100");
+          });
+      commits.get(0).join();
+
+      assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("1001");
+      wrapped.rollBack(transaction);
+      assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("1000");
+    }
+  }
+
+  /** The branch is paused at each call, also between its check of the lock and its commit. */
+  @ParameterizedTest
+  @MethodSource(ENGINES)
+  void pausedBranchDoesNotCommitDuringTheStatement(Engine engine) throws Exception {
+    try (WrappedDatabase wrapped = createDatabase(engine, SHORT_TIMEOUT)) {
+      wrapped.assertUndone("note", "INSERT INTO note VALUES (0)");
+      wrapped.getInstance().stopClusterDeliveries();
+      PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+      for (int callCount = 0; ; callCount++) {
+        pausePoint.pauseAfter(callCount);
+        CompletableFuture<Void> commit =
+            wrapped.executeAsync(wrapped.beginTransaction(), "INSERT INTO note VALUES (" + callCount + ")");
+        if (!pausePoint.waitUntilPaused(commit)) {
+          break;
+        }
+        try {
+          runGuarded(
+              wrapped,
+              CALL_SQL,
+              SHORT_TIMEOUT,
+              () -> {
+                pausePoint.resume();
+                assertThatThrownBy(commit::join).hasMessageContaining("migration");
+              });
+        } catch (SQLException timeout) {
+          assertThat(timeout.getMessage()).contains("could invalidate the undo");
+          pausePoint.resume();
+          commit.join();
+          wrapped.getDatabase().execute("DELETE FROM quorate_undo");
+        }
+      }
+    }
+  }
+
+  @Test
+  void readerCanWriteWhileDdlWaitsForIt() throws Exception {
+    String waitersSql = "SELECT 1 FROM pg_locks WHERE relation = 'stock'::regclass AND NOT granted";
+    try (WrappedDatabase wrapped = createDatabase(Engine.POSTGRESQL, TestCluster.TIMEOUT);
+        Connection migrator = wrapped.getInstance().getDataSource().getConnection();
+        Connection reader = DriverManager.getConnection(wrapped.getDatabase().getUrl())) {
+      reader.setAutoCommit(false);
+      executeSql(reader, "SELECT quantity FROM stock");
+      FutureTask<Boolean> migration =
+          new FutureTask<>(() -> migrator.createStatement().execute("ALTER TABLE stock ALTER quantity SET DEFAULT 1"));
+      new Thread(migration).start();
+      createWait().until(() -> !wrapped.getDatabase().queryRows(waitersSql).isEmpty());
+
+      Throwable failure = catchThrowable(() -> executeSql(reader, "UPDATE stock SET quantity = 9"));
+      reader.rollback();
+      migration.get();
+
+      assertThat(failure).isNull();
+    }
+  }
+
+  private static WrappedDatabase createDatabase(Engine engine, Duration lockWaitTimeout) throws Exception {
+    ScratchDatabase database = new ScratchDatabase(engine);
+    database.execute(
+        "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
+        "CREATE TABLE note (id INT PRIMARY KEY)",
+        "INSERT INTO stock VALUES (1, 10)");
+    return new WrappedDatabase(database, pool -> {}, DataSourceOptions.builder().setLockWaitTimeout(lockWaitTimeout));
+  }
+
+  /** Runs {@code statement} instead of {@code sql}, under the guard of {@code sql}. */
+  private static void runGuarded(
+      WrappedDatabase wrapped, String sql, Duration timeout, MigrationGuard.GuardedStatement statement)
+      throws SQLException {
+    ScratchDatabase database = wrapped.getDatabase();
+    CatalogReader recordReader =
+        new CatalogReader() {
+          @Override
+          public <T> T readCatalog(CatalogQuery<T> query) throws SQLException {
+            return query.runQuery(database.getConnection());
+          }
+        };
+    try (Connection connection = DriverManager.getConnection(database.getUrl())) {
+      Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
+      MigrationEffects effects = MigrationEffects.findEffects(sql, dialect.getSyntax());
+      MigrationGuard guard = new MigrationGuard(connection, dialect, recordReader, effects, timeout);
+      guard.awaitCurrentWriters();
+      guard.runStatement(/* isInTransaction= */ false, statement);
+    }
+  }
+}
