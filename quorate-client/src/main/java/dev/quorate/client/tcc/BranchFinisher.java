@@ -16,9 +16,6 @@ import org.slf4j.LoggerFactory;
 final class BranchFinisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(BranchFinisher.class);
 
-  /** With the default delay, the last cancel follows a try that threw by 48 days. */
-  static final int FAILED_TRY_CANCEL_COUNT = 23;
-
   private static final int MAX_DELAY_EXPONENT = 30;
   private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
 
@@ -98,8 +95,7 @@ final class BranchFinisher {
   }
 
   /**
-   * Only a cancel that started after the try had returned is certainly final. A running try keeps
-   * its record indefinitely, since a paused instance cannot be told from a dead one.
+   * Only a cancel that started after the try had returned is certainly final. Any other try keeps its record indefinitely, since a paused instance cannot be told from a dead one, nor a delayed request from a lost one.
    */
   private Optional<BranchRecord> completeCancel(
       BranchRecord claimed, BranchRecord current, long term) {
@@ -109,7 +105,7 @@ final class BranchFinisher {
     int cancelCount = current.progress().cancelCount();
     if (current.tryState() == TryState.SUCCEEDED
         || current.tryState() == TryState.COMMITTED
-        || (current.tryState() == TryState.FAILED && cancelCount + 1 >= FAILED_TRY_CANCEL_COUNT)) {
+        ) {
       return endRecord(current, term);
     }
     long delayMs =

@@ -84,7 +84,7 @@ final class TryExecutor {
     try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
       result = tryCallback.apply(ActionRegistry.formatIdempotencyKey(record));
       resultJson = action.encodeResult(result);
-    } catch (RuntimeException | Error tryFailure) {
+    } catch (Throwable tryFailure) {
       storeFailure(record, tryFailure);
       throw tryFailure;
     }

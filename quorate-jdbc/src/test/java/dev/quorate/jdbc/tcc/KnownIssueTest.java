@@ -23,12 +23,6 @@ class KnownIssueTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void tryThatThrewIsCancelledHoweverLateItArrives() throws Exception {
-    assertThat(readRecordsAfterCancel(BranchRecord.TryState.FAILED)).isNotEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void recordOfAnInstanceThatDiedInItsTryIsDeleted() throws Exception {
     assertThat(readRecordsAfterCancel(BranchRecord.TryState.RUNNING)).isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.tcc;
 
+import java.io.IOException;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CANCEL;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CONFIRM;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.SHIP;
@@ -301,9 +302,31 @@ class TccParticipantTest {
           database.execute(
               "UPDATE quorate_tcc_branch SET repeat_time_ms = 0 WHERE resource_name = '%s' AND transaction_id = %d"
                   .formatted(database.getName(), transaction.getId()));
-          return readRecords().isEmpty();
+          return readRecords().stream().allMatch(record -> record.progress().cancelCount() >= 32);
         });
-    assertThat(readSettledOperations()).hasSize(24).startsWith(TRY).containsOnly(TRY, CANCEL);
+    assertThat(readRecords()).hasSize(1);
+    waitUntil(() -> getOperations().size() == 1 + readRecords().get(0).progress().cancelCount());
+    assertThat(getOperations()).startsWith(TRY).containsOnlyOnce(TRY).containsOnly(TRY, CANCEL);
+  }
+
+  @Test
+  void checkedExceptionOfTryIsStoredAsItsEnd() {
+    instance.gateway.afterCall =
+        operation -> {
+          if (operation == TRY) {
+            TccParticipantTest.<RuntimeException>throwUndeclared(new IOException("Intended outage"));
+          }
+        };
+
+    assertThatThrownBy(() -> instance.payAndShip(order)).isInstanceOf(IOException.class);
+
+    assertThat(readRecords().get(0).tryState()).isEqualTo(BranchRecord.TryState.FAILED);
+  }
+
+  /** Throws a checked exception without declaring it, as Kotlin does. */
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void throwUndeclared(Throwable failure) throws T {
+    throw (T) failure;
   }
 
   @Test
