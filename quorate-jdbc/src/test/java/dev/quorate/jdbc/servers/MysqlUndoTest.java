@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.Random;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,13 +99,46 @@ final class MysqlUndoTest extends EngineTest {
   void undoKeepsTypeOfEachJsonNumber() throws SQLException {
     database.execute(
         "CREATE TABLE document (id INT PRIMARY KEY, content JSON)",
-        "INSERT INTO document VALUES (1, JSON_ARRAY(12.5, 1.5e0)), (2, JSON_ARRAY(1.5e0, 12.50)), (3, '[1.5, 2.5]')");
+        "INSERT INTO document VALUES (1, JSON_ARRAY(12.5, 1.5e0)), (2, JSON_ARRAY(1.5e0, 12.50)), (3, '[1.5, 2.5]')",
+        "INSERT INTO document VALUES (4, JSON_ARRAY(1.5e0, 1.5)), (5, JSON_ARRAY(CAST(5 AS UNSIGNED), CAST(5 AS DECIMAL))), (6, JSON_ARRAY(5000000000, CAST(5000000000 AS UNSIGNED)))");
     String query =
         "SELECT JSON_TYPE(JSON_EXTRACT(content, '$[0]')), JSON_TYPE(JSON_EXTRACT(content, '$[1]')) FROM document ORDER BY id";
     List<String> initialTypes = database.queryRows(query);
     wrapped.assertUndone("document", "DELETE FROM document");
     wrapped.assertUndone("document", "UPDATE document SET content = JSON_ARRAY(7.5)");
     assertThat(database.queryRows(query)).isEqualTo(initialTypes);
+  }
+
+  @Test
+  void undoKeepsNumberTypesOfRandomJsonDocuments() throws SQLException {
+    assumeTrue(engine.isMysql(), "MariaDB stores JSON as text");
+    database.execute("CREATE TABLE document (id INT PRIMARY KEY, content JSON)");
+    Random random = new Random(25);
+    for (int id = 0; id < 100; id++) {
+      database.execute("INSERT INTO document VALUES (%d, CAST(%s AS JSON))".formatted(id, generateJson(random, 4)));
+    }
+    String query =
+        """
+        SELECT id, JSON_TYPE(node) FROM document, JSON_TABLE(JSON_EXTRACT(content, '$', '$**.*', '$**[*]'),
+          '$[*]' COLUMNS (ordinal FOR ORDINALITY, node JSON PATH '$')) AS nodes ORDER BY id, ordinal
+        """;
+    List<String> initialTypes = database.queryRows(query);
+
+    wrapped.assertUndone("document", "DELETE FROM document");
+    wrapped.assertUndone("document", "UPDATE document SET content = JSON_ARRAY(content, 7.5)");
+
+    assertThat(database.queryRows(query)).isEqualTo(initialTypes);
+  }
+
+  private static String generateJson(Random random, int maxDepth) {
+    List<String> scalars =
+        List.of("5", "CAST(5 AS UNSIGNED)", "CAST(5 AS DECIMAL)", "5e0", "1.5", "-1.50", "1.5e0", "1e30", "5000000000",
+            "CAST(5000000000 AS UNSIGNED)", "18446744073709551615", "123456789012345678901234", "NULL", "TRUE", "'5'", "DATE '2020-01-02'", "JSON_ARRAY()", "JSON_OBJECT()");
+    int shape = maxDepth == 0 ? 0 : random.nextInt(4);
+    return shape < 2
+        ? scalars.get(random.nextInt(scalars.size()))
+        : (shape == 2 ? "JSON_ARRAY(%s, %s, %s)" : "JSON_OBJECT('b', %s, 'a]', %s, 'a b', %s)")
+            .formatted(generateJson(random, maxDepth - 1), generateJson(random, maxDepth - 1), generateJson(random, maxDepth - 1));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
+import java.util.HashMap;
+import java.util.ArrayList;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.ParameterConverter;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * A JSON column of MySQL, whose binary form can hold decimals, dates and times that its text does
  * not distinguish from doubles and strings. The image value is the text. If parsing that would give
  * another document, a second line lists the paths of the true strings, and the undo casts the other
- * scalars. Two further lines, which records of release 0.2 lack, list the decimals and the doubles.
+ * scalars. A third line, which records of release 0.2 lack, has the types of the numbers that need a cast.
  */
 final class JsonCodec implements ValueCodec {
   private static final String TEXT_SQL = "CAST({} AS CHAR CHARACTER SET utf8mb4)";
@@ -41,8 +43,22 @@ final class JsonCodec implements ValueCodec {
       Map.of(
           "[-\\d]{10}", "DATE", "[-\\d]{10} [:.\\d]+", "DATETIME(6)", "-?\\d+:[:.\\d]+", "TIME(6)");
 
-  private static final int DECIMAL_LINE_INDEX = 2;
-  private static final int DOUBLE_LINE_INDEX = 3;
+  private static final Pattern TYPED_NUMBER = Pattern.compile("(?:(\\w+) )?(-?\\d+(?:\\.(\\d+))?)");
+  private static final Pattern NUMBER_TYPE = Pattern.compile("\"(\\d+)\": \"(\\w+)");
+
+  /**
+   * A JSON object with the type of each number that its text does not restore, or an empty text.
+   * Its keys count the root, then the members of each object in pre-order, and then likewise the
+   * elements of each array.
+   */
+  private static final String NUMBER_TYPES_SQL =
+      """
+      COALESCE((SELECT CAST(JSON_OBJECTAGG(quorate_ordinal, JSON_TYPE(quorate_value)) AS BINARY) \
+      FROM JSON_TABLE(JSON_EXTRACT({}, '$', '$**.*', '$**[*]'), '$[*]' \
+      COLUMNS (quorate_ordinal FOR ORDINALITY, quorate_value JSON PATH '$')) AS quorate_values \
+      WHERE JSON_TYPE(quorate_value) = 'DECIMAL' OR (JSON_TYPE(quorate_value) LIKE '%INTEGER' \
+      AND JSON_TYPE(quorate_value) <> JSON_TYPE(CAST(quorate_value AS CHAR CHARACTER SET utf8mb4)))), '')\
+      """;
 
   private final ValueCodec textCodec =
       new MysqlTextCodec(
@@ -50,9 +66,9 @@ final class JsonCodec implements ValueCodec {
               """
               CAST(IF({} = CAST(%1$s AS JSON) AND CAST({} AS BINARY) = CAST(CAST(%1$s AS JSON) AS BINARY) AND %2$s = '', \
               %1$s, CONCAT(%1$s, CHAR(10 USING ascii), CONCAT_WS(CHAR(10 USING ascii), \
-              COALESCE(JSON_SEARCH({}, 'all', '%%'), ''), %2$s, %3$s))) AS BINARY)\
+              COALESCE(JSON_SEARCH({}, 'all', '%%'), ''), %2$s))) AS BINARY)\
               """
-                  .formatted(TEXT_SQL, formatNumberList("DECIMAL"), formatNumberList("DOUBLE"))),
+                  .formatted(TEXT_SQL, NUMBER_TYPES_SQL)),
           "CAST(" + MysqlCodecs.UTF8_PARAMETER + " AS JSON)",
           ParameterConverter.NONE,
           "a JSON document that is not valid UTF-8",
@@ -97,12 +113,6 @@ final class JsonCodec implements ValueCodec {
       throw new SQLFeatureNotSupportedException(
           "Quorate cannot undo a write to a row that holds a JSON document with a binary value",
           "0A000");
-    } else if (value != null
-        && !Collections.disjoint(
-            listNumbers(value, DECIMAL_LINE_INDEX), listNumbers(value, DOUBLE_LINE_INDEX))) {
-      throw new SQLFeatureNotSupportedException(
-          "Quorate cannot undo a write to a row whose JSON document has one number both as a decimal and as a double",
-          "0A000");
     }
     return value;
   }
@@ -134,7 +144,7 @@ final class JsonCodec implements ValueCodec {
     textCodec.addToLockKey(key, value);
   }
 
-  /** Returns the tokens that need a cast, by path. Every key of a path is quoted. */
+  /** Returns the tokens that need a cast, by path; its type may precede a number. Every key of a path is quoted. */
   private static Map<String, String> findTypedScalars(@Nullable Object value) {
     if (value == null || value.toString().indexOf('\n') < 0) {
       return Map.of();
@@ -142,8 +152,17 @@ final class JsonCodec implements ValueCodec {
     Map<String, String> tokensByPath = new LinkedHashMap<>();
     Deque<String> parentPaths = new ArrayDeque<>();
     String path = "$";
-    for (String token : listTokens(splitLines(value)[0])) {
+    String[] lines = splitLines(value);
+    Map<String, String> numbersByPath = new HashMap<>();
+    Map<String, List<String>> membersByPath = new LinkedHashMap<>();
+    Map<String, List<String>> elementsByPath = new LinkedHashMap<>();
+    for (String token : listTokens(lines[0])) {
+      if (!parentPaths.isEmpty() && !"]},".contains(token) && !token.endsWith(":")) {
+        String parentPath = parentPaths.element();
+        Objects.requireNonNull(membersByPath.getOrDefault(parentPath, elementsByPath.get(parentPath))).add(path);
+      }
       if (token.equals("{") || token.equals("[")) {
+        (token.equals("{") ? membersByPath : elementsByPath).put(path, new ArrayList<>());
         parentPaths.push(path);
         path += "[0]";
       } else if (token.equals("}") || token.equals("]")) {
@@ -153,9 +172,11 @@ final class JsonCodec implements ValueCodec {
       } else if (token.equals(",") && path.endsWith("]")) {
         int index = Integer.parseInt(path.substring(path.lastIndexOf('[') + 1, path.length() - 1));
         path = parentPaths.element() + "[" + (index + 1) + "]";
-      } else if (token.startsWith("\"") || DECIMAL.matcher(token).matches()) {
-        tokensByPath.put(path, token);
-      }
+      } else if (token.startsWith("\"") || (lines.length == 2 && DECIMAL.matcher(token).matches())) {
+ tokensByPath.put(path, token);
+ } else {
+ numbersByPath.putIfAbsent(path, token);
+ }
     }
     for (String token : listTokens(splitLines(value)[1])) {
       if (token.startsWith("\"")) {
@@ -166,38 +187,27 @@ final class JsonCodec implements ValueCodec {
                 .replaceAll(key -> key.group(1) != null ? "$1" : "\"$2\""));
       }
     }
-    tokensByPath.values().removeAll(listNumbers(value, DOUBLE_LINE_INDEX));
+    List<String> paths = new ArrayList<>(List.of("$"));
+    membersByPath.values().forEach(paths::addAll);
+    elementsByPath.values().forEach(paths::addAll);
+    for (Matcher type = NUMBER_TYPE.matcher(lines.length > 2 ? lines[2] : ""); type.find(); ) {
+      String numberPath = paths.get(Integer.parseInt(type.group(1)) - 1);
+      tokensByPath.put(numberPath, type.group(2) + " " + numbersByPath.get(numberPath));
+    }
     return Map.copyOf(tokensByPath);
-  }
-
-  /**
-   * Returns an expression for the text of the document's scalars of {@code jsonType}, or an empty
-   * one.
-   */
-  private static String formatNumberList(String jsonType) {
-    return """
-        COALESCE((SELECT CAST(JSON_ARRAYAGG(quorate_value) AS BINARY) \
-        FROM JSON_TABLE(JSON_EXTRACT({}, '$', '$**.*', '$**[*]'), '$[*]' COLUMNS (quorate_value JSON PATH '$')) AS quorate_values \
-        WHERE JSON_TYPE(quorate_value) = '%s'), '')\
-        """
-        .formatted(jsonType);
-  }
-
-  private static Set<String> listNumbers(Object value, int lineIndex) {
-    String[] lines = splitLines(value);
-    return lineIndex >= lines.length
-        ? Set.of()
-        : listTokens(lines[lineIndex]).stream()
-            .filter(DECIMAL.asMatchPredicate())
-            .collect(Collectors.toSet());
   }
 
   /** Returns null for a binary value. */
   private static @Nullable String formatCast(String token) {
-    Matcher decimal = DECIMAL.matcher(token);
-    if (decimal.matches()) {
-      return "CAST('%s' AS DECIMAL(65, %d))"
-          .formatted(token, Objects.toString(decimal.group(1), "").length());
+    Matcher number = TYPED_NUMBER.matcher(token);
+    if (number.matches()) {
+      String type =
+          switch (Objects.toString(number.group(1), "")) {
+            case "INTEGER" -> "SIGNED";
+            case "UNSIGNED" -> "UNSIGNED";
+            default -> "DECIMAL(65, " + Objects.toString(number.group(3), "").length() + ")";
+          };
+      return "CAST('%s' AS %s)".formatted(number.group(2), type);
     }
     String text = token.substring(1, token.length() - 1);
     return TEMPORAL_TYPES_BY_REGEX.entrySet().stream()
