@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers;
 
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
@@ -55,6 +57,24 @@ class PgbouncerTest {
             .containsExactly("read committed 0 t", "read committed 250ms t");
         assertThat(database.queryRows("SELECT quantity FROM stock")).containsExactly("10");
       }
+    }
+  }
+
+  @Test
+  void commitOfAbortedLocalTransactionRollsBackAsOnADirectConnection() throws Exception {
+    ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
+    database.execute("CREATE TABLE stock (id INT PRIMARY KEY)");
+    String insert = "INSERT INTO stock VALUES (1)";
+    try (DatabaseServer pgbouncer = Engine.POSTGRESQL.getServer().startPgbouncer(database.getName());
+        WrappedDatabase wrapped = new WrappedDatabase(database, pool -> pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres")), DataSourceOptions.builder());
+        Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setAutoCommit(false);
+      Queries.executeSql(connection, insert);
+      assertThatThrownBy(() -> Queries.executeSql(connection, insert)).hasMessageContaining("duplicate");
+
+      connection.commit();
+
+      assertThat(database.dumpTable("stock")).isEmpty();
     }
   }
 
