@@ -93,6 +93,67 @@ class OwnRowTriggerTest extends EngineTest {
         "stock", "UPDATE stock SET quantity = 1 WHERE id = 1", "not declared safe");
   }
 
+  @Test
+  void creationTimeIsRestoredBesideDeterministicUpdateTrigger() throws SQLException {
+    createCreationTimeTrigger("SET NEW.depot = abs(NEW.quantity);");
+
+    wrapped.assertUndone(
+        "stock",
+        "UPDATE stock SET quantity = 1 WHERE id = 1",
+        "INSERT INTO stock (id, quantity, depot) VALUES (4, 0, 0)",
+        "DELETE FROM stock WHERE id = 2");
+  }
+
+  /** Today the undo of the delete needs no update. Tomorrow it needs one, which the trigger changes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SET NEW.depot = OLD.depot + 1;", "SET NEW.created_on = OLD.created_on;"})
+  void deleteWhoseUndoWouldLaterBeInexactIsRefused(String updateStatements) throws SQLException {
+    createCreationTimeTrigger(updateStatements);
+    database.execute("INSERT INTO stock (id, quantity, depot) VALUES (4, 0, 0)");
+
+    wrapped.assertRefused("stock", "DELETE FROM stock WHERE id = 4", "not declared safe");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET NEW.ts = CURRENT_TIMESTAMP;",
+        "IF NEW.quantity <> OLD.quantity THEN SET NEW.mtime = now(); SET NEW.edited_at = now(); END IF; SET NEW.ts = now();"
+      })
+  void modificationTimeOfAnyNameIsAccepted(String statements) throws SQLException {
+    database.execute("ALTER TABLE stock ADD ts TIMESTAMP NULL, ADD mtime TIMESTAMP NULL, ADD edited_at TIMESTAMP NULL");
+    createTrigger(statements);
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, "UPDATE stock SET quantity = 1", "DELETE FROM stock WHERE id = 2");
+
+    wrapped.rollBack(transaction);
+
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id")).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void timeOfAnEventIsNoModificationTime() throws SQLException {
+    String update = "UPDATE stock SET quantity = 0 WHERE id = 1";
+    database.execute("ALTER TABLE stock ADD sold_out_at TIMESTAMP NULL");
+    createTrigger("IF NEW.quantity = 0 THEN SET NEW.sold_out_at = now(); END IF;");
+    wrapped.assertRefused("stock", update, "not declared safe");
+
+    if (engine == Engine.POSTGRESQL) {
+      database.execute(
+          "CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.sold_out_at := now(); RETURN NEW; END $$",
+          "CREATE OR REPLACE TRIGGER touch BEFORE UPDATE ON stock FOR EACH ROW WHEN (NEW.quantity = 0) EXECUTE FUNCTION touch()");
+      wrapped.assertRefused("stock", update, "not declared safe");
+    }
+  }
+
+  private void createCreationTimeTrigger(String updateStatements) throws SQLException {
+    database.execute("ALTER TABLE stock ADD created_on DATE", "UPDATE stock SET created_on = '2020-01-02', depot = quantity");
+    createTrigger(chooseSql("IF TG_OP = 'INSERT' THEN NEW.created_on := CURRENT_DATE; RETURN NEW; END IF; ", "") + updateStatements);
+    database.execute(
+        "CREATE TRIGGER set_creation_time BEFORE INSERT ON stock FOR EACH ROW "
+            + chooseSql("EXECUTE FUNCTION touch()", "SET NEW.created_on = CURRENT_DATE"));
+  }
+
   private void createTrigger(String mysqlStatements) throws SQLException {
     if (engine == Engine.POSTGRESQL) {
       database.execute(

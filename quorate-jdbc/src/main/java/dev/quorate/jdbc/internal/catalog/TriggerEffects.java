@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
@@ -25,49 +26,77 @@ import java.util.stream.Collectors;
  * @param onlyAssignColumns whether they do nothing else, so that an undo can fire them again
  * @param assignDataOnUpdate whether an update makes them assign more than modification times
  * @param areDeterministic whether those other values depend on the row alone
+ * @param modificationTimes the assigned columns that hold the time of the row's last write
+ * @param assignVaryingDataOnInsert whether an insert's other values may depend on the time or the session
  */
 public record TriggerEffects(
     Set<Integer> assignedColumns,
     boolean mayAssignOtherColumns,
     boolean onlyAssignColumns,
     boolean assignDataOnUpdate,
-    boolean areDeterministic) {
+    boolean areDeterministic, Set<Integer> modificationTimes, boolean assignVaryingDataOnInsert) {
 
   static TriggerEffects inspectTriggers(Connection connection, Dialect dialect, TableMetadata table)
       throws SQLException {
     Set<Integer> assignedColumns = new HashSet<>();
     boolean mayAssignOtherColumns = false;
     boolean onlyAssignColumns = true;
-    boolean assignDataOnUpdate = false;
     boolean areDeterministic = true;
-    Set<String> timeColumns =
-        table.columns().stream()
-            .filter(Column::isModificationTime)
-            .map(column -> column.name().toLowerCase(Locale.ROOT))
-            .collect(Collectors.toSet());
+    Set<Integer> modificationTimes = new HashSet<>();
+    Set<String> varyingColumns = new HashSet<>();
+    List<SqlBody> dataUpdateBodies = new ArrayList<>();
+    Set<String> timeColumns = findModificationTimes(table, dialect.getSyntax());
     for (SqlBody text : table.readDefinition().triggers()) {
       TriggerBody body = TriggerBody.parseBody(text, dialect.getSyntax());
       mayAssignOtherColumns |= body == null;
       onlyAssignColumns &=
           body != null && !body.mayRejectRow() && isSelfContained(connection, dialect, text);
       if (body != null && !timeColumns.containsAll(body.assignedColumns())) {
-        assignDataOnUpdate |=
-            table.readDefinition().updateTriggers().contains(text)
-                && !timeColumns.containsAll(body.columnsAssignedOnUpdate());
-        areDeterministic &= TriggerBody.isDeterministic(text, dialect.getSyntax(), timeColumns);
+        if (table.readDefinition().updateTriggers().contains(text) && !timeColumns.containsAll(body.columnsAssignedOnUpdate())) {
+          dataUpdateBodies.add(text);
+        }
+        if (!TriggerBody.isDeterministic(text, dialect.getSyntax(), timeColumns, /* skipsInsertBranches= */ false)) {
+          varyingColumns.addAll(body.assignedColumns());
+        }
       }
       for (int index = 0; body != null && index < table.columns().size(); index++) {
         if (body.assignsColumn(table.columns().get(index).name())) {
           assignedColumns.add(index);
+          if (timeColumns.contains(table.columns().get(index).name().toLowerCase(Locale.ROOT))) {
+            modificationTimes.add(index);
+          }
         }
       }
+    }
+    for (SqlBody text : dataUpdateBodies) {
+      // The undo of a delete updates the row that its insert has produced.
+      areDeterministic &=
+          TriggerBody.isDeterministic(text, dialect.getSyntax(), timeColumns, /* skipsInsertBranches= */ true)
+              && !TriggerBody.readsOldValue(text, dialect.getSyntax(), varyingColumns);
     }
     return new TriggerEffects(
         assignedColumns,
         mayAssignOtherColumns,
         onlyAssignColumns,
-        assignDataOnUpdate,
-        areDeterministic);
+        !dataUpdateBodies.isEmpty(), areDeterministic, modificationTimes, !varyingColumns.isEmpty());
+  }
+
+  /** Returns the timestamps that are named like one, or that every update sets and that are not named like a creation time, in lower case. */
+  private static Set<String> findModificationTimes(TableMetadata table, SqlSyntax syntax) throws SQLException {
+    Set<String> currentTimeColumns = new HashSet<>();
+    for (SqlBody text : table.readDefinition().unconditionalUpdateTriggers()) {
+      if (TriggerBody.parseBody(text, syntax) != null) {
+        currentTimeColumns.addAll(TriggerBody.findCurrentTimeColumns(text, syntax));
+      }
+    }
+    Set<String> names = new HashSet<>();
+    for (Column column : table.columns()) {
+      String name = column.name().toLowerCase(Locale.ROOT);
+      if (column.isModificationTime() || (column.hasTrait(Column.Trait.TIMESTAMP) && currentTimeColumns.contains(name) && !name.contains("creat"))) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   /** Returns whether {@code body} uses no table and no stored routine. */

@@ -50,7 +50,7 @@ public record Column(
 
   private static final Pattern MODIFICATION_NAME =
       Pattern.compile(
-          "(?i)(last_?|gmt_?|date_?)?(updated?|modified|modify|modification|changed?)_?(at|on|time|date|datetime|timestamp|ts)?");
+          "(?i)(last_?|gmt_?|date_?|time_?)?(upd|updated?|modified|modify|modification|changed?|edit(ed)?|write|touched)_?(at|on|time|date|dt|datetime|timestamp|ts)?|mtime");
 
   public Column {
     traits = Set.copyOf(traits);

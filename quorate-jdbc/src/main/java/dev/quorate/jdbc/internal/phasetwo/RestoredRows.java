@@ -92,6 +92,6 @@ final class RestoredRows {
     TablePolicy policy = table.getPolicy();
     return !column.hasTrait(Column.Trait.GENERATED)
         && !(policy.triggerColumns().contains(columnIndex)
-            && (column.isModificationTime() || policy.hasSafeTriggers()));
+            && (policy.triggers().modificationTimes().contains(columnIndex) || policy.hasSafeTriggers()));
   }
 }

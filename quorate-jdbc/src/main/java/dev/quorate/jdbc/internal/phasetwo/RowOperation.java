@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.catalog.TriggerEffects;
 import dev.quorate.jdbc.internal.catalog.KeylessRows;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -138,8 +139,11 @@ sealed interface RowOperation {
       implements RowOperation {
     @Override
     public void applyOperation(Session session) throws SQLException {
+      TriggerEffects triggers = table.getPolicy().triggers();
+      // Otherwise a trial could pass without an update that the later undo needs.
+      boolean alwaysUpdates = triggers.assignVaryingDataOnInsert() && triggers.assignDataOnUpdate() && !table.getPolicy().hasSafeTriggers();
       for (Tuple image : table.lockRows(session, List.of(key))) {
-        if (!values.keySet().stream()
+        if (alwaysUpdates || !values.keySet().stream()
             .allMatch(
                 index ->
                     table

@@ -105,8 +105,7 @@ public final class UndoTrial {
 
   private static boolean mayTriggerChangeData(Table table) {
     return !table.getPolicy().hasSafeTriggers()
-        && table.getPolicy().triggerColumns().stream()
-            .anyMatch(index -> !table.getColumn(index).isModificationTime());
+        && !table.getPolicy().triggers().modificationTimes().containsAll(table.getPolicy().triggerColumns());
   }
 
   /** No UPDATE can assign a value to PostgreSQL's GENERATED ALWAYS identity. */

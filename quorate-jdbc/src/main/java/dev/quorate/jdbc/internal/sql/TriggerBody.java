@@ -34,6 +34,9 @@ public record TriggerBody(
       Pattern.compile(
           "@|(current|utc)_\\w+|localtime(stamp)?|(session_|system_)?user|next|previous|now|today|tomorrow|yesterday");
 
+  private static final Pattern CURRENT_TIME =
+      Pattern.compile("(?i)now|sysdate|localtimestamp|(current|utc|clock|statement|transaction)_timestamp");
+
   /** Returns null if it may assign any column. */
   public static @Nullable TriggerBody parseBody(SqlBody body, SqlSyntax syntax) {
     try {
@@ -53,12 +56,14 @@ public record TriggerBody(
    * Returns whether {@code body} computes its row from OLD and NEW alone. It may assign anything to
    * {@code timeColumns}, which are in lower case, but must not read them.
    */
-  public static boolean isDeterministic(SqlBody body, SqlSyntax syntax, Set<String> timeColumns)
+  public static boolean isDeterministic(SqlBody body, SqlSyntax syntax, Set<String> timeColumns, boolean skipsInsertBranches)
       throws SQLException {
     Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
     for (int index = 0; index < tokens.size(); index++) {
       String text = tokens.getToken(index).text().toLowerCase(Locale.ROOT);
-      if (tokens.isSymbol(index - 1, ".") && timeColumns.contains(text)) {
+      if (skipsInsertBranches && startsInsertBranch(tokens, index)) {
+ index = findInsertBranchEnd(tokens, index);
+ } else if (tokens.isSymbol(index - 1, ".") && timeColumns.contains(text)) {
         if (!isTarget(tokens, index - 2, index + 1) || !tokens.isSymbol(index + 1, ":=")) {
           return false;
         }
@@ -72,6 +77,44 @@ public record TriggerBody(
     return true;
   }
 
+  /** Returns the columns that {@code body} sets to the current time on every path, in lower case. */
+  public static Set<String> findCurrentTimeColumns(SqlBody body, SqlSyntax syntax) throws SQLException {
+    Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
+    Set<String> names = new HashSet<>();
+    int conditionDepth = 0;
+    int endIndex = tokens.findKeyword(0, "RETURN", "LEAVE", "EXIT", "CASE", "LOOP", "WHILE", "FOR", "EXCEPTION");
+    for (int index = 0; index < endIndex; index = tokens.skipToken(index)) {
+      if (tokens.isKeyword(index, "IF")) {
+        conditionDepth += tokens.isKeyword(index - 1, "END") ? -1 : 1;
+      } else if (conditionDepth == 0
+          && isNewRow(tokens, index)
+          && tokens.isSymbol(index + 1, ".")
+          && isTarget(tokens, index, index + 3)) {
+        int valueIndex = tokens.findIndex(index + 3, next -> !tokens.isSymbol(next, ":="));
+        if (tokens.isIdentifier(valueIndex) && CURRENT_TIME.matcher(tokens.getToken(valueIndex).text()).matches()) {
+          int valueEndIndex = tokens.findIndex(valueIndex + 1, next -> !tokens.isSymbol(next, "("));
+          if (valueEndIndex == tokens.findSymbol(valueIndex, ",;")) {
+            names.add(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT));
+          }
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Returns whether {@code body} may read one of the lower-case {@code columns} of OLD. */
+  public static boolean readsOldValue(SqlBody body, SqlSyntax syntax, Set<String> columns) throws SQLException {
+    Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
+    return !columns.isEmpty()
+        && tokens.containsMatch(
+            index ->
+                tokens.isIdentifier(index)
+                    && tokens.getToken(index).text().equalsIgnoreCase("old")
+                    && !(tokens.isSymbol(index + 1, ".")
+                        && tokens.isIdentifier(index + 2)
+                        && !columns.contains(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT))));
+  }
+
   public boolean assignsColumn(String name) {
     return assignedColumns.contains(name.toLowerCase(Locale.ROOT));
   }
@@ -80,8 +123,7 @@ public record TriggerBody(
     Set<String> names = new HashSet<>();
     for (int index = 0; index < tokens.size(); index = tokens.skipToken(index)) {
       if (skipsInsertBranches && startsInsertBranch(tokens, index)) {
-        // A nested block ends the skip early, which can only add columns.
-        index = tokens.findKeyword(index + 1, "ELSE", "ELSIF", "ELSEIF", "END") - 1;
+        index = findInsertBranchEnd(tokens, index);
       } else if (isNewRow(tokens, index)
           && tokens.isSymbol(index + 1, ".")
           && isTarget(tokens, index, index + 3)) {
@@ -89,6 +131,11 @@ public record TriggerBody(
       }
     }
     return names;
+  }
+
+  /** A nested block ends it early, which only attributes more statements to an update. */
+  private static int findInsertBranchEnd(Tokens tokens, int startIndex) {
+    return tokens.findKeyword(startIndex + 1, "ELSE", "ELSIF", "ELSEIF", "END") - 1;
   }
 
   /** Matches PL/pgSQL's {@code IF TG_OP = 'INSERT' THEN}, with optional parentheses. */

@@ -213,8 +213,7 @@ final class MysqlCatalog {
                 columnComparisons,
                 table.get().type().equals("VIEW") ? readViewQueries(connection, name) : List.of(),
                 triggerBodies,
-                updateTriggerBodies,
-                List.of())));
+                updateTriggerBodies, updateTriggerBodies, List.of())));
   }
 
   /**

@@ -122,6 +122,10 @@ final class PostgresqlBodies {
         connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0", oid); // TRIGGER_TYPE_UPDATE
   }
 
+  static List<SqlBody> readUnconditionalUpdateTriggers(Connection connection, String oid) throws SQLException {
+    return readFunctions(connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0 AND tgqual IS NULL AND tgattr[0] IS NULL", oid);
+  }
+
   static List<SqlBody> readOtherWriteBodies(Connection connection, String oid) throws SQLException {
     List<SqlBody> bodies = readFunctions(connection, EXPRESSIONS_SQL, oid);
     bodies.addAll(Queries.queryRows(connection, RULES_SQL, PostgresqlBodies::mapBody, oid));

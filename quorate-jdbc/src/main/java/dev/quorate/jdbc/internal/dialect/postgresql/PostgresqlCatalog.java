@@ -307,7 +307,7 @@ final class PostgresqlCatalog {
                 comparisons,
                 PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
                 PostgresqlBodies.readTriggers(connection, oid),
-                PostgresqlBodies.readUpdateTriggers(connection, oid),
+                PostgresqlBodies.readUpdateTriggers(connection, oid), PostgresqlBodies.readUnconditionalUpdateTriggers(connection, oid),
                 PostgresqlBodies.readOtherWriteBodies(connection, oid))));
   }
 

@@ -60,8 +60,7 @@ final class SqliteReadDefinitions {
         comparisons,
         readBodies(connection, "view", table),
         triggers,
-        triggers,
-        List.of());
+        triggers, List.of(), List.of());
   }
 
   /** Only a column with numeric affinity converts text that is an integer. */
