@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.Random;
+import java.util.stream.Stream;
+import dev.quorate.jdbc.DataSourceOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,5 +81,52 @@ final class SqliteUndoTest extends EngineTest {
     database.execute("INSERT INTO product VALUES ('d')");
     wrapped.rollBack(transaction);
     assertThat(database.queryRows(query)).containsExactly("1,a", "2,b", "4,c", "3,d");
+  }
+
+  @Test
+  void undoRestoresRowIdsOfTablesWithoutPrimaryKey() throws SQLException {
+    database.execute(
+        "CREATE TABLE note (n INT, body TEXT)",
+        "CREATE TABLE coupon (n INT NOT NULL UNIQUE)",
+        "INSERT INTO note (n) VALUES (1), (2), (1), (3), (2), (1)",
+        "INSERT INTO coupon VALUES (3), (1), (2)");
+    List<String> writes =
+        List.of(
+            "DELETE FROM note WHERE rowid = %d",
+            "DELETE FROM note WHERE n <> %d",
+            "UPDATE note SET n = %d - n",
+            "UPDATE note SET n = 1 WHERE rowid > %d",
+            "INSERT INTO note (n) VALUES (%d), (1)",
+            "DELETE FROM coupon WHERE n = %d");
+    String query = "SELECT 1, rowid, n FROM note UNION ALL SELECT 2, rowid, n FROM coupon ORDER BY 1, 2";
+    List<String> initialRows = database.queryRows(query);
+    Random random = new Random(33);
+
+    for (int round = 0; round < 30; round++) {
+      String[] statements =
+          Stream.generate(() -> RandomSchema.pickElement(writes, random).formatted(random.nextInt(1, 5))).limit(3).toArray(String[]::new);
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      wrapped.execute(transaction, statements);
+      wrapped.rollBack(transaction);
+
+      assertThat(database.queryRows(query)).as("%s", List.of(statements)).isEqualTo(initialRows);
+    }
+  }
+
+  @Test
+  void debitOfFractionInIntegerColumnIsUndoneExactly() throws SQLException {
+    database.execute("CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INTEGER)", "INSERT INTO wallet VALUES (1, 0), (2, 0.1)");
+
+    wrapped.assertUndone("wallet", "UPDATE wallet SET cents = cents - 3 WHERE id = 2");
+    wrapped.assertUndone(
+        "wallet",
+        "UPDATE wallet SET cents = cents + 0.1 WHERE id = 1",
+        "UPDATE wallet SET cents = cents - 0.7 WHERE id = 1",
+        "UPDATE wallet SET cents = cents - 3 WHERE id = 1");
+  }
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return super.createOptions().addReservableColumn("wallet", "cents", -100);
   }
 }

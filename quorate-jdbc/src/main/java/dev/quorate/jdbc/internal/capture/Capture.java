@@ -225,7 +225,7 @@ public final class Capture implements SessionSupplier {
     if (branch != null && before != null && !before.equals(after)) {
       checkRestorable(table, before);
     }
-    ColumnList columns = table.getStoredColumns();
+    ColumnList columns = table.getRecordedColumns();
     if (before != null && after != null) {
       if (before.equals(after)) {
         return;

@@ -103,9 +103,8 @@ final class ReservationPlan implements Plan.Write {
     List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
     List<Tuple> keyImages = computeKeyImages(parameters);
     Reservation reservation = null;
-    if (amounts != null) {
-
-      WriteResult result =
+    if (amounts != null && !holdsInexactValue(capture, parameters, amounts)) {
+ WriteResult result =
           keyImages == null ? tryDebitByUniqueKey(capture, amounts, parameters, keyRequest) : null;
       if (result != null) {
         return result;
@@ -172,6 +171,14 @@ final class ReservationPlan implements Plan.Write {
       }
     }
     return sql;
+  }
+
+  /** SQLite's integer column can hold a float, which adding an amount back would not restore. */
+  private boolean holdsInexactValue(Capture capture, Parameters parameters, List<Amount> amounts) throws SQLException {
+    return capture.getSession().getDialect().getSingleWriter().isPresent()
+        && selector.lockRows(capture, parameters).stream()
+            .flatMap(image -> amounts.stream().map(amount -> image.getValue(amount.counter().columnIndex())))
+            .anyMatch(value -> value != null && !(value instanceof Long));
   }
 
   private static boolean isDebit(List<Amount> amounts) {

@@ -21,11 +21,12 @@ final class RowSets {
     if (removed.isEmpty()) {
       return images;
     }
+    ColumnList identity = table.hasKey() ? table.getKey() : table.getRecordedColumns();
     Map<Tuple, Integer> removalCounts = new HashMap<>();
-    removed.forEach(image -> removalCounts.merge(getIdentity(table, image), 1, Integer::sum));
+    removed.forEach(image -> removalCounts.merge(identity.selectValues(image), 1, Integer::sum));
     List<Tuple> remaining = new ArrayList<>();
     for (Tuple image : images) {
-      if (removalCounts.merge(getIdentity(table, image), -1, Integer::sum) < 0) {
+      if (removalCounts.merge(identity.selectValues(image), -1, Integer::sum) < 0) {
         remaining.add(image);
       }
     }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -58,6 +59,12 @@ public record KeylessRows(Table table) {
   /** Returns a statement that deletes one of the rows that equal {@code image}. */
   public SqlBuilder composeDelete(Tuple image, Dialect dialect) {
     SqlBuilder predicate = composePredicate(image);
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      if (table.getColumn(index).hasTrait(Trait.ROW_ID) && image.getValue(index) instanceof Long rowId) {
+        // VACUUM may have changed it, so it only chooses among equal rows.
+        predicate.appendText(" ORDER BY _rowid_ <> ?").addLong(rowId);
+      }
+    }
     return new SqlBuilder(dialect.formatSingleRowDelete(table.getSqlName(), predicate.getText()))
         .addBindings(predicate);
   }

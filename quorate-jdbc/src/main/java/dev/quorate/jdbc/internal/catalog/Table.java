@@ -42,6 +42,7 @@ public final class Table {
   private final String sqlName;
   private final ColumnList key;
   private final ColumnList storedColumns;
+  private final ColumnList recordedColumns;
   private final ColumnList updateTimeColumns;
   private final List<ForeignKey> childKeys;
   private final int[] indexedColumns;
@@ -68,7 +69,8 @@ public final class Table {
     lockKeyFormat = new LockKeyFormat(metadata, policy.keyColumns(), parents, imageFormat);
     key = createColumnList(policy.keyColumns());
     markFormat = new MarkFormat(this);
-    storedColumns = createKeyedColumnList(IntStream.range(0, metadata.columns().size()));
+    recordedColumns = createKeyedColumnList(IntStream.range(0, metadata.columns().size()));
+    storedColumns = createKeyedColumnList(recordedColumns.streamIndexes().filter(index -> key.size() > 0 || !getColumn(index).hasTrait(Trait.ROW_ID)));
     updateTimeColumns =
         createKeyedColumnList(
             storedColumns
@@ -163,6 +165,11 @@ public final class Table {
   }
 
   /** Returns the key, followed by every other column that undo can write. */
+  public ColumnList getRecordedColumns() {
+    return recordedColumns;
+  }
+
+  /** Like {@link #getRecordedColumns}. Without a key, they identify a row, and omit its trailing row id. */
   public ColumnList getStoredColumns() {
     return storedColumns;
   }

@@ -178,7 +178,7 @@ public record TablePolicy(
    * Returns whether {@code table} is one number without a key, as ORMs use to imitate a sequence.
    */
   public static boolean isSequence(TableMetadata table) {
-    return table.columns().size() == 1
+    return table.columns().stream().filter(column -> !column.hasTrait(Trait.ROW_ID)).count() == 1
         && table.columns().get(0).hasTrait(Trait.EXACT_NUMERIC)
         && findKeyColumns(table).isEmpty()
         && table.foreignKeys().isEmpty()

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import java.util.Arrays;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -97,7 +98,8 @@ final class CascadeCheck {
       streamChanges(child)
           .map(RowChange::after)
           .filter(Objects::nonNull)
-          .forEach(row -> ownCounts.merge(row, 1, Integer::sum));
+          .map(row -> new Tuple(Arrays.copyOf(row.copyValues(), child.getStoredColumns().size())))
+.forEach(row -> ownCounts.merge(row, 1, Integer::sum));
       children.removeIf(
           image ->
               ownCounts.merge(child.getStoredColumns().selectValues(image), -1, Integer::sum) >= 0);

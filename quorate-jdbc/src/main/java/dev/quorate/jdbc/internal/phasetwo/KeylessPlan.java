@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.KeylessRows;
@@ -19,7 +20,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reverts the inserts and deletes of tables without a key, by counting equal rows. */
 final class KeylessPlan {
-  private record RowValue(Layout layout, Tuple values) {}
+  private record RowValue(Layout layout, Tuple values) {
+    /** Ignores SQLite's row id. */
+    static RowValue create(RowChange change, LayoutBinding binding, Tuple recorded) {
+      @Nullable Object[] values = recorded.copyValues();
+      for (int position = 0; position < values.length; position++) {
+        int columnIndex = binding.columnIndexes().get(position);
+        if (columnIndex >= 0 && binding.table().getColumn(columnIndex).hasTrait(Trait.ROW_ID)) {
+          values[position] = null;
+        }
+      }
+      return new RowValue(change.layout(), new Tuple(values));
+    }
+  }
 
   private final LayoutBindings bindings;
   private final ConflictReport report;
@@ -51,7 +64,7 @@ final class KeylessPlan {
               .toList();
       for (Tuple row : new KeylessRows(binding.table()).lockScope(session, images)) {
         rowCounts.merge(
-            new RowValue(group.get(0).layout(), binding.selectLayout(row)), 1, Integer::sum);
+            RowValue.create(group.get(0), binding, binding.selectLayout(row)), 1, Integer::sum);
       }
     }
   }
@@ -60,18 +73,19 @@ final class KeylessPlan {
     LayoutBinding binding = bindings.getBinding(change);
     Tuple before = change.before();
     if (before != null) {
-      rowCounts.merge(new RowValue(change.layout(), before), 1, Integer::sum);
+      rowCounts.merge(RowValue.create(change, binding, before), 1, Integer::sum);
       return Optional.of(
           new RowOperation.Insert(binding.table(), before, binding.selectWritableValues(before)));
     }
-    RowValue row = new RowValue(change.layout(), requireNonNull(change.after()));
+    Tuple after = requireNonNull(change.after());
+ RowValue row = RowValue.create(change, binding, after);
     if (rowCounts.getOrDefault(row, 0) == 0) {
       report.addChangedRow(change, null, List.of());
       return Optional.empty();
     }
     rowCounts.merge(row, -1, Integer::sum);
     return Optional.of(
-        new RowOperation.KeylessDelete(binding.table(), createImage(binding, row.values)));
+        new RowOperation.KeylessDelete(binding.table(), createImage(binding, after)));
   }
 
   private static Tuple createImage(LayoutBinding binding, Tuple recorded) {

@@ -145,7 +145,7 @@ final class SqliteCatalog {
     for (ColumnRow row : columnRows) {
       columns.add(createColumn(row, hasRowIdKey && row.keyPosition > 0, definition, indexParts));
     }
-    if (!hasRowIdKey) {
+    if (!hasRowIdKey || columnRows.stream().noneMatch(row -> row.keyPosition > 0)) {
       addRowId();
     }
     List<List<String>> uniqueKeys = new ArrayList<>();
@@ -213,7 +213,7 @@ final class SqliteCatalog {
             row.type.contains("INT")));
   }
 
-  /** A full-text index may refer to the implicit row ids of a table with another primary key. */
+  /** A full-text index or the application may refer to implicit row ids. */
   private void addRowId() throws SQLException {
     String name = "_rowid_";
     String sql = "SELECT wr FROM pragma_table_list(?) WHERE schema = 'main'";
