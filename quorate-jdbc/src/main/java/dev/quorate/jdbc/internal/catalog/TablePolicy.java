@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.catalog;
 
+import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -248,11 +249,24 @@ public record TablePolicy(
     table.foreignKeys().stream()
         .filter(foreignKey -> foreignKey.childTable().equals(table.name()))
         .forEach(foreignKey -> keyedNames.addAll(foreignKey.childColumns()));
-    return keyedNames.stream().anyMatch(compileMention(column).asPredicate());
+    return keyedNames.stream().anyMatch(compileMention(table, column).asPredicate());
   }
 
-  private static Pattern compileMention(Column column) {
-    return Pattern.compile("(?i)(?<![\\w$])" + Pattern.quote(column.name()) + "(?![\\w$])");
+  /** Matches the names of {@code column} and of the generated columns that depend on it. */
+  private static Pattern compileMention(TableMetadata table, Column column) {
+    Set<String> names = new HashSet<>(Set.of(column.name()));
+    while (true) {
+      Pattern mention =
+          Pattern.compile(names.stream().map(Pattern::quote).collect(Collectors.joining("|", "(?i)(?<![\\w$])(?:", ")(?![\\w$])")));
+      List<String> dependentNames =
+          table.generationExpressions().entrySet().stream()
+              .filter(generated -> mention.matcher(generated.getValue()).find())
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!names.addAll(dependentNames)) {
+        return mention;
+      }
+    }
   }
 
   /** Returns why phase two might be unable to add to {@code column}, or null. */
@@ -261,7 +275,7 @@ public record TablePolicy(
       return "it is not a stored integer or decimal";
     }
     String name = Pattern.quote(column.name());
-    Pattern mention = compileMention(column);
+    Pattern mention = compileMention(table, column);
     if (isInKey(table, column)) {
       return "it is part of a unique or foreign key";
     }

@@ -52,6 +52,12 @@ public final class DefinitionParser {
     return element.slice(0, size).toFragment().text();
   }
 
+  /** Returns the expression of the generated column at {@code position}. */
+  public String getGenerationExpression(int position) {
+    Tokens element = getList().get(position);
+    return element.getGroup(element.findKeyword(0, "AS") + 1).toFragment().text();
+  }
+
   /** Returns the predicate of a partial index. */
   public String getIndexPredicate() {
     return tokens.sliceFrom(tokens.findKeyword(0, "WHERE") + 1).toFragment().text();

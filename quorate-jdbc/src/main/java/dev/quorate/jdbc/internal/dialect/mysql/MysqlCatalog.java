@@ -189,7 +189,7 @@ final class MysqlCatalog {
                 .sorted(Comparator.comparing(column -> column.hasTrait(Trait.HIDDEN)))
                 .toList(),
             columnRows.stream()
-                .collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())),
+                .collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())), columnRows.stream().filter(row -> !row.expression.isEmpty()).collect(Collectors.toMap(ColumnRow::name, ColumnRow::expression)),
             primaryKey,
             uniqueKeys,
             foreignKeys,

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
+import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Comparison;
@@ -114,6 +115,13 @@ final class PostgresqlCatalog {
       WHERE i.indrelid = ANY (table_id || ARRAY(SELECT CAST(relid AS oid) FROM pg_partition_tree(table_id)))
         AND i.indisunique AND (i.indrelid = table_id OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = i.indexrelid))
       ORDER BY i.indexrelid, part
+      """;
+
+  private static final String GENERATION_EXPRESSIONS_SQL =
+      """
+      SELECT attname, pg_get_expr(adbin, adrelid)
+      FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+      WHERE adrelid = CAST(? AS oid) AND attgenerated <> ''
       """;
 
   /** The plain columns of each index. */
@@ -286,8 +294,7 @@ final class PostgresqlCatalog {
         new TableMetadata(
             table,
             List.copyOf(columns.values()),
-            typeNames,
-            primaryKey,
+            typeNames, Queries.queryRows(connection, GENERATION_EXPRESSIONS_SQL, row -> Map.entry(row.getString(1), String.valueOf(row.getString(2))), oid).stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)), primaryKey,
             uniqueKeys,
             Queries.queryRows(connection, FOREIGN_KEYS_SQL, PostgresqlCatalog::mapForeignKey, oid),
             Queries.queryStrings(connection, CHECKS_SQL, oid),

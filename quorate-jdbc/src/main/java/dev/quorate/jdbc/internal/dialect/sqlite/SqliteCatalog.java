@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -107,8 +109,7 @@ final class SqliteCatalog {
       throws SQLException {
     return new TableMetadata(
         table,
-        List.of(),
-        Map.of(),
+        List.of(), Map.of(), Map.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -156,8 +157,7 @@ final class SqliteCatalog {
     }
     return new TableMetadata(
         table,
-        columns,
-        Map.of(),
+        columns, Map.of(), IntStream.range(0, columnRows.size()).filter(index -> columnRows.get(index).isGenerated).boxed().collect(Collectors.toMap(index -> columnRows.get(index).name, definition::getGenerationExpression)),
         columnRows.stream()
             .filter(row -> row.keyPosition > 0)
             .sorted(Comparator.comparingInt(ColumnRow::keyPosition))
