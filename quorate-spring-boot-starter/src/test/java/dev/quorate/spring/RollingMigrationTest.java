@@ -1,5 +1,6 @@
 package dev.quorate.spring;
 
+import org.springframework.util.StringUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,10 +50,17 @@ class RollingMigrationTest {
 
       assertThatThrownBy(() -> startService(Service.class, directory, locations).close())
           .hasStackTraceContaining("could invalidate the undo");
-      assertThatThrownBy(
-              () ->
-                  startService(
-                          ServiceWithStartupWrite.class,
+      String url = Applications.formatUrl(directory.resolve("rolling-migration.db"));
+      Path script = Files.writeString(directory.resolve("backfill.sql"), BACKFILL);
+      for (String[] properties :
+          new String[][] {
+            {locations, "spring.flyway.url=" + url},
+            {"spring.liquibase.enabled=true", "spring.liquibase.change-log=file:" + script, "spring.liquibase.url=" + url},
+          }) {
+        assertThatThrownBy(() -> startService(Service.class, directory, properties).close(), "%s", properties[1])
+            .hasStackTraceContaining("could invalidate the undo");
+      }
+      assertThatThrownBy( () -> startService( ServiceWithStartupWrite.class,
                           directory,
                           "quorate.data-source.strict=true")
                       .close())
@@ -61,19 +69,22 @@ class RollingMigrationTest {
       transaction.rollback();
       assertThat(template.queryForObject("SELECT quantity FROM counter", Integer.class))
           .isEqualTo(10);
-      startService(Service.class, directory, locations).close();
+ startService(Service.class, directory, locations).close();
       assertThat(template.queryForList("SELECT name FROM entry", String.class))
           .containsExactly("10");
+
+      Files.writeString(migrationDirectory.resolve("V3__rename.sql"), "UPDATE entry SET name = 'own URL'");
+      startService(Service.class, directory, locations, "spring.flyway.url=" + url).close();
+      assertThat(template.queryForList("SELECT name FROM entry", String.class)).containsExactly("own URL");
     }
   }
 
   private static ConfigurableApplicationContext startService(
-      Class<?> source, Path directory, String property) {
+      Class<?> source, Path directory, String... properties) {
     return Applications.startWithEntryTable(
         source,
         directory,
         "rolling-migration",
-        "quorate.data-source.lock-wait-timeout=500ms",
-        property);
+        StringUtils.addStringToArray(properties, "quorate.data-source.lock-wait-timeout=500ms"));
   }
 }

@@ -48,6 +48,14 @@ public final class DataSourcePostProcessor
   }
 
   @Override
+  public Object postProcessBeforeInitialization(Object bean, String beanName) {
+    return MigrationDataSource.addGuard(bean, () -> {
+      beanFactory.getBeansOfType(DataSource.class);
+      return sourcesByBeanName.values();
+    });
+  }
+
+  @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
     pendingInitializerNames.remove(beanName);
     if (bean instanceof DataSource pool && !isWrapped(pool)) {

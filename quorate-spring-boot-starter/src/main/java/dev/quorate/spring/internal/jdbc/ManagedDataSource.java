@@ -1,5 +1,6 @@
 package dev.quorate.spring.internal.jdbc;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.QuorateClient;
@@ -167,6 +168,17 @@ public final class ManagedDataSource extends DelegatingDataSource {
     }
   }
 
+  /** Precedes a migration that waits for undo records, which no other instance may be applying. */
+  void startPendingPhaseTwo() throws SQLException {
+    if (wrapper == null && MigrationConnection.findResourceDialect(getPool()) != null && MigrationConnection.hasUndoRecords(getPool())) {
+      obtainWrapper();
+    }
+  }
+
+  Duration getLockWaitTimeout() {
+    return options.lockWaitTimeout();
+  }
+
   void closeWrapper() {
     if (wrapper != null) {
       wrapper.close();
@@ -195,9 +207,7 @@ public final class ManagedDataSource extends DelegatingDataSource {
     } else if (!isMigrationRunning.getAsBoolean()) {
       return factory.openConnection(obtainWrapper()); // Another bean precedes the migration.
     }
-    if (wrapper == null && MigrationConnection.hasUndoRecords(source)) {
-      obtainWrapper(); // No other instance may be running their phase two.
-    }
+    startPendingPhaseTwo();
     return MigrationConnection.wrapConnection(
         source, openSourceConnection(factory, source), dialect, options.lockWaitTimeout());
   }
