@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -44,6 +45,7 @@ final class ConflictReport {
 
   private final Set<String> problems = new LinkedHashSet<>();
   private final List<Entry> entries = new ArrayList<>();
+  private final Set<TableName> unrestorableTables = new LinkedHashSet<>();
 
   /** Describes {@code failure} without row values. */
   static String describeFailure(Exception failure) {
@@ -94,6 +96,33 @@ final class ConflictReport {
             new RowChange(
                 new Layout(table.getName(), columns.getNames(), table.getKey().size()), row, row),
             row));
+  }
+
+  int getEntryCount() {
+    return entries.size();
+  }
+
+  /**
+   * Follows the entries of one {@code statement}, from {@code firstEntryIndex} on. An update of a key, or
+   * of a table without one, is a delete and an insert. If the inserted row is missing, reverting the delete
+   * would revive or duplicate the row.
+   */
+  void findUnrestorableRows(List<Change> statement, int firstEntryIndex) {
+    Set<TableName> tables = new HashSet<>();
+    for (Entry entry : entries.subList(firstEntryIndex, entries.size())) {
+      if (entry.current == null && entry.change.before() == null) {
+        tables.add(entry.change.layout().table());
+      }
+    }
+    for (Change change : statement) {
+      if (change instanceof RowChange row && row.after() == null && tables.contains(row.layout().table())) {
+        unrestorableTables.add(row.layout().table());
+      }
+    }
+  }
+
+  Set<TableName> getUnrestorableTables() {
+    return unrestorableTables;
   }
 
   boolean isEmpty() {

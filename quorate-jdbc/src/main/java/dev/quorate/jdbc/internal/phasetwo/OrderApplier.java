@@ -113,6 +113,10 @@ final class OrderApplier {
         session.commit();
       }
       throw new UndoConflictException(report.formatSummary(), Digests.computeHash(text + digest));
+    } else if (!report.getUnrestorableTables().isEmpty()) {
+      throw new UndoConflictException(
+          "Nothing was restored, because an updated row of %s is not found by its key or values; put that row back and choose retry, or choose keep. %s"
+              .formatted(report.getUnrestorableTables(), report.formatSummary()));
     } else if (digest != null
         && (fingerprint == null
             ? !digest.equals(storedText)

@@ -72,6 +72,8 @@ final class UndoPlanner {
   /** The existing rows of each table by key, as they are after the operations planned so far. */
   private final Map<Table, Map<Tuple, Tuple>> rows = new HashMap<>();
 
+  private final Map<Table, Map<Tuple, Tuple>> storedRows = new HashMap<>();
+
   private UndoPlanner(
       Session session, Schema schema, List<Change> changes, boolean skipsMissingCounters)
       throws SQLException {
@@ -103,8 +105,7 @@ final class UndoPlanner {
     planner.keylessRows.lockRows(session, rowChanges);
     References references = References.analyzeRecord(session, schema, record);
     Map<Table, List<Tuple>> insertedRows = planner.findInsertedRows(rowChanges);
-    Map<Table, Map<Tuple, Tuple>> storedRows = new HashMap<>();
-    planner.rows.forEach((table, images) -> storedRows.put(table, new HashMap<>(images)));
+    planner.rows.forEach((table, images) -> planner.storedRows.put(table, new HashMap<>(images)));
     List<List<RowOperation>> statements = new ArrayList<>();
     for (int index = record.statements().size() - 1; index >= 0; index--) {
       List<RowOperation> operations = planner.revertStatement(record.statements().get(index));
@@ -130,7 +131,7 @@ final class UndoPlanner {
       }
     }
     UndoPlan plan =
-        new UndoPlan(statements, storedRows, references, planner.report, planner.restoredRows);
+        new UndoPlan(statements, planner.storedRows, references, planner.report, planner.restoredRows);
     ConflictReport cascades = new ConflictReport();
     new CascadeCheck(session, schema, rowChanges, references, cascades)
         .reportChildren(insertedRows);
@@ -208,6 +209,7 @@ final class UndoPlanner {
 
   private List<RowOperation> revertStatement(List<Change> changes) throws SQLException {
     List<RowOperation> operations = new ArrayList<>();
+ int firstEntryIndex = report.getEntryCount();
     for (int index = changes.size() - 1; index >= 0; index--) {
       if (changes.get(index) instanceof RowChange change) {
         (KeylessPlan.isKeyless(change) ? keylessRows.revertRow(change) : revertRow(change))
@@ -216,8 +218,8 @@ final class UndoPlanner {
         revertCounter(change).ifPresent(operations::add);
       }
     }
-    return operations;
-  }
+ report.findUnrestorableRows(changes, firstEntryIndex);
+ return operations; }
 
   private Optional<RowOperation> revertRow(RowChange change) throws SQLException {
     LayoutBinding binding = bindings.getBinding(change);
@@ -297,8 +299,32 @@ final class UndoPlanner {
       }
     }
     if (!columns.isEmpty() || (current == null) != (after == null)) {
-      report.addChangedRow(change, current == null ? null : binding.selectLayout(current), columns);
+      reportRow(change, binding, current, columns);
     }
+  }
+
+  /** Reports the row as it is stored, although later changes are already reverted in {@code current}. */
+  private void reportRow(RowChange change, LayoutBinding binding, @Nullable Tuple current, List<String> columns) {
+    Tuple stored = storedRows.getOrDefault(binding.table(), Map.of()).get(change.getKey());
+    Tuple after = change.after();
+    if (current == null || stored == null || after == null) {
+      report.addChangedRow(change, current == null ? null : binding.selectLayout(current), columns);
+      return;
+    }
+    Tuple storedValues = binding.selectLayout(stored);
+    Tuple revertedValues = binding.selectLayout(current);
+    @Nullable Object[] expectedValues = after.copyValues();
+    for (int position = 0; position < expectedValues.length; position++) {
+      BigDecimal expected = Counters.toDecimal(expectedValues[position]);
+      BigDecimal storedNumber = Counters.toDecimal(storedValues.getValue(position));
+      BigDecimal reverted = Counters.toDecimal(revertedValues.getValue(position));
+      if (after.hasSameValue(revertedValues, position)) {
+        expectedValues[position] = storedValues.getValue(position);
+      } else if (expected != null && storedNumber != null && reverted != null && storedNumber.compareTo(reverted) != 0) {
+        expectedValues[position] = Counters.narrowDecimal(expected.add(storedNumber).subtract(reverted));
+      }
+    }
+    report.addChangedRow(new RowChange(change.layout(), change.before(), new Tuple(expectedValues)), storedValues, columns);
   }
 
   /** Reservations, and the undo of a secondary row, write a row without recording its images. */

@@ -20,7 +20,27 @@ public final class RecordedTypes {
           Pattern.compile("int[248]|(tiny|small|medium|big)?int"),
           Pattern.compile("varchar|(tiny|medium|long)?text"));
 
+  /** Stands in for a column, and marks a table whose triggers the writer has declared safe. */
+  private static final List<String> SAFE_TRIGGERS_MARKER = List.of("~safe_triggers");
+
   private RecordedTypes() {}
+
+  /** Returns the marks from which {@link #listTablesWithSafeTriggers} restores the declarations. */
+  static List<Change> listSafeTriggerMarks(List<WrittenRow> rows) {
+    return rows.stream()
+        .map(WrittenRow::table)
+        .filter(table -> table.getPolicy().hasSafeTriggers())
+        .distinct()
+        .<Change>map(table -> new ColumnTypes(new Layout(table.getName(), SAFE_TRIGGERS_MARKER, 1), new Tuple(new Object[] {""})))
+        .toList();
+  }
+
+  public static List<String> listTablesWithSafeTriggers(UndoRecord record) {
+    return record.listChanges(ColumnTypes.class).stream()
+        .filter(types -> types.layout().columns().equals(SAFE_TRIGGERS_MARKER))
+        .map(types -> types.layout().table().toString())
+        .toList();
+  }
 
   /** Returns the types of the columns that the undo of {@code rows} writes. */
   static List<Change> listTypes(List<WrittenRow> rows) {
