@@ -112,6 +112,23 @@ final class DatabaseMoveTest {
       Queries.executeSql(connection, createSlotSql.formatted("node2"));
       nanoClock.addAndGet(TimeUnit.MINUTES.toNanos(1));
       assertThatThrownBy(() -> monitor.checkDatabase(null)).hasMessageContaining("slot node2");
+
+      // A recent result is replaced in the background.
+      Queries.executeSql(connection, "SELECT pg_drop_replication_slot('node2')");
+      WrappedDatabase.createWait().ignoreExceptions().untilAsserted(() -> monitor.checkDatabase(null));
+    }
+  }
+
+  /** Without a slot, the primary keeps no trace of it. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void disconnectedStandbyWithoutSlotIsNoticed() throws Exception {
+    try (ServerPair servers = new ServerPair(Engine.POSTGRESQL);
+        Connection connection = DriverManager.getConnection(servers.primaryUrl)) {
+      servers.promoteStandby();
+      WrappedDatabase.createWait().until(() -> Queries.queryStrings(connection, "SELECT pid FROM pg_stat_replication").isEmpty());
+
+      assertThat(Dialects.findProvider(connection.getMetaData()).getServerInspector().findFailoverRisk(connection)).isPresent();
     }
   }
 

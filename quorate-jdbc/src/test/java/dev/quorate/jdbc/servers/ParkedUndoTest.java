@@ -1,5 +1,10 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.Random;
+import java.util.ArrayList;
+import dev.quorate.client.GlobalTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 
 import java.sql.SQLException;
@@ -80,6 +85,82 @@ final class ParkedUndoTest extends EngineTest {
             ? "CREATE TRIGGER check_id BEFORE INSERT ON customer BEGIN SELECT 1; END"
             : "REVOKE ALL ON purchase FROM " + database.getName());
     assertOnlyParentOfOrphanIsRefused();
+  }
+
+  /** {@code -Dquorate.test.seedCount=N} runs more seeds. */
+  @Test
+  void randomWritesAreUndoneOrRefused() throws SQLException {
+    List<String> writes =
+        List.of(
+            "UPDATE %1$s SET id = %3$d WHERE id = %2$d",
+            "UPDATE %1$s SET id = 99 WHERE id = %2$d; UPDATE %1$s SET id = %2$d WHERE id = %3$d; UPDATE %1$s SET id = %3$d WHERE id = 99",
+            "UPDATE %1$s SET id = id + 10, parent_id = parent_id + 10",
+            "UPDATE %1$s SET parent_id = %3$d WHERE id = %2$d",
+            "UPDATE %1$s SET code = code - 1 WHERE id >= %2$d",
+            "UPDATE %1$s SET serial_number = " + (engine == Engine.SQLITE ? "NULL" : "DEFAULT") + " WHERE id = %2$d",
+            "INSERT INTO %1$s (id, parent_id, code) VALUES (%3$d, %2$d, %3$d)",
+            "INSERT INTO %1$s (id, parent_id) VALUES (2%2$d, 3%2$d), (3%2$d, 2%2$d)",
+            "DELETE FROM %1$s WHERE id >= %2$d");
+    int seedCount = Integer.getInteger("quorate.test.seedCount", 10);
+    int commitCount = 0;
+    for (int seed = 0; seed < seedCount; seed++) {
+      Random random = new Random(seed * 1_000_003L);
+      String table = "node_" + seed;
+      String definition = createRandomTree(table, random);
+      List<String> initialRows = database.dumpTable(table);
+      for (int round = 0; round < 3; round++) {
+        GlobalTransaction transaction = wrapped.beginTransaction();
+        List<String> branches = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+          String script = RandomSchema.pickElement(writes, random).formatted(table, random.nextInt(1, 6), random.nextInt(1, 9));
+          if (tryCommitBranch(transaction, script)) {
+            branches.add(script);
+          }
+        }
+        assertThatCode(() -> wrapped.rollBack(transaction)).as("%s after %s", branches, definition).doesNotThrowAnyException();
+        assertThat(database.dumpTable(table)).as("%s after %s", branches, definition).isEqualTo(initialRows);
+        commitCount += branches.size();
+      }
+    }
+    assertThat(commitCount).isGreaterThan(2 * seedCount);
+  }
+
+  /** Returns the definition of a table with a random foreign key, and perhaps an orphan. */
+  private String createRandomTree(String table, Random random) throws SQLException {
+    String definition =
+        "CREATE TABLE %1$s (id INT PRIMARY KEY, parent_id INT REFERENCES %1$s ON DELETE %2$s %3$s, code INT UNIQUE, serial_number INT %4$s)"
+            .formatted(
+                table,
+                RandomSchema.pickElement(List.of("CASCADE", "SET NULL", "NO ACTION", "RESTRICT"), random),
+                random.nextBoolean() ? "DEFERRABLE INITIALLY DEFERRED" : "",
+                engine == Engine.SQLITE ? "" : "GENERATED ALWAYS AS IDENTITY");
+    String insert = "INSERT INTO %s (id, parent_id, code) VALUES (1, NULL, 1), (2, 1, 2), (3, 2, 3), (4, 2, 4), (5, %s, 5)".formatted(table, random.nextInt(3) == 0 ? "7" : "NULL");
+    database.execute(engine == Engine.SQLITE ? "PRAGMA foreign_keys = OFF" : "SET session_replication_role = replica", definition, insert);
+    return definition + "; " + insert;
+  }
+
+  /** Returns false after a refusal or a violated constraint, and for any later branch. */
+  private boolean tryCommitBranch(GlobalTransaction transaction, String script) throws SQLException {
+    if (transaction.getContext().isRollbackOnly()) {
+      return false;
+    }
+    try {
+      wrapped.runInTransaction(
+          transaction,
+          connection -> {
+            connection.setAutoCommit(false);
+            for (String sql : script.split("; ", -1)) {
+              executeSql(connection, sql);
+            }
+            connection.commit();
+          });
+      return true;
+    } catch (SQLException failure) {
+      if ("0A000".equals(failure.getSQLState()) || WrappedDatabase.isConstraintViolation(failure)) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   private void assertOnlyParentOfOrphanIsRefused() throws SQLException {

@@ -1,0 +1,153 @@
+package dev.quorate.jdbc.servers;
+
+import org.junit.jupiter.api.BeforeEach;
+import dev.quorate.client.TransactionContext;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.client.PhaseTwoBatch;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Undos that are known to be inexact or delayed. */
+@EnumSource(names = "SQLITE")
+final class UndoKnownIssueTest extends EngineTest {
+  private static final String UPDATE_SQL = "UPDATE stock SET quantity = 0 WHERE id = 1";
+
+  @BeforeEach
+  @Override
+  void createDatabase() throws Exception {
+    database = new ScratchDatabase(engine);
+    wrapped = new WrappedDatabase(database, pool -> pool.setConnectionInitSql("PRAGMA busy_timeout = 2000"), createOptions().addReservableColumn("wallet", "cents", 0));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfDebitRestoresModificationTime() throws SQLException {
+    database.execute("CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INT, updated_at TIMESTAMP)", "INSERT INTO wallet VALUES (1, 10, '2020-01-01')");
+
+    wrapped.assertUndone("wallet", "UPDATE wallet SET cents = cents - 1, updated_at = '2021-01-01' WHERE id = 1");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoRestoresRowIdThatAnotherInsertHasTaken() throws SQLException {
+    database.execute("CREATE TABLE product (sku TEXT PRIMARY KEY)", "INSERT INTO product VALUES ('a')");
+    GlobalTransaction deletion = wrapped.beginTransaction();
+    wrapped.execute(deletion, "DELETE FROM product WHERE sku = 'a'");
+    GlobalTransaction insertion = wrapped.beginTransaction();
+    wrapped.execute(insertion, "INSERT INTO product VALUES ('b')");
+    insertion.commit();
+
+    wrapped.rollBack(deletion);
+
+    assertThat(database.queryRows("SELECT rowid FROM product WHERE sku = 'a'")).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void tableThatIsRestoredBeforeTheCheckpointTakesNoWrite() throws SQLException {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, UPDATE_SQL);
+    transaction.commit();
+    wrapped.waitUntilSettled();
+
+    database.execute("DROP TABLE stock");
+    createStock();
+
+    assertThatThrownBy(() -> wrapped.execute(wrapped.beginTransaction(), UPDATE_SQL)).hasMessageContaining("lacks commits");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoOfParentOfOrphanAmongManyUnindexedChildrenIsNoConflict() throws Exception {
+    try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
+      postgresql.getDatabase().execute(
+        "CREATE TABLE customer (id INT PRIMARY KEY)",
+        "CREATE TABLE purchase (id INT PRIMARY KEY, customer_id INT REFERENCES customer)",
+        "INSERT INTO customer VALUES (900)",
+        "INSERT INTO purchase SELECT generate_series(1, 300), 900",
+        "SET session_replication_role = replica",
+        "INSERT INTO purchase VALUES (0, 7)");
+      GlobalTransaction transaction = postgresql.beginTransaction();
+      postgresql.execute(transaction, "INSERT INTO customer VALUES (7)");
+
+      transaction.rollback();
+
+      List<String> conflicts = postgresql.getInstance().getConflicts();
+      WrappedDatabase.createWait().until(() -> !conflicts.isEmpty() || postgresql.readStatus().lockCount() == 0);
+      assertThat(conflicts).isEmpty();
+    }
+  }
+
+  /** The statement waits for a table inside another function meanwhile. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void functionThatIsReplacedDuringStatementHasNoLastingEffect() throws Exception {
+    try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
+      ScratchDatabase server = postgresql.getDatabase();
+      String definition = "CREATE OR REPLACE FUNCTION get_number() RETURNS BIGINT LANGUAGE plpgsql %s AS $$BEGIN RETURN %s; END$$";
+      server.execute(
+          "CREATE SEQUENCE effect",
+          "CREATE TABLE note (id INT PRIMARY KEY)",
+          "CREATE FUNCTION count_notes() RETURNS BIGINT LANGUAGE plpgsql STABLE AS $$BEGIN RETURN (SELECT count(*) FROM note); END$$",
+          definition.formatted("STABLE", "1"));
+      String query = "SELECT count_notes(), get_number()";
+      postgresql.execute(postgresql.beginTransaction(), query);
+      server.execute("BEGIN", "LOCK TABLE note");
+      var work = postgresql.executeAsync(postgresql.beginTransaction(), query).exceptionally(refusal -> null);
+      WrappedDatabase.createWait().until(() -> !server.queryRows("SELECT 1 FROM pg_locks WHERE relation = 'note'::regclass AND NOT granted").isEmpty());
+
+      server.execute(definition.formatted("VOLATILE", "nextval('effect')"), "COMMIT");
+      work.join();
+
+      assertThat(server.queryRows("SELECT 1 FROM effect WHERE is_called")).isEmpty();
+    }
+  }
+
+  /** A dead instance cannot be told from a paused one, whose branch the barrier must refuse. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void barrierOfKilledInstanceIsDeleted() throws Exception {
+    try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
+      postgresql.getDatabase().execute("CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)");
+      GlobalTransaction transaction = postgresql.beginTransaction();
+      try (ServiceInstance killed = postgresql.startInstance();
+          TransactionContext.Scope ignored = transaction.getContext().bind()) {
+        Connection connection = killed.getDataSource().getConnection();
+        connection.setAutoCommit(false);
+        executeSql(connection, UPDATE_SQL);
+      }
+
+      postgresql.rollBack(transaction);
+
+      assertThat(postgresql.getDatabase().dumpTable("quorate_undo")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void undoIsAppliedWhileAnotherWriterIsPaused() throws SQLException {
+    createStock();
+    GlobalTransaction transaction = wrapped.beginTransaction();
+    wrapped.execute(transaction, UPDATE_SQL);
+    wrapped.getInstance().stopClusterDeliveries();
+    var undo = new PhaseTwoBatch.Undo(transaction.getId(), List.of(), 1, PhaseTwoBatch.UndoMode.VERIFY);
+
+    try (Connection pausedWriter = DriverManager.getConnection(database.getUrl())) {
+      executeSql(pausedWriter, "BEGIN IMMEDIATE");
+      wrapped.getInstance().applyBatch(new PhaseTwoBatch(1_000_000, List.of(), List.of(), List.of(undo), List.of())).join();
+
+      assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
+    }
+  }
+}
