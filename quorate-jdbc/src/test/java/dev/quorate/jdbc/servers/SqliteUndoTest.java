@@ -129,4 +129,20 @@ final class SqliteUndoTest extends EngineTest {
   DataSourceOptions.Builder createOptions() {
     return super.createOptions().addReservableColumn("wallet", "cents", -100);
   }
+
+  @Test
+  void savepointIsReplayedWhateverCountTheDriverReportsForIt() throws SQLException {
+    createStock();
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      Queries.executeSql(connection, "DELETE FROM stock WHERE id = 2");
+      Queries.executeSql(connection, "SAVEPOINT first");
+      Queries.executeSql(connection, "SELECT * FROM stock WHERE id = 3");
+      database.execute("DELETE FROM stock WHERE id = 1");
+
+      Queries.executeSql(connection, "INSERT INTO stock VALUES (4, 0, 0)");
+      Queries.executeSql(connection, "RELEASE first");
+    }
+
+    assertThat(database.queryRows("SELECT id FROM stock")).containsExactly("3", "4");
+  }
 }

@@ -164,8 +164,10 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     Long expectedFoundRowCount = foundRowCount;
     WriteResult expectedKeys = new WriteResult(0, generatedKeys);
     runStatement();
+    // For a statement that writes nothing, SQLite reports the count of the connection's last write.
+    boolean hasStaleCount = access == Access.READ && holder.getSession().getDialect().getSingleWriter().isPresent();
     boolean isSame =
-        Arrays.equals(expectedCounts, updateCounts)
+        (hasStaleCount || Arrays.equals(expectedCounts, updateCounts))
             && Objects.equals(expectedFoundRowCount, foundRowCount)
             && expectedKeys.hasSameValues(new WriteResult(0, generatedKeys))
             && results.replayCalls();
