@@ -43,11 +43,35 @@ record TccBranchStore(TccStore store, BranchFinisher finisher, long term)
 
   @Override
   public void confirmRecords(long transactionId, List<BranchRecord> records) {
+    List<BranchRecord> lostRecords = confirmIntactRecords(records);
+    if (!lostRecords.isEmpty()) {
+      throw new BranchStoreException(
+          BranchStoreException.Kind.CONFLICT,
+          "The store has lost the result of the tries %s. Confirm them by hand, and choose keep".formatted(lostRecords.stream().map(ActionRegistry::formatIdempotencyKey).toList()),
+          null);
+    }
+  }
+
+  @Override
+  public void confirmRecordsSkippingConflicts(long transactionId, List<BranchRecord> records) {
+    for (BranchRecord lost : confirmIntactRecords(records)) {
+      if (!store.replaceRecord(lost.toBarrier(), term)) {
+        throw createBlockedFailure(lost);
+      }
+    }
+  }
+
+  /** Returns the other records. A try's result precedes its vote, so only a restore can lose it. */
+  private List<BranchRecord> confirmIntactRecords(List<BranchRecord> records) {
+    List<BranchRecord> lostRecords = new ArrayList<>();
     for (BranchRecord record : records) {
-      if (!finisher.confirmBranch(record, term)) {
+      if (record.tryState() == BranchRecord.TryState.RUNNING) {
+        lostRecords.add(record);
+      } else if (!finisher.confirmBranch(record, term)) {
         throw createBlockedFailure(record);
       }
     }
+    return lostRecords;
   }
 
   @Override

@@ -387,6 +387,41 @@ class TccParticipantTest {
   }
 
   @Test
+  void confirmOfLostTryResultIsParkedAndKeepEndsIt() throws Exception {
+    instance.payAndShip(order);
+    disconnectInstances();
+    loseTryResult();
+
+    waitUntil(() -> deliverConfirm(instance, 1_000) instanceof PhaseTwoReport.Applied report && report.conflicts().toString().contains("lost the result"));
+    assertThat(getOperations()).containsExactly(TRY, SHIP);
+
+    var keep = new PhaseTwoBatch.Confirm(transaction.getId(), 0, List.of(), /* skipsConflicts= */ true);
+    PhaseTwoBatch batch = new PhaseTwoBatch(1_000, List.of(), List.of(keep), List.of(), List.of(), List.of(), PhaseTwoBatch.Binding.NONE);
+    waitUntil(() -> {
+      instance.phaseTwoHandler.applyBatch(batch).toCompletableFuture().join();
+      return readRecords().stream().allMatch(record -> record.tryState() == BranchRecord.TryState.BARRIER);
+    });
+    assertThat(getOperations()).containsExactly(TRY, SHIP);
+  }
+
+  @Test
+  void operatorConfirmsTheBranchesBesideALostTryResult() throws Exception {
+    instance.payAndShip(order);
+    loseTryResult();
+
+    try (BranchRepair repair = BranchRepair.openResource(database.createDataSource(""), database.getName())) {
+      assertThatThrownBy(() -> repair.applyKnownCommit(transaction.getId())).hasMessageContaining("lost the result");
+      repair.resolveRecords(transaction.getId(), Resolution.DISCARD);
+    }
+
+    assertThat(readSettledOperations()).containsExactly(TRY, SHIP);
+  }
+
+  private void loseTryResult() throws Exception {
+    database.execute("UPDATE quorate_tcc_branch SET try_state = 'RUNNING', try_result = NULL WHERE try_result IS NOT NULL");
+  }
+
+  @Test
   void keepDropsNoCallback() {
     instance.payAndShip(order);
     disconnectInstances();

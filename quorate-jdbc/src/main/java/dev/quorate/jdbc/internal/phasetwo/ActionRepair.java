@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import java.util.ArrayList;
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
@@ -88,7 +89,23 @@ public final class ActionRepair implements BranchRepair {
 
   @Override
   public void resolveRecords(long transactionId, Resolution resolution) throws SQLException {
-    List<BranchRecord> records = readRecords(transactionId);
+    resolveRecords(
+        readRecords(transactionId).stream().filter(record -> resolution != Resolution.DISCARD || record.tryState() != TryState.COMMITTED).toList(), resolution);
+  }
+
+  /** A running try of a committed transaction shows that the store was restored. */
+  @Override
+  public void applyKnownCommit(long transactionId) throws SQLException {
+    List<BranchRecord> records = new ArrayList<>(readRecords(transactionId));
+    boolean hasLostResult = records.removeIf(record -> record.tryState() == TryState.RUNNING);
+    resolveRecords(records, Resolution.COMMIT);
+    if (hasLostResult) {
+      throw new SQLNonTransientException(
+          "The store has lost the result of each try that `recover show` lists as RUNNING. An instance confirms the other branches. Confirm those tries by hand, and choose discard", "55000");
+    }
+  }
+
+  private void resolveRecords(List<BranchRecord> records, Resolution resolution) throws SQLException {
     for (BranchRecord record : records) {
       if (resolution != Resolution.DISCARD
           && !allowsOutcome(record, resolution == Resolution.COMMIT)) {

@@ -33,6 +33,11 @@ public interface BranchRepair extends AutoCloseable {
    */
   void resolveRecords(long transactionId, RecordRepair.Resolution resolution) throws SQLException;
 
+  /** Like {@link #resolveRecords}, for a transaction whose group reports that it has committed. */
+  default void applyKnownCommit(long transactionId) throws SQLException {
+    resolveRecords(transactionId, RecordRepair.Resolution.COMMIT);
+  }
+
   @Override
   default void close() {}
 }
