@@ -97,7 +97,8 @@ final class SqliteUndoTest extends EngineTest {
             "UPDATE note SET n = %d - n",
             "UPDATE note SET n = 1 WHERE rowid > %d",
             "INSERT INTO note (n) VALUES (%d), (1)",
-            "DELETE FROM coupon WHERE n = %d");
+            "UPDATE note SET body = 'x' FROM coupon WHERE coupon.n = note.n AND note.n < %d",
+"DELETE FROM coupon WHERE n = %d");
     String query = "SELECT 1, rowid, n FROM note UNION ALL SELECT 2, rowid, n FROM coupon ORDER BY 1, 2";
     List<String> initialRows = database.queryRows(query);
     Random random = new Random(33);
@@ -133,9 +134,10 @@ final class SqliteUndoTest extends EngineTest {
   @Test
   void savepointIsReplayedWhateverCountTheDriverReportsForIt() throws SQLException {
     createStock();
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
-      Queries.executeSql(connection, "DELETE FROM stock WHERE id = 2");
-      Queries.executeSql(connection, "SAVEPOINT first");
+    try (Connection pooled = wrapped.getInstance().getPool().getConnection()) {
+      Queries.executeSql(pooled, "UPDATE stock SET depot = 0");
+    }
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) { Queries.executeSql(connection, "SAVEPOINT first");
       Queries.executeSql(connection, "SELECT * FROM stock WHERE id = 3");
       database.execute("DELETE FROM stock WHERE id = 1");
 
@@ -143,6 +145,6 @@ final class SqliteUndoTest extends EngineTest {
       Queries.executeSql(connection, "RELEASE first");
     }
 
-    assertThat(database.queryRows("SELECT id FROM stock")).containsExactly("3", "4");
+    assertThat(database.queryRows("SELECT id FROM stock")).containsExactly("2", "3", "4");
   }
 }

@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.capture;
 
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
@@ -221,12 +222,7 @@ final class RowSelector {
       SqlBuilder join =
           new SqlBuilder("")
               .appendFragment("", selection.prefix(), parameters)
-              .appendText(
-                  " SELECT "
-                      + table.getImageFormat().getSelection()
-                      + " FROM (SELECT "
-                      + getQualifier()
-                      + "*");
+              .appendText(formatKeylessJoinPrefix());
       appendClauses(join, parameters).appendText(selectionSuffix + ") AS quorate_rows");
       return session.executeSelect(join, table.getImageFormat()::readImages);
     }
@@ -251,6 +247,21 @@ final class RowSelector {
         ? session.executeSelect(query, table.getImageFormat()::readImages)
         : table.readRows(
             session, key, key, session.executeSelect(query, this::readKeys), imageSuffix);
+  }
+
+  /** A subquery has SQLite's row id only as a further column, which the image's wildcard must omit. */
+  private String formatKeylessJoinPrefix() {
+    String images = table.getImageFormat().getSelection();
+    String columns = getQualifier() + "*";
+    if (table.getRecordedColumns().size() > table.getStoredColumns().size()) {
+      StringJoiner visibleColumns = new StringJoiner(", ");
+      for (int index = 0; !table.getColumn(index).hasTrait(Column.Trait.HIDDEN); index++) {
+        visibleColumns.add(table.getImageFormat().getColumnSql(index));
+      }
+      images = visibleColumns + images.substring("*".length());
+      columns += ", " + getQualifier() + "_rowid_ AS _rowid_";
+    }
+    return " SELECT " + images + " FROM (SELECT " + columns;
   }
 
   private void verifyLatestRows(Capture capture, Parameters parameters) throws SQLException {
