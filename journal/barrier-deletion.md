@@ -27,3 +27,5 @@ monotonic one. So the rows need no timestamp, and those of the first release are
 The barrier of an applied record must outlive its order. Deletion therefore waits until the leader has no old or inherited order.
 
 The costs: a database whose instances all live under two hours keeps its barriers, and safety now assumes that no clock steps by an hour during such a pause.
+
+This design was later removed, because of that assumption; see `bug-k61-rows-of-killed-instances.md`.

@@ -13,3 +13,6 @@ that starts after a crash waits one whole lease. Repeated cancels are scheduled 
 The database's clock alone would not do for leases, because SQLite's is that of each process.
 
 **Test.** `TccParticipantTest#leaseDoesNotDependOnTheClockOfItsHolder`.
+
+**Still open.** If no instance lives for a whole lease, none sees it expire. A shorter life cannot measure it without a shared clock, and the test above requires
+that the same stored record counts as leased. `KnownIssueTest#expiredLeaseEndsInAnInstanceThatRunsForLessThanALease` is expected to fail.

@@ -12,3 +12,14 @@ assigns other data. By reading, its trial is not repeatable. In the second of th
 passes. Later it needs one, which fires the update trigger and can be a conflict.
 
 Test: `OwnRowTriggerTest.undoRestoresCreationTimeThatInsertAssigns`.
+
+## Second fix
+
+That case is now accepted. The undo of its delete always updates the row, so the trial and the later undo fire the same triggers. It stays
+refused if the update trigger reads the old value of a column that the insert trigger assigns.
+
+A modification time named `mtime`, `edited_at` or `ts` was refused too. More names count now, and so does any timestamp that a trigger sets to the
+current time on every path of every update. A conditional one, like `paid_at`, is data. The first attempt also accepted `created_at`, which
+`ExactUndoPropertyTest` rejected, so such names stay data.
+
+Test: the last four tests of `OwnRowTriggerTest`.

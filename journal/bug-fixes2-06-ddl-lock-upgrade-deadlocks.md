@@ -1,9 +1,8 @@
-# Guarded DDL deadlocks with a transaction that reads and then writes (open)
+# Guarded DDL deadlocked with a transaction that read and then wrote
 
-A model found it while testing the migration guard. On PostgreSQL, `MigrationLock` holds `EXCLUSIVE` while `ALTER TABLE` waits for a
-reader, so that reader's next write closes a cycle. The failure is retryable.
+A model found it while testing the migration guard. On PostgreSQL, `MigrationLock` held `EXCLUSIVE` while `ALTER TABLE` waited for a
+reader, so that reader's next write closed a cycle.
 
-No fix was attempted, for lack of time. Taking `ACCESS EXCLUSIVE` first should fix it, but must be limited to DDL that needs that
-mode: it would otherwise block reads while a unique index is built or a foreign key is validated.
+Fix: the guard takes no table lock any more; see `bug-k19-migration-overlaps-branch.md`.
 
-Test: `MigrationKnownIssueTest`, expected to fail.
+Test: `MigrationOverlapTest#readerCanWriteWhileDdlWaitsForIt`.

@@ -15,3 +15,13 @@ A model that tested this fix found that a base backup with its own `application_
 (fixes1/03). Its senders are now excluded. Other readers of the WAL or the binary log still look like standbys, as they do at startup.
 
 **Test.** `DatabaseMoveTest#baseBackupIsNoStandby`, `ReplicationTest#onlyASynchronousStandbyIsAcceptedAndTakesOverAPendingUndo`.
+
+## Second fix: slots, and outdated results
+
+An inactive physical slot of PostgreSQL now counts as a standby. Only its name tells it from the slot of a stopped archiver. A result
+older than 20 s, as after an idle time or failed checks, is now replaced before the branch writes.
+
+**Still open.** A disconnected standby without a slot, or one that reads archived logs, leaves the primary in the same state as no standby.
+Refusing both would refuse every single server.
+
+**Test.** `DatabaseMoveTest#slotOfDisconnectedStandbyRefusesTheFirstBranchAfterAnIdleTime`. Expected to fail: `#disconnectedStandbyWithoutSlotIsNoticed`.

@@ -17,4 +17,5 @@ is too early hides a committed change. So the later time stays.
 
 ## Test
 
-No test, because nothing changed.
+`UndoKnownIssueTest#undoOfDebitRestoresModificationTime`, expected to fail. A time that a trigger always assigns cannot be restored
+either, because the trigger overrides every value that the undo writes.

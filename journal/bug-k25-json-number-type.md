@@ -16,3 +16,11 @@ types is refused. `JSON_STORAGE_SIZE` was tried as a cheaper test, but shows onl
 ## Test
 
 `MysqlUndoTest.undoKeepsTypeOfEachJsonNumber`.
+
+## Second fix
+
+By reading, an integer decimal and an unsigned integer still changed their type. The image now lists each number whose text would parse as another type, by its
+ordinal in `JSON_TABLE`, which Java maps to a path. That also ends the refusal. Only the test shows that MySQL lists the nodes in pre-order;
+another order would be a conflict, because the undo compares the restored image.
+
+Test: `MysqlUndoTest.undoKeepsNumberTypesOfRandomJsonDocuments`.

@@ -4,13 +4,12 @@
 
 **Symptom.** A try throws while its request is still in transit, and that arrives after the last cancel. The reservation stays.
 
-**Cause.** The record was deleted after 11 cancels.
+**Cause.** The record was deleted after 11 cancels. A first fix made that 23, or 48 days.
 
-**Fix.** Partial. There are now 23 cancels within 48 days, so a failed try keeps its row that long.
+**Fix.** There is no last cancel. The cost is a permanent row for each try that throws anything but `TryRejectedException`, and 25 cancels
+in its first year. No fix has bounded state: the instance cannot tell a lost request from a delayed one, so for any last cancel there is a
+run, identical up to then, in which the request arrives later.
 
-No complete fix has bounded state. The instance cannot tell a lost request from a delayed one, and a cancel does not say whether it found a
-reservation. For any last cancel there is thus a run, identical up to then, in which the request arrives later. Only the external system can
-close that, by refusing a cancelled key, and `docs/tcc.md` says when it must. Cancelling without an end would leave a permanent row for each
-exception of a try, and no action could ever be removed.
+A lead of `testing-clients2.md` was confirmed here: an undeclared checked exception left the record `RUNNING`. It is now `FAILED`.
 
-**Test.** `TccParticipantTest#swallowedFailureOfTryRollsBackAndIsCancelledRepeatedly`.
+**Test.** `TccParticipantTest#swallowedFailureOfTryRollsBackAndIsCancelledRepeatedly` and `#checkedExceptionOfTryIsStoredAsItsEnd`.

@@ -1,16 +1,17 @@
-# Rows of killed instances accumulated
+# Rows of killed instances accumulate, and deleting them by age was unsafe
 
-**Found by.** A model, reading the code (K61); another saw them after a fault run.
+**Found by.** A model, reading the code (K61); another saw the rows after a fault run, and a third objected to the first fix.
 
-**Symptom.** Barriers stayed for good if no instance lived for two hours. So did the `RUNNING` record of an instance that died in a try.
+**Symptom.** Barriers stayed if no instance lived for two hours. The first fix dated them by the database's clock alone, so a clock 30 days
+ahead deleted the barrier of a paused branch. The older two-hour rule failed likewise if the clock stepped back.
 
-**Cause.** `BarrierExpiry` keeps its list in one process.
+**Fix.** `BarrierExpiry`, `BarrierDates` and the deadline in the undo insert are deleted. Only a branch's vote ends its barrier.
+The cost is that barriers of killed instances now always stay, one small row per open branch, until an operator deletes them.
 
-**Fix.** Partial. Each new instance stores the database's day in the sequence number of undated barriers, and deletes those of over a week.
-Only one clock measures that, so safety assumes that it is never a week off.
+**Still open.** Without a fence, no deletion is safe: up to it, a run with a dead instance is identical to one with a paused instance.
+For barriers a fence without clocks exists, namely a generation row that each branch share-locks until its commit (`barrier-deletion.md`
+has its cost). It was designed and not built: an idle instance must learn the generation before its first lock request, when it has no
+connection. For a `RUNNING` try no fence exists, because the instance may be paused just before the remote call.
 
-A `RUNNING` record stays. Its instance may be paused just before the remote call, which nothing in the store can fence, and up to any
-deletion that run is identical to one in which it is dead. Deleting the record could therefore lose a cancel. Keeping it costs one row, and
-25 cancels in the first year.
-
-**Test.** `BarrierExpiryTest#newInstanceDeletesBarriersThatWereDatedOverAWeekAgo`.
+**Test.** `BarrierRetentionTest`. Expected to fail: `UndoKnownIssueTest#barrierOfKilledInstanceIsDeleted` and
+`KnownIssueTest#recordOfAnInstanceThatDiedInItsTryIsDeleted`.

@@ -14,3 +14,17 @@ Reading the checkpoint in every transaction was rejected. It costs a round trip,
 an instance without batches does not know the latest checkpoint.
 
 **Test.** `DatabaseIdentityTest#backupThatIsRestoredUnderAnIdleInstanceTakesNoWrite`.
+
+## Second fix: each commit reads the checkpoint
+
+Both objections went away. The reply to each acquire and check now carries the resource's checkpoint, and the read follows the
+transaction's last statement, so it takes no snapshot early. It costs a round trip per write transaction.
+
+A snapshot often lacks the latest checkpoint, so it needs only that of at most 2 s ago; otherwise another connection reads it. That
+connection also reads for a serializable session, whose read would conflict with phase two, and for one with another role or schema. If phase two
+retains no connection, these sessions skip the check, since they could exhaust the pool and wait for each other.
+
+**Still open.** A dump restores one table at a time. Until it reaches `quorate_checkpoint`, a restored table is the same, in every stored
+byte, as one that a legitimate migration has rebuilt. No check can refuse one and accept the other.
+
+**Test.** `InPlaceRestoreTest`. Expected to fail: `UndoKnownIssueTest#tableThatIsRestoredBeforeTheCheckpointTakesNoWrite`.

@@ -21,3 +21,9 @@ statement's own round trip was rejected, because its failure aborts the transact
 `PostgresqlUndoTest.replacedFunctionThatChangesLargeObjectIsRefused`. `ConcurrentCallChangeTest`, `PostgresqlImplicitCallTest`,
 `NonTransactionalWriteTest` and the view case of `PostgresqlDefinitionTest` again have the assertions of dbde1d7: the function
 must not run at all.
+
+## What remains
+
+`UndoKnownIssueTest#functionThatIsReplacedDuringStatementHasNoLastingEffect` replaces a function while the statement waits inside the server, after every
+check that a client can make. The new body runs. Only a lock could prevent that, and an ordinary account can take none on a function: a call takes none, and
+it may not lock `pg_proc` or its rows. The migration lock does not help, because the DDL may come from any connection.

@@ -17,3 +17,10 @@ every insert of a parent would pay for it in the default schemas of ORMs on Post
 ## Test
 
 The two orphan cases of `ParkedUndoTest`.
+
+## Attempt at the rest
+
+Looking up every assigned parent key, also without an index, raised an insert from 21-26 ms to 165-185 ms with 5 million children, on a busy
+machine. The time grows with the table, so at some size every insert would exceed its transaction's timeout. That is worse than a parked undo,
+which loses nothing and needs a load that has violated a validated key, so it was reverted.
+`UndoKnownIssueTest#undoOfParentOfOrphanAmongManyUnindexedChildrenIsNoConflict` is expected to fail.

@@ -262,7 +262,11 @@ final class UndoRecordCommands {
           throw new IOException(
               "transaction %s is %s, which excludes %s".formatted(transactionId, outcome, choice));
         }
-        if (outcome == Outcome.COMMITTED && choice == Resolution.COMMIT) { repair.applyKnownCommit(id); } else { repair.resolveRecords(id, choice); }
+        if (outcome == Outcome.COMMITTED && choice == Resolution.COMMIT) {
+          repair.applyKnownCommit(id);
+        } else {
+          repair.resolveRecords(id, choice);
+        }
       }
       printResult(
           Map.of("transaction_id", id, "resource_name", resourceName, "choice", choice),

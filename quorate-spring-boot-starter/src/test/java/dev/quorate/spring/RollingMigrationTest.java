@@ -1,6 +1,5 @@
 package dev.quorate.spring;
 
-import org.springframework.util.StringUtils;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.util.StringUtils;
 
 /** An instance starts while another has an undecided transaction. */
 class RollingMigrationTest {
@@ -55,12 +55,22 @@ class RollingMigrationTest {
       for (String[] properties :
           new String[][] {
             {locations, "spring.flyway.url=" + url},
-            {"spring.liquibase.enabled=true", "spring.liquibase.change-log=file:" + script, "spring.liquibase.url=" + url},
+            {
+              "spring.liquibase.enabled=true",
+              "spring.liquibase.change-log=file:" + script,
+              "spring.liquibase.url=" + url
+            },
           }) {
-        assertThatThrownBy(() -> startService(Service.class, directory, properties).close(), "%s", properties[1])
+        assertThatThrownBy(
+                () -> startService(Service.class, directory, properties).close(),
+                "%s",
+                properties[1])
             .hasStackTraceContaining("could invalidate the undo");
       }
-      assertThatThrownBy( () -> startService( ServiceWithStartupWrite.class,
+      assertThatThrownBy(
+              () ->
+                  startService(
+                          ServiceWithStartupWrite.class,
                           directory,
                           "quorate.data-source.strict=true")
                       .close())
@@ -69,13 +79,15 @@ class RollingMigrationTest {
       transaction.rollback();
       assertThat(template.queryForObject("SELECT quantity FROM counter", Integer.class))
           .isEqualTo(10);
- startService(Service.class, directory, locations).close();
+      startService(Service.class, directory, locations).close();
       assertThat(template.queryForList("SELECT name FROM entry", String.class))
           .containsExactly("10");
 
-      Files.writeString(migrationDirectory.resolve("V3__rename.sql"), "UPDATE entry SET name = 'own URL'");
+      Files.writeString(
+          migrationDirectory.resolve("V3__rename.sql"), "UPDATE entry SET name = 'own URL'");
       startService(Service.class, directory, locations, "spring.flyway.url=" + url).close();
-      assertThat(template.queryForList("SELECT name FROM entry", String.class)).containsExactly("own URL");
+      assertThat(template.queryForList("SELECT name FROM entry", String.class))
+          .containsExactly("own URL");
     }
   }
 

@@ -95,7 +95,9 @@ final class BranchFinisher {
   }
 
   /**
-   * Only a cancel that started after the try had returned is certainly final. Any other try keeps its record indefinitely, since a paused instance cannot be told from a dead one, nor a delayed request from a lost one.
+   * Only a cancel that started after the try had returned is certainly final. Any other try keeps
+   * its record indefinitely, since a paused instance cannot be told from a dead one, nor a delayed
+   * request from a lost one.
    */
   private Optional<BranchRecord> completeCancel(
       BranchRecord claimed, BranchRecord current, long term) {
@@ -103,9 +105,7 @@ final class BranchFinisher {
       return Optional.of(current.withLease(0));
     }
     int cancelCount = current.progress().cancelCount();
-    if (current.tryState() == TryState.SUCCEEDED
-        || current.tryState() == TryState.COMMITTED
-        ) {
+    if (current.tryState() == TryState.SUCCEEDED || current.tryState() == TryState.COMMITTED) {
       return endRecord(current, term);
     }
     long delayMs =

@@ -47,7 +47,8 @@ record TccBranchStore(TccStore store, BranchFinisher finisher, long term)
     if (!lostRecords.isEmpty()) {
       throw new BranchStoreException(
           BranchStoreException.Kind.CONFLICT,
-          "The store has lost the result of the tries %s. Confirm them by hand, and choose keep".formatted(lostRecords.stream().map(ActionRegistry::formatIdempotencyKey).toList()),
+          "The store has lost the result of the tries %s. Confirm them by hand, and choose keep"
+              .formatted(lostRecords.stream().map(ActionRegistry::formatIdempotencyKey).toList()),
           null);
     }
   }

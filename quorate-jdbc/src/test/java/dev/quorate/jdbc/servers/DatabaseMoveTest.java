@@ -1,10 +1,5 @@
 package dev.quorate.jdbc.servers;
 
-import com.zaxxer.hikari.HikariDataSource;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
-import dev.quorate.jdbc.internal.session.DurabilityMonitor;
-import dev.quorate.protocol.ResourceName;
 import static dev.quorate.jdbc.servers.AccountService.createAccount;
 import static dev.quorate.jdbc.servers.AccountService.executeSql;
 import static dev.quorate.jdbc.servers.AccountService.readBalance;
@@ -12,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.util.DriverDataSource;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.phasetwo.RecordRepair;
+import dev.quorate.jdbc.internal.session.DurabilityMonitor;
+import dev.quorate.protocol.ResourceName;
 import dev.quorate.testdatabases.DatabaseProduct;
 import dev.quorate.testdatabases.DatabaseServer;
 import java.sql.Connection;
@@ -26,6 +24,8 @@ import java.sql.SQLException;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +102,8 @@ final class DatabaseMoveTest {
         Connection connection = DriverManager.getConnection(server.getJdbcUrl("postgres"))) {
       pool.setJdbcUrl(server.getJdbcUrl("postgres"));
       AtomicLong nanoClock = new AtomicLong();
-      DurabilityMonitor monitor = new DurabilityMonitor(pool, new ResourceName("stock"), nanoClock::get);
+      DurabilityMonitor monitor =
+          new DurabilityMonitor(pool, new ResourceName("stock"), nanoClock::get);
       String createSlotSql = "SELECT pg_create_physical_replication_slot('%s', true)";
 
       Queries.executeSql(connection, createSlotSql.formatted("barman"));
@@ -115,7 +116,9 @@ final class DatabaseMoveTest {
 
       // A recent result is replaced in the background.
       Queries.executeSql(connection, "SELECT pg_drop_replication_slot('node2')");
-      WrappedDatabase.createWait().ignoreExceptions().untilAsserted(() -> monitor.checkDatabase(null));
+      WrappedDatabase.createWait()
+          .ignoreExceptions()
+          .untilAsserted(() -> monitor.checkDatabase(null));
     }
   }
 
@@ -126,9 +129,17 @@ final class DatabaseMoveTest {
     try (ServerPair servers = new ServerPair(Engine.POSTGRESQL);
         Connection connection = DriverManager.getConnection(servers.primaryUrl)) {
       servers.promoteStandby();
-      WrappedDatabase.createWait().until(() -> Queries.queryStrings(connection, "SELECT pid FROM pg_stat_replication").isEmpty());
+      WrappedDatabase.createWait()
+          .until(
+              () ->
+                  Queries.queryStrings(connection, "SELECT pid FROM pg_stat_replication")
+                      .isEmpty());
 
-      assertThat(Dialects.findProvider(connection.getMetaData()).getServerInspector().findFailoverRisk(connection)).isPresent();
+      assertThat(
+              Dialects.findProvider(connection.getMetaData())
+                  .getServerInspector()
+                  .findFailoverRisk(connection))
+          .isPresent();
     }
   }
 

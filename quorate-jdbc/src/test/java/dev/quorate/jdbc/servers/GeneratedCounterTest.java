@@ -24,8 +24,10 @@ final class GeneratedCounterTest extends EngineTest {
     createCard("checked_card", "200 - cents", "CHECK (derived >= 0)");
     createCard("card", "customer + 1", "UNIQUE (derived), CHECK (derived >= 0)");
 
-    wrapped.assertRefused("unique_card", DEBIT_SQL.formatted("unique_card"), "unique or foreign key");
-    wrapped.assertRefused("checked_card", DEBIT_SQL.formatted("checked_card"), "constant lower bound");
+    wrapped.assertRefused(
+        "unique_card", DEBIT_SQL.formatted("unique_card"), "unique or foreign key");
+    wrapped.assertRefused(
+        "checked_card", DEBIT_SQL.formatted("checked_card"), "constant lower bound");
     wrapped.assertUndone("card", DEBIT_SQL.formatted("card"));
   }
 

@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Transactions that overlap a guarded statement of a migration. */
 final class MigrationOverlapTest {
-  private static final String ENGINES = "dev.quorate.jdbc.servers.ConcurrentCaptureTest#listEngines";
+  private static final String ENGINES =
+      "dev.quorate.jdbc.servers.ConcurrentCaptureTest#listEngines";
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
   private static final String UPDATE_SQL = "UPDATE stock SET quantity = quantity + 1 WHERE id = 1";
   private static final String CALL_SQL = "CALL backfill()";
@@ -51,7 +52,11 @@ final class MigrationOverlapTest {
                     .hasMessageContaining("migration"));
         wrapped.rollBack(transaction);
       }
-      runGuarded(wrapped, ddl, TestCluster.TIMEOUT, () -> wrapped.assertUndone("note", "INSERT INTO note VALUES (1)"));
+      runGuarded(
+          wrapped,
+          ddl,
+          TestCluster.TIMEOUT,
+          () -> wrapped.assertUndone("note", "INSERT INTO note VALUES (1)"));
       wrapped.assertUndone("stock", UPDATE_SQL);
     }
   }
@@ -100,7 +105,8 @@ final class MigrationOverlapTest {
       for (int callCount = 0; ; callCount++) {
         pausePoint.pauseAfter(callCount);
         CompletableFuture<Void> commit =
-            wrapped.executeAsync(wrapped.beginTransaction(), "INSERT INTO note VALUES (" + callCount + ")");
+            wrapped.executeAsync(
+                wrapped.beginTransaction(), "INSERT INTO note VALUES (" + callCount + ")");
         if (!pausePoint.waitUntilPaused(commit)) {
           break;
         }
@@ -132,7 +138,11 @@ final class MigrationOverlapTest {
       reader.setAutoCommit(false);
       executeSql(reader, "SELECT quantity FROM stock");
       FutureTask<Boolean> migration =
-          new FutureTask<>(() -> migrator.createStatement().execute("ALTER TABLE stock ALTER quantity SET DEFAULT 1"));
+          new FutureTask<>(
+              () ->
+                  migrator
+                      .createStatement()
+                      .execute("ALTER TABLE stock ALTER quantity SET DEFAULT 1"));
       new Thread(migration).start();
       createWait().until(() -> !wrapped.getDatabase().queryRows(waitersSql).isEmpty());
 
@@ -144,18 +154,23 @@ final class MigrationOverlapTest {
     }
   }
 
-  private static WrappedDatabase createDatabase(Engine engine, Duration lockWaitTimeout) throws Exception {
+  private static WrappedDatabase createDatabase(Engine engine, Duration lockWaitTimeout)
+      throws Exception {
     ScratchDatabase database = new ScratchDatabase(engine);
     database.execute(
         "CREATE TABLE stock (id INT PRIMARY KEY, quantity INT)",
         "CREATE TABLE note (id INT PRIMARY KEY)",
         "INSERT INTO stock VALUES (1, 10)");
-    return new WrappedDatabase(database, pool -> {}, DataSourceOptions.builder().setLockWaitTimeout(lockWaitTimeout));
+    return new WrappedDatabase(
+        database, pool -> {}, DataSourceOptions.builder().setLockWaitTimeout(lockWaitTimeout));
   }
 
   /** Runs {@code statement} instead of {@code sql}, under the guard of {@code sql}. */
   private static void runGuarded(
-      WrappedDatabase wrapped, String sql, Duration timeout, MigrationGuard.GuardedStatement statement)
+      WrappedDatabase wrapped,
+      String sql,
+      Duration timeout,
+      MigrationGuard.GuardedStatement statement)
       throws SQLException {
     ScratchDatabase database = wrapped.getDatabase();
     CatalogReader recordReader =
@@ -168,7 +183,8 @@ final class MigrationOverlapTest {
     try (Connection connection = DriverManager.getConnection(database.getUrl())) {
       Dialect dialect = MigrationConnection.findResourceDialect(database.createDataSource(""));
       MigrationEffects effects = MigrationEffects.findEffects(sql, dialect.getSyntax());
-      MigrationGuard guard = new MigrationGuard(connection, dialect, recordReader, effects, timeout);
+      MigrationGuard guard =
+          new MigrationGuard(connection, dialect, recordReader, effects, timeout);
       guard.awaitCurrentWriters();
       guard.runStatement(/* isInTransaction= */ false, statement);
     }

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.ArrayList;
-import dev.quorate.jdbc.internal.dialect.support.Queries;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.proxy.MigrationConnection;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
@@ -16,6 +15,7 @@ import dev.quorate.jdbc.internal.undo.MigrationGuard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -84,11 +84,14 @@ final class MigrationTest extends EngineTest {
   @Test
   void queryOfMigrationToolDoesNotReturnUndoneValue() throws SQLException {
     createStock();
-    database.execute("CREATE TABLE note (id INT PRIMARY KEY)", "CREATE VIEW stock_view AS SELECT * FROM stock");
+    database.execute(
+        "CREATE TABLE note (id INT PRIMARY KEY)", "CREATE VIEW stock_view AS SELECT * FROM stock");
     String query = "SELECT quantity FROM stock WHERE id = 1";
     List<String> queries = new ArrayList<>(List.of(query, query.replace("stock", "stock_view")));
     if (engine != Engine.SQLITE) {
-      database.execute("CREATE FUNCTION get_quantity() RETURNS INT %s RETURN (%s)".formatted(chooseSql("", "READS SQL DATA"), query));
+      database.execute(
+          "CREATE FUNCTION get_quantity() RETURNS INT %s RETURN (%s)"
+              .formatted(chooseSql("", "READS SQL DATA"), query));
       queries.add("SELECT get_quantity()");
     }
     GlobalTransaction transaction = wrapped.beginTransaction();
@@ -97,7 +100,10 @@ final class MigrationTest extends EngineTest {
     try (Connection connection = openMigrationConnection(TIMEOUT)) {
       connection.setAutoCommit(engine == Engine.SQLITE);
       executeSql(connection, "SELECT count(*) FROM note"); // It would take InnoDB's snapshot.
-      executeSql(connection, "SELECT count(*) FROM " + (engine == Engine.SQLITE ? "sqlite_master" : "information_schema.schemata"));
+      executeSql(
+          connection,
+          "SELECT count(*) FROM "
+              + (engine == Engine.SQLITE ? "sqlite_master" : "information_schema.schemata"));
       for (String sql : queries) {
         assertTimesOut(() -> executeSql(connection, sql));
       }

@@ -1,9 +1,8 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.Random;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -11,6 +10,7 @@ import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -115,7 +115,9 @@ final class MysqlUndoTest extends EngineTest {
     database.execute("CREATE TABLE document (id INT PRIMARY KEY, content JSON)");
     Random random = new Random(25);
     for (int id = 0; id < 100; id++) {
-      database.execute("INSERT INTO document VALUES (%d, CAST(%s AS JSON))".formatted(id, generateJson(random, 4)));
+      database.execute(
+          "INSERT INTO document VALUES (%d, CAST(%s AS JSON))"
+              .formatted(id, generateJson(random, 4)));
     }
     String query =
         """
@@ -132,13 +134,33 @@ final class MysqlUndoTest extends EngineTest {
 
   private static String generateJson(Random random, int maxDepth) {
     List<String> scalars =
-        List.of("5", "CAST(5 AS UNSIGNED)", "CAST(5 AS DECIMAL)", "5e0", "1.5", "-1.50", "1.5e0", "1e30", "5000000000",
-            "CAST(5000000000 AS UNSIGNED)", "18446744073709551615", "123456789012345678901234", "NULL", "TRUE", "'5'", "DATE '2020-01-02'", "JSON_ARRAY()", "JSON_OBJECT()");
+        List.of(
+            "5",
+            "CAST(5 AS UNSIGNED)",
+            "CAST(5 AS DECIMAL)",
+            "5e0",
+            "1.5",
+            "-1.50",
+            "1.5e0",
+            "1e30",
+            "5000000000",
+            "CAST(5000000000 AS UNSIGNED)",
+            "18446744073709551615",
+            "123456789012345678901234",
+            "NULL",
+            "TRUE",
+            "'5'",
+            "DATE '2020-01-02'",
+            "JSON_ARRAY()",
+            "JSON_OBJECT()");
     int shape = maxDepth == 0 ? 0 : random.nextInt(4);
     return shape < 2
         ? scalars.get(random.nextInt(scalars.size()))
         : (shape == 2 ? "JSON_ARRAY(%s, %s, %s)" : "JSON_OBJECT('b', %s, 'a]', %s, 'a b', %s)")
-            .formatted(generateJson(random, maxDepth - 1), generateJson(random, maxDepth - 1), generateJson(random, maxDepth - 1));
+            .formatted(
+                generateJson(random, maxDepth - 1),
+                generateJson(random, maxDepth - 1),
+                generateJson(random, maxDepth - 1));
   }
 
   @Test

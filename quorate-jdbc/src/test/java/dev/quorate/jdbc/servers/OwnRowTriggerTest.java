@@ -104,7 +104,9 @@ class OwnRowTriggerTest extends EngineTest {
         "DELETE FROM stock WHERE id = 2");
   }
 
-  /** Today the undo of the delete needs no update. Tomorrow it needs one, which the trigger changes. */
+  /**
+   * Today the undo of the delete needs no update. Tomorrow it needs one, which the trigger changes.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"SET NEW.depot = OLD.depot + 1;", "SET NEW.created_on = OLD.created_on;"})
   void deleteWhoseUndoWouldLaterBeInexactIsRefused(String updateStatements) throws SQLException {
@@ -121,14 +123,16 @@ class OwnRowTriggerTest extends EngineTest {
         "IF NEW.quantity <> OLD.quantity THEN SET NEW.mtime = now(); SET NEW.edited_at = now(); END IF; SET NEW.ts = now();"
       })
   void modificationTimeOfAnyNameIsAccepted(String statements) throws SQLException {
-    database.execute("ALTER TABLE stock ADD ts TIMESTAMP NULL, ADD mtime TIMESTAMP NULL, ADD edited_at TIMESTAMP NULL");
+    database.execute(
+        "ALTER TABLE stock ADD ts TIMESTAMP NULL, ADD mtime TIMESTAMP NULL, ADD edited_at TIMESTAMP NULL");
     createTrigger(statements);
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, "UPDATE stock SET quantity = 1", "DELETE FROM stock WHERE id = 2");
 
     wrapped.rollBack(transaction);
 
-    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id")).containsExactly("10", "20", "30");
+    assertThat(database.queryRows("SELECT quantity FROM stock ORDER BY id"))
+        .containsExactly("10", "20", "30");
   }
 
   @Test
@@ -147,8 +151,13 @@ class OwnRowTriggerTest extends EngineTest {
   }
 
   private void createCreationTimeTrigger(String updateStatements) throws SQLException {
-    database.execute("ALTER TABLE stock ADD created_on DATE", "UPDATE stock SET created_on = '2020-01-02', depot = quantity");
-    createTrigger(chooseSql("IF TG_OP = 'INSERT' THEN NEW.created_on := CURRENT_DATE; RETURN NEW; END IF; ", "") + updateStatements);
+    database.execute(
+        "ALTER TABLE stock ADD created_on DATE",
+        "UPDATE stock SET created_on = '2020-01-02', depot = quantity");
+    createTrigger(
+        chooseSql(
+                "IF TG_OP = 'INSERT' THEN NEW.created_on := CURRENT_DATE; RETURN NEW; END IF; ", "")
+            + updateStatements);
     database.execute(
         "CREATE TRIGGER set_creation_time BEFORE INSERT ON stock FOR EACH ROW "
             + chooseSql("EXECUTE FUNCTION touch()", "SET NEW.created_on = CURRENT_DATE"));

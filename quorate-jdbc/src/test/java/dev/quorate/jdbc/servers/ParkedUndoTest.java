@@ -1,14 +1,14 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.Random;
-import java.util.ArrayList;
-import dev.quorate.client.GlobalTransaction;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 
+import dev.quorate.client.GlobalTransaction;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,7 +97,9 @@ final class ParkedUndoTest extends EngineTest {
             "UPDATE %1$s SET id = id + 10, parent_id = parent_id + 10",
             "UPDATE %1$s SET parent_id = %3$d WHERE id = %2$d",
             "UPDATE %1$s SET code = code - 1 WHERE id >= %2$d",
-            "UPDATE %1$s SET serial_number = " + (engine == Engine.SQLITE ? "NULL" : "DEFAULT") + " WHERE id = %2$d",
+            "UPDATE %1$s SET serial_number = "
+                + (engine == Engine.SQLITE ? "NULL" : "DEFAULT")
+                + " WHERE id = %2$d",
             "INSERT INTO %1$s (id, parent_id, code) VALUES (%3$d, %2$d, %3$d)",
             "INSERT INTO %1$s (id, parent_id) VALUES (2%2$d, 3%2$d), (3%2$d, 2%2$d)",
             "DELETE FROM %1$s WHERE id >= %2$d");
@@ -112,13 +114,19 @@ final class ParkedUndoTest extends EngineTest {
         GlobalTransaction transaction = wrapped.beginTransaction();
         List<String> branches = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
-          String script = RandomSchema.pickElement(writes, random).formatted(table, random.nextInt(1, 6), random.nextInt(1, 9));
+          String script =
+              RandomSchema.pickElement(writes, random)
+                  .formatted(table, random.nextInt(1, 6), random.nextInt(1, 9));
           if (tryCommitBranch(transaction, script)) {
             branches.add(script);
           }
         }
-        assertThatCode(() -> wrapped.rollBack(transaction)).as("%s after %s", branches, definition).doesNotThrowAnyException();
-        assertThat(database.dumpTable(table)).as("%s after %s", branches, definition).isEqualTo(initialRows);
+        assertThatCode(() -> wrapped.rollBack(transaction))
+            .as("%s after %s", branches, definition)
+            .doesNotThrowAnyException();
+        assertThat(database.dumpTable(table))
+            .as("%s after %s", branches, definition)
+            .isEqualTo(initialRows);
         commitCount += branches.size();
       }
     }
@@ -131,16 +139,25 @@ final class ParkedUndoTest extends EngineTest {
         "CREATE TABLE %1$s (id INT PRIMARY KEY, parent_id INT REFERENCES %1$s ON DELETE %2$s %3$s, code INT UNIQUE, serial_number INT %4$s)"
             .formatted(
                 table,
-                RandomSchema.pickElement(List.of("CASCADE", "SET NULL", "NO ACTION", "RESTRICT"), random),
+                RandomSchema.pickElement(
+                    List.of("CASCADE", "SET NULL", "NO ACTION", "RESTRICT"), random),
                 random.nextBoolean() ? "DEFERRABLE INITIALLY DEFERRED" : "",
                 engine == Engine.SQLITE ? "" : "GENERATED ALWAYS AS IDENTITY");
-    String insert = "INSERT INTO %s (id, parent_id, code) VALUES (1, NULL, 1), (2, 1, 2), (3, 2, 3), (4, 2, 4), (5, %s, 5)".formatted(table, random.nextInt(3) == 0 ? "7" : "NULL");
-    database.execute(engine == Engine.SQLITE ? "PRAGMA foreign_keys = OFF" : "SET session_replication_role = replica", definition, insert);
+    String insert =
+        "INSERT INTO %s (id, parent_id, code) VALUES (1, NULL, 1), (2, 1, 2), (3, 2, 3), (4, 2, 4), (5, %s, 5)"
+            .formatted(table, random.nextInt(3) == 0 ? "7" : "NULL");
+    database.execute(
+        engine == Engine.SQLITE
+            ? "PRAGMA foreign_keys = OFF"
+            : "SET session_replication_role = replica",
+        definition,
+        insert);
     return definition + "; " + insert;
   }
 
   /** Returns false after a refusal or a violated constraint, and for any later branch. */
-  private boolean tryCommitBranch(GlobalTransaction transaction, String script) throws SQLException {
+  private boolean tryCommitBranch(GlobalTransaction transaction, String script)
+      throws SQLException {
     if (transaction.getContext().isRollbackOnly()) {
       return false;
     }

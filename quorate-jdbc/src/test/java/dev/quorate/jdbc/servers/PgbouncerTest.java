@@ -1,8 +1,7 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -11,6 +10,7 @@ import dev.quorate.testdatabases.DatabaseServer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,12 +65,18 @@ class PgbouncerTest {
     ScratchDatabase database = new ScratchDatabase(Engine.POSTGRESQL);
     database.execute("CREATE TABLE stock (id INT PRIMARY KEY)");
     String insert = "INSERT INTO stock VALUES (1)";
-    try (DatabaseServer pgbouncer = Engine.POSTGRESQL.getServer().startPgbouncer(database.getName());
-        WrappedDatabase wrapped = new WrappedDatabase(database, pool -> pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres")), DataSourceOptions.builder());
+    try (DatabaseServer pgbouncer =
+            Engine.POSTGRESQL.getServer().startPgbouncer(database.getName());
+        WrappedDatabase wrapped =
+            new WrappedDatabase(
+                database,
+                pool -> pool.setJdbcUrl(pgbouncer.getJdbcUrl("postgres")),
+                DataSourceOptions.builder());
         Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
       connection.setAutoCommit(false);
       Queries.executeSql(connection, insert);
-      assertThatThrownBy(() -> Queries.executeSql(connection, insert)).hasMessageContaining("duplicate");
+      assertThatThrownBy(() -> Queries.executeSql(connection, insert))
+          .hasMessageContaining("duplicate");
 
       connection.commit();
 

@@ -23,7 +23,9 @@ final class RepairTest extends EngineTest {
 
   @Override
   DataSourceOptions.Builder createOptions() {
-    return super.createOptions().declareTriggersSafe("item").addReservableColumn("stock", "quantity", 0);
+    return super.createOptions()
+        .declareTriggersSafe("item")
+        .addReservableColumn("stock", "quantity", 0);
   }
 
   @BeforeEach
@@ -39,10 +41,15 @@ final class RepairTest extends EngineTest {
 
   @ParameterizedTest
   @CsvSource({"item, 10", "undeclared_item, 3"})
-  void rollbackAcceptsOnlyTriggerThatWasDeclaredSafe(String table, String expectedAmount) throws SQLException {
+  void rollbackAcceptsOnlyTriggerThatWasDeclaredSafe(String table, String expectedAmount)
+      throws SQLException {
     boolean isDeclared = table.equals("item");
-    String[] trigger = ExactUndoPropertyTest.formatTrigger(engine, table, "UPDATE", "NEW.edits = OLD.edits + 1").toArray(String[]::new);
-    database.execute("CREATE TABLE " + table + " (id INT PRIMARY KEY, amount INT, edits INT)", "INSERT INTO " + table + " VALUES (1, 10, 0)");
+    String[] trigger =
+        ExactUndoPropertyTest.formatTrigger(engine, table, "UPDATE", "NEW.edits = OLD.edits + 1")
+            .toArray(String[]::new);
+    database.execute(
+        "CREATE TABLE " + table + " (id INT PRIMARY KEY, amount INT, edits INT)",
+        "INSERT INTO " + table + " VALUES (1, 10, 0)");
     if (isDeclared) {
       database.execute(trigger);
     }
@@ -61,11 +68,17 @@ final class RepairTest extends EngineTest {
   @Test
   void conflictShowsStoredRowAndTheValueThatRepairsIt() throws SQLException {
     createStock();
-    wrapped.execute(transaction, "UPDATE stock SET quantity = 100 WHERE id = 1", "UPDATE stock SET quantity = quantity - 30 WHERE id = 1");
+    wrapped.execute(
+        transaction,
+        "UPDATE stock SET quantity = 100 WHERE id = 1",
+        "UPDATE stock SET quantity = quantity - 30 WHERE id = 1");
     database.execute("UPDATE stock SET quantity = 5");
 
     assertThat(String.join("\n", repair.describeConflicts(transaction.getId())))
-        .contains("before: {id=1, quantity=10}", "after: {id=1, quantity=70}", "current: {id=1, quantity=5}");
+        .contains(
+            "before: {id=1, quantity=10}",
+            "after: {id=1, quantity=70}",
+            "current: {id=1, quantity=5}");
   }
 
   @ParameterizedTest
@@ -74,13 +87,16 @@ final class RepairTest extends EngineTest {
     "'', amount = 3, UPDATE note SET amount = 7",
     "PRIMARY KEY, id = 2, DELETE FROM note"
   })
-  void restoreDoesNotInsertRowWhoseNewVersionIsMissing(String key, String assignment, String outsideWrite) throws SQLException {
-    database.execute("CREATE TABLE note (id INT " + key + ", amount INT)", "INSERT INTO note VALUES (1, 10)");
+  void restoreDoesNotInsertRowWhoseNewVersionIsMissing(
+      String key, String assignment, String outsideWrite) throws SQLException {
+    database.execute(
+        "CREATE TABLE note (id INT " + key + ", amount INT)", "INSERT INTO note VALUES (1, 10)");
     wrapped.execute(transaction, "UPDATE note SET " + assignment);
     database.execute(outsideWrite);
     assertThatThrownBy(() -> resolveRecords(Resolution.ROLLBACK)).hasMessageContaining("outside");
 
-    assertThatThrownBy(() -> resolveRecords(Resolution.RESTORE)).hasMessageContaining("Nothing was restored");
+    assertThatThrownBy(() -> resolveRecords(Resolution.RESTORE))
+        .hasMessageContaining("Nothing was restored");
 
     assertThat(database.queryRows("SELECT * FROM note")).doesNotContain("1,10");
   }

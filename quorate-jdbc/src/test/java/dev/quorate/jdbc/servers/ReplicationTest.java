@@ -65,7 +65,9 @@ final class ReplicationTest {
             () -> nanoClock.addAndGet(TestCluster.TIMEOUT.toNanos()));
     createWait()
         .untilAsserted(
-            () -> assertThatThrownBy(() -> monitor.checkDatabase(null)).hasMessageContaining("in a failover"));
+            () ->
+                assertThatThrownBy(() -> monitor.checkDatabase(null))
+                    .hasMessageContaining("in a failover"));
     servers.enableSynchronousReplication();
     createWait().ignoreExceptions().untilAsserted(() -> monitor.checkDatabase(null));
 

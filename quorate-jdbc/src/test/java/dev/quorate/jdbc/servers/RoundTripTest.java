@@ -49,7 +49,9 @@ class RoundTripTest {
       int rollbackCount = engine.usesConnectorJ() && !isPoolAutoCommit ? 1 : 0;
       // Connector/J commits again after a merged commit, unless SQL has begun the transaction.
       int expectedCount =
-          BORROW_COUNT + CHECKPOINT_COUNT + rollbackCount
+          BORROW_COUNT
+              + CHECKPOINT_COUNT
+              + rollbackCount
               + switch (engine) {
                 case MARIADB -> isPoolAutoCommit ? 4 : 3;
                 case MYSQL -> isPoolAutoCommit ? 4 : 5;
@@ -71,14 +73,16 @@ class RoundTripTest {
             UPDATE.execute(connection);
           };
       assertThat(countRoundTrips(wrapped, counter, false, readAndUpdate))
-          .isEqualTo(CHECKPOINT_COUNT + switch (engine) {
-                case POSTGRESQL -> 6;
-                default ->
-                    6
-                        + (isPoolAutoCommit ? 1 : 0)
-                        + (engine.usesConnectorJ() ? 1 : 0)
-                        + (engine.isMysql() ? 1 : 0);
-              });
+          .isEqualTo(
+              CHECKPOINT_COUNT
+                  + switch (engine) {
+                    case POSTGRESQL -> 6;
+                    default ->
+                        6
+                            + (isPoolAutoCommit ? 1 : 0)
+                            + (engine.usesConnectorJ() ? 1 : 0)
+                            + (engine.isMysql() ? 1 : 0);
+                  });
     }
   }
 
@@ -101,7 +105,11 @@ class RoundTripTest {
           WrappedDatabase wrapped = wrapDatabase(engine, counter, setting)) {
         assertThat(countRoundTrips(wrapped, counter, false, UPDATE::execute))
             .isEqualTo(
-                BORROW_COUNT + CHECKPOINT_COUNT + 5 + (engine.usesConnectorJ() ? 1 : 0) + (engine.isMysql() ? 1 : 0));
+                BORROW_COUNT
+                    + CHECKPOINT_COUNT
+                    + 5
+                    + (engine.usesConnectorJ() ? 1 : 0)
+                    + (engine.isMysql() ? 1 : 0));
       }
     }
   }

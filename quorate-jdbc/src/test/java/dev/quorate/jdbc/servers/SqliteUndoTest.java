@@ -1,17 +1,17 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.Random;
-import java.util.stream.Stream;
-import dev.quorate.jdbc.DataSourceOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.DataSourceOptions;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -98,14 +98,18 @@ final class SqliteUndoTest extends EngineTest {
             "UPDATE note SET n = 1 WHERE rowid > %d",
             "INSERT INTO note (n) VALUES (%d), (1)",
             "UPDATE note SET body = 'x' FROM coupon WHERE coupon.n = note.n AND note.n < %d",
-"DELETE FROM coupon WHERE n = %d");
-    String query = "SELECT 1, rowid, n FROM note UNION ALL SELECT 2, rowid, n FROM coupon ORDER BY 1, 2";
+            "DELETE FROM coupon WHERE n = %d");
+    String query =
+        "SELECT 1, rowid, n FROM note UNION ALL SELECT 2, rowid, n FROM coupon ORDER BY 1, 2";
     List<String> initialRows = database.queryRows(query);
     Random random = new Random(33);
 
     for (int round = 0; round < 30; round++) {
       String[] statements =
-          Stream.generate(() -> RandomSchema.pickElement(writes, random).formatted(random.nextInt(1, 5))).limit(3).toArray(String[]::new);
+          Stream.generate(
+                  () -> RandomSchema.pickElement(writes, random).formatted(random.nextInt(1, 5)))
+              .limit(3)
+              .toArray(String[]::new);
       GlobalTransaction transaction = wrapped.beginTransaction();
       wrapped.execute(transaction, statements);
       wrapped.rollBack(transaction);
@@ -116,7 +120,9 @@ final class SqliteUndoTest extends EngineTest {
 
   @Test
   void debitOfFractionInIntegerColumnIsUndoneExactly() throws SQLException {
-    database.execute("CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INTEGER)", "INSERT INTO wallet VALUES (1, 0), (2, 0.1)");
+    database.execute(
+        "CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INTEGER)",
+        "INSERT INTO wallet VALUES (1, 0), (2, 0.1)");
 
     wrapped.assertUndone("wallet", "UPDATE wallet SET cents = cents - 3 WHERE id = 2");
     wrapped.assertUndone(
@@ -137,7 +143,8 @@ final class SqliteUndoTest extends EngineTest {
     try (Connection pooled = wrapped.getInstance().getPool().getConnection()) {
       Queries.executeSql(pooled, "UPDATE stock SET depot = 0");
     }
-    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) { Queries.executeSql(connection, "SAVEPOINT first");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      Queries.executeSql(connection, "SAVEPOINT first");
       Queries.executeSql(connection, "SELECT * FROM stock WHERE id = 3");
       database.execute("DELETE FROM stock WHERE id = 1");
 

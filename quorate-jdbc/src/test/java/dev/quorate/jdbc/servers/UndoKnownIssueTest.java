@@ -1,18 +1,17 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.quorate.client.TransactionContext;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.PhaseTwoBatch;
-import dev.quorate.jdbc.DataSourceOptions;
+import dev.quorate.client.TransactionContext;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -26,21 +25,29 @@ final class UndoKnownIssueTest extends EngineTest {
   @Override
   void createDatabase() throws Exception {
     database = new ScratchDatabase(engine);
-    wrapped = new WrappedDatabase(database, pool -> pool.setConnectionInitSql("PRAGMA busy_timeout = 2000"), createOptions().addReservableColumn("wallet", "cents", 0));
+    wrapped =
+        new WrappedDatabase(
+            database,
+            pool -> pool.setConnectionInitSql("PRAGMA busy_timeout = 2000"),
+            createOptions().addReservableColumn("wallet", "cents", 0));
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfDebitRestoresModificationTime() throws SQLException {
-    database.execute("CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INT, updated_at TIMESTAMP)", "INSERT INTO wallet VALUES (1, 10, '2020-01-01')");
+    database.execute(
+        "CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents INT, updated_at TIMESTAMP)",
+        "INSERT INTO wallet VALUES (1, 10, '2020-01-01')");
 
-    wrapped.assertUndone("wallet", "UPDATE wallet SET cents = cents - 1, updated_at = '2021-01-01' WHERE id = 1");
+    wrapped.assertUndone(
+        "wallet", "UPDATE wallet SET cents = cents - 1, updated_at = '2021-01-01' WHERE id = 1");
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoRestoresRowIdThatAnotherInsertHasTaken() throws SQLException {
-    database.execute("CREATE TABLE product (sku TEXT PRIMARY KEY)", "INSERT INTO product VALUES ('a')");
+    database.execute(
+        "CREATE TABLE product (sku TEXT PRIMARY KEY)", "INSERT INTO product VALUES ('a')");
     GlobalTransaction deletion = wrapped.beginTransaction();
     wrapped.execute(deletion, "DELETE FROM product WHERE sku = 'a'");
     GlobalTransaction insertion = wrapped.beginTransaction();
@@ -49,7 +56,8 @@ final class UndoKnownIssueTest extends EngineTest {
 
     wrapped.rollBack(deletion);
 
-    assertThat(database.queryRows("SELECT rowid FROM product WHERE sku = 'a'")).containsExactly("1");
+    assertThat(database.queryRows("SELECT rowid FROM product WHERE sku = 'a'"))
+        .containsExactly("1");
   }
 
   @Test
@@ -64,27 +72,31 @@ final class UndoKnownIssueTest extends EngineTest {
     database.execute("DROP TABLE stock");
     createStock();
 
-    assertThatThrownBy(() -> wrapped.execute(wrapped.beginTransaction(), UPDATE_SQL)).hasMessageContaining("lacks commits");
+    assertThatThrownBy(() -> wrapped.execute(wrapped.beginTransaction(), UPDATE_SQL))
+        .hasMessageContaining("lacks commits");
   }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoOfParentOfOrphanAmongManyUnindexedChildrenIsNoConflict() throws Exception {
     try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
-      postgresql.getDatabase().execute(
-        "CREATE TABLE customer (id INT PRIMARY KEY)",
-        "CREATE TABLE purchase (id INT PRIMARY KEY, customer_id INT REFERENCES customer)",
-        "INSERT INTO customer VALUES (900)",
-        "INSERT INTO purchase SELECT generate_series(1, 300), 900",
-        "SET session_replication_role = replica",
-        "INSERT INTO purchase VALUES (0, 7)");
+      postgresql
+          .getDatabase()
+          .execute(
+              "CREATE TABLE customer (id INT PRIMARY KEY)",
+              "CREATE TABLE purchase (id INT PRIMARY KEY, customer_id INT REFERENCES customer)",
+              "INSERT INTO customer VALUES (900)",
+              "INSERT INTO purchase SELECT generate_series(1, 300), 900",
+              "SET session_replication_role = replica",
+              "INSERT INTO purchase VALUES (0, 7)");
       GlobalTransaction transaction = postgresql.beginTransaction();
       postgresql.execute(transaction, "INSERT INTO customer VALUES (7)");
 
       transaction.rollback();
 
       List<String> conflicts = postgresql.getInstance().getConflicts();
-      WrappedDatabase.createWait().until(() -> !conflicts.isEmpty() || postgresql.readStatus().lockCount() == 0);
+      WrappedDatabase.createWait()
+          .until(() -> !conflicts.isEmpty() || postgresql.readStatus().lockCount() == 0);
       assertThat(conflicts).isEmpty();
     }
   }
@@ -95,7 +107,8 @@ final class UndoKnownIssueTest extends EngineTest {
   void functionThatIsReplacedDuringStatementHasNoLastingEffect() throws Exception {
     try (WrappedDatabase postgresql = new WrappedDatabase(Engine.POSTGRESQL)) {
       ScratchDatabase server = postgresql.getDatabase();
-      String definition = "CREATE OR REPLACE FUNCTION get_number() RETURNS BIGINT LANGUAGE plpgsql %s AS $$BEGIN RETURN %s; END$$";
+      String definition =
+          "CREATE OR REPLACE FUNCTION get_number() RETURNS BIGINT LANGUAGE plpgsql %s AS $$BEGIN RETURN %s; END$$";
       server.execute(
           "CREATE SEQUENCE effect",
           "CREATE TABLE note (id INT PRIMARY KEY)",
@@ -104,8 +117,17 @@ final class UndoKnownIssueTest extends EngineTest {
       String query = "SELECT count_notes(), get_number()";
       postgresql.execute(postgresql.beginTransaction(), query);
       server.execute("BEGIN", "LOCK TABLE note");
-      var work = postgresql.executeAsync(postgresql.beginTransaction(), query).exceptionally(refusal -> null);
-      WrappedDatabase.createWait().until(() -> !server.queryRows("SELECT 1 FROM pg_locks WHERE relation = 'note'::regclass AND NOT granted").isEmpty());
+      var work =
+          postgresql
+              .executeAsync(postgresql.beginTransaction(), query)
+              .exceptionally(refusal -> null);
+      WrappedDatabase.createWait()
+          .until(
+              () ->
+                  !server
+                      .queryRows(
+                          "SELECT 1 FROM pg_locks WHERE relation = 'note'::regclass AND NOT granted")
+                      .isEmpty());
 
       server.execute(definition.formatted("VOLATILE", "nextval('effect')"), "COMMIT");
       work.join();
@@ -141,13 +163,18 @@ final class UndoKnownIssueTest extends EngineTest {
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.execute(transaction, UPDATE_SQL);
     wrapped.getInstance().stopClusterDeliveries();
-    var undo = new PhaseTwoBatch.Undo(transaction.getId(), List.of(), 1, PhaseTwoBatch.UndoMode.VERIFY);
+    var undo =
+        new PhaseTwoBatch.Undo(transaction.getId(), List.of(), 1, PhaseTwoBatch.UndoMode.VERIFY);
 
     try (Connection pausedWriter = DriverManager.getConnection(database.getUrl())) {
       executeSql(pausedWriter, "BEGIN IMMEDIATE");
-      wrapped.getInstance().applyBatch(new PhaseTwoBatch(1_000_000, List.of(), List.of(), List.of(undo), List.of())).join();
+      wrapped
+          .getInstance()
+          .applyBatch(new PhaseTwoBatch(1_000_000, List.of(), List.of(), List.of(undo), List.of()))
+          .join();
 
-      assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1")).containsExactly("10");
+      assertThat(database.queryRows("SELECT quantity FROM stock WHERE id = 1"))
+          .containsExactly("10");
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.tcc;
 
-import java.io.IOException;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CANCEL;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CONFIRM;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.SHIP;
@@ -33,6 +32,7 @@ import dev.quorate.jdbc.tcc.ExternalSystem.Call;
 import dev.quorate.jdbc.tcc.ExternalSystem.Operation;
 import dev.quorate.jdbc.tcc.ExternalSystem.Order;
 import dev.quorate.server.EmbeddedCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -314,7 +314,8 @@ class TccParticipantTest {
     instance.gateway.afterCall =
         operation -> {
           if (operation == TRY) {
-            TccParticipantTest.<RuntimeException>throwUndeclared(new IOException("Intended outage"));
+            TccParticipantTest.<RuntimeException>throwUndeclared(
+                new IOException("Intended outage"));
           }
         };
 
@@ -392,15 +393,29 @@ class TccParticipantTest {
     disconnectInstances();
     loseTryResult();
 
-    waitUntil(() -> deliverConfirm(instance, 1_000) instanceof PhaseTwoReport.Applied report && report.conflicts().toString().contains("lost the result"));
+    waitUntil(
+        () ->
+            deliverConfirm(instance, 1_000) instanceof PhaseTwoReport.Applied report
+                && report.conflicts().toString().contains("lost the result"));
     assertThat(getOperations()).containsExactly(TRY, SHIP);
 
-    var keep = new PhaseTwoBatch.Confirm(transaction.getId(), 0, List.of(), /* skipsConflicts= */ true);
-    PhaseTwoBatch batch = new PhaseTwoBatch(1_000, List.of(), List.of(keep), List.of(), List.of(), List.of(), PhaseTwoBatch.Binding.NONE);
-    waitUntil(() -> {
-      instance.phaseTwoHandler.applyBatch(batch).toCompletableFuture().join();
-      return readRecords().stream().allMatch(record -> record.tryState() == BranchRecord.TryState.BARRIER);
-    });
+    var keep =
+        new PhaseTwoBatch.Confirm(transaction.getId(), 0, List.of(), /* skipsConflicts= */ true);
+    PhaseTwoBatch batch =
+        new PhaseTwoBatch(
+            1_000,
+            List.of(),
+            List.of(keep),
+            List.of(),
+            List.of(),
+            List.of(),
+            PhaseTwoBatch.Binding.NONE);
+    waitUntil(
+        () -> {
+          instance.phaseTwoHandler.applyBatch(batch).toCompletableFuture().join();
+          return readRecords().stream()
+              .allMatch(record -> record.tryState() == BranchRecord.TryState.BARRIER);
+        });
     assertThat(getOperations()).containsExactly(TRY, SHIP);
   }
 
@@ -409,8 +424,10 @@ class TccParticipantTest {
     instance.payAndShip(order);
     loseTryResult();
 
-    try (BranchRepair repair = BranchRepair.openResource(database.createDataSource(""), database.getName())) {
-      assertThatThrownBy(() -> repair.applyKnownCommit(transaction.getId())).hasMessageContaining("lost the result");
+    try (BranchRepair repair =
+        BranchRepair.openResource(database.createDataSource(""), database.getName())) {
+      assertThatThrownBy(() -> repair.applyKnownCommit(transaction.getId()))
+          .hasMessageContaining("lost the result");
       repair.resolveRecords(transaction.getId(), Resolution.DISCARD);
     }
 
@@ -418,7 +435,8 @@ class TccParticipantTest {
   }
 
   private void loseTryResult() throws Exception {
-    database.execute("UPDATE quorate_tcc_branch SET try_state = 'RUNNING', try_result = NULL WHERE try_result IS NOT NULL");
+    database.execute(
+        "UPDATE quorate_tcc_branch SET try_state = 'RUNNING', try_result = NULL WHERE try_result IS NOT NULL");
   }
 
   @Test

@@ -104,7 +104,7 @@ final class ReservationPlan implements Plan.Write {
     List<Tuple> keyImages = computeKeyImages(parameters);
     Reservation reservation = null;
     if (amounts != null && !holdsInexactValue(capture, parameters, amounts)) {
- WriteResult result =
+      WriteResult result =
           keyImages == null ? tryDebitByUniqueKey(capture, amounts, parameters, keyRequest) : null;
       if (result != null) {
         return result;
@@ -174,10 +174,13 @@ final class ReservationPlan implements Plan.Write {
   }
 
   /** SQLite's integer column can hold a float, which adding an amount back would not restore. */
-  private boolean holdsInexactValue(Capture capture, Parameters parameters, List<Amount> amounts) throws SQLException {
+  private boolean holdsInexactValue(Capture capture, Parameters parameters, List<Amount> amounts)
+      throws SQLException {
     return capture.getSession().getDialect().getSingleWriter().isPresent()
         && selector.lockRows(capture, parameters).stream()
-            .flatMap(image -> amounts.stream().map(amount -> image.getValue(amount.counter().columnIndex())))
+            .flatMap(
+                image ->
+                    amounts.stream().map(amount -> image.getValue(amount.counter().columnIndex())))
             .anyMatch(value -> value != null && !(value instanceof Long));
   }
 

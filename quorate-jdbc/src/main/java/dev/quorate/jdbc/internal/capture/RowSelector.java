@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.capture;
 
-import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
@@ -249,7 +249,9 @@ final class RowSelector {
             session, key, key, session.executeSelect(query, this::readKeys), imageSuffix);
   }
 
-  /** A subquery has SQLite's row id only as a further column, which the image's wildcard must omit. */
+  /**
+   * A subquery has SQLite's row id only as a further column, which the image's wildcard must omit.
+   */
   private String formatKeylessJoinPrefix() {
     String images = table.getImageFormat().getSelection();
     String columns = getQualifier() + "*";

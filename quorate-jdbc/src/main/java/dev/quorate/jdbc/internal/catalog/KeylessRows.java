@@ -60,7 +60,8 @@ public record KeylessRows(Table table) {
   public SqlBuilder composeDelete(Tuple image, Dialect dialect) {
     SqlBuilder predicate = composePredicate(image);
     for (int index = 0; index < table.getColumnCount(); index++) {
-      if (table.getColumn(index).hasTrait(Trait.ROW_ID) && image.getValue(index) instanceof Long rowId) {
+      if (table.getColumn(index).hasTrait(Trait.ROW_ID)
+          && image.getValue(index) instanceof Long rowId) {
         // VACUUM may have changed it, so it only chooses among equal rows.
         predicate.appendText(" ORDER BY _rowid_ <> ?").addLong(rowId);
       }

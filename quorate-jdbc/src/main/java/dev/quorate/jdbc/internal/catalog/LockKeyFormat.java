@@ -169,8 +169,8 @@ public final class LockKeyFormat {
   private List<Component> listValueComponents() {
     return IntStream.range(0, metadata.columns().size())
         .filter(index -> !metadata.columns().get(index).hasTrait(Trait.GENERATED))
-.filter(index -> !metadata.columns().get(index).hasTrait(Trait.ROW_ID))
-.mapToObj(index -> new Component(index, index, metadata.columns().get(index).codec(), true))
+        .filter(index -> !metadata.columns().get(index).hasTrait(Trait.ROW_ID))
+        .mapToObj(index -> new Component(index, index, metadata.columns().get(index).codec(), true))
         .toList();
   }
 

@@ -70,7 +70,11 @@ public final class Table {
     key = createColumnList(policy.keyColumns());
     markFormat = new MarkFormat(this);
     recordedColumns = createKeyedColumnList(IntStream.range(0, metadata.columns().size()));
-    storedColumns = createKeyedColumnList(recordedColumns.streamIndexes().filter(index -> key.size() > 0 || !getColumn(index).hasTrait(Trait.ROW_ID)));
+    storedColumns =
+        createKeyedColumnList(
+            recordedColumns
+                .streamIndexes()
+                .filter(index -> key.size() > 0 || !getColumn(index).hasTrait(Trait.ROW_ID)));
     updateTimeColumns =
         createKeyedColumnList(
             storedColumns
@@ -169,7 +173,10 @@ public final class Table {
     return recordedColumns;
   }
 
-  /** Like {@link #getRecordedColumns}. Without a key, they identify a row, and omit its trailing row id. */
+  /**
+   * Like {@link #getRecordedColumns}. Without a key, they identify a row, and omit its trailing row
+   * id.
+   */
   public ColumnList getStoredColumns() {
     return storedColumns;
   }

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -257,7 +257,10 @@ public record TablePolicy(
     Set<String> names = new HashSet<>(Set.of(column.name()));
     while (true) {
       Pattern mention =
-          Pattern.compile(names.stream().map(Pattern::quote).collect(Collectors.joining("|", "(?i)(?<![\\w$])(?:", ")(?![\\w$])")));
+          Pattern.compile(
+              names.stream()
+                  .map(Pattern::quote)
+                  .collect(Collectors.joining("|", "(?i)(?<![\\w$])(?:", ")(?![\\w$])")));
       List<String> dependentNames =
           table.generationExpressions().entrySet().stream()
               .filter(generated -> mention.matcher(generated.getValue()).find())

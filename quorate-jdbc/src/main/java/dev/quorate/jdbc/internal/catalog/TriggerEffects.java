@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.catalog;
 
-import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * What the triggers of a table do.
@@ -27,14 +26,17 @@ import java.util.stream.Collectors;
  * @param assignDataOnUpdate whether an update makes them assign more than modification times
  * @param areDeterministic whether those other values depend on the row alone
  * @param modificationTimes the assigned columns that hold the time of the row's last write
- * @param assignVaryingDataOnInsert whether an insert's other values may depend on the time or the session
+ * @param assignVaryingDataOnInsert whether an insert's other values may depend on the time or the
+ *     session
  */
 public record TriggerEffects(
     Set<Integer> assignedColumns,
     boolean mayAssignOtherColumns,
     boolean onlyAssignColumns,
     boolean assignDataOnUpdate,
-    boolean areDeterministic, Set<Integer> modificationTimes, boolean assignVaryingDataOnInsert) {
+    boolean areDeterministic,
+    Set<Integer> modificationTimes,
+    boolean assignVaryingDataOnInsert) {
 
   static TriggerEffects inspectTriggers(Connection connection, Dialect dialect, TableMetadata table)
       throws SQLException {
@@ -52,10 +54,12 @@ public record TriggerEffects(
       onlyAssignColumns &=
           body != null && !body.mayRejectRow() && isSelfContained(connection, dialect, text);
       if (body != null && !timeColumns.containsAll(body.assignedColumns())) {
-        if (table.readDefinition().updateTriggers().contains(text) && !timeColumns.containsAll(body.columnsAssignedOnUpdate())) {
+        if (table.readDefinition().updateTriggers().contains(text)
+            && !timeColumns.containsAll(body.columnsAssignedOnUpdate())) {
           dataUpdateBodies.add(text);
         }
-        if (!TriggerBody.isDeterministic(text, dialect.getSyntax(), timeColumns, /* skipsInsertBranches= */ false)) {
+        if (!TriggerBody.isDeterministic(
+            text, dialect.getSyntax(), timeColumns, /* skipsInsertBranches= */ false)) {
           varyingColumns.addAll(body.assignedColumns());
         }
       }
@@ -71,18 +75,26 @@ public record TriggerEffects(
     for (SqlBody text : dataUpdateBodies) {
       // The undo of a delete updates the row that its insert has produced.
       areDeterministic &=
-          TriggerBody.isDeterministic(text, dialect.getSyntax(), timeColumns, /* skipsInsertBranches= */ true)
+          TriggerBody.isDeterministic(
+                  text, dialect.getSyntax(), timeColumns, /* skipsInsertBranches= */ true)
               && !TriggerBody.readsOldValue(text, dialect.getSyntax(), varyingColumns);
     }
     return new TriggerEffects(
         assignedColumns,
         mayAssignOtherColumns,
         onlyAssignColumns,
-        !dataUpdateBodies.isEmpty(), areDeterministic, modificationTimes, !varyingColumns.isEmpty());
+        !dataUpdateBodies.isEmpty(),
+        areDeterministic,
+        modificationTimes,
+        !varyingColumns.isEmpty());
   }
 
-  /** Returns the timestamps that are named like one, or that every update sets and that are not named like a creation time, in lower case. */
-  private static Set<String> findModificationTimes(TableMetadata table, SqlSyntax syntax) throws SQLException {
+  /**
+   * Returns the timestamps that are named like one, or that every update sets and that are not
+   * named like a creation time, in lower case.
+   */
+  private static Set<String> findModificationTimes(TableMetadata table, SqlSyntax syntax)
+      throws SQLException {
     Set<String> currentTimeColumns = new HashSet<>();
     for (SqlBody text : table.readDefinition().unconditionalUpdateTriggers()) {
       if (TriggerBody.parseBody(text, syntax) != null) {
@@ -92,7 +104,10 @@ public record TriggerEffects(
     Set<String> names = new HashSet<>();
     for (Column column : table.columns()) {
       String name = column.name().toLowerCase(Locale.ROOT);
-      if (column.isModificationTime() || (column.hasTrait(Column.Trait.TIMESTAMP) && currentTimeColumns.contains(name) && !name.contains("creat"))) {
+      if (column.isModificationTime()
+          || (column.hasTrait(Column.Trait.TIMESTAMP)
+              && currentTimeColumns.contains(name)
+              && !name.contains("creat"))) {
         names.add(name);
       }
     }

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import java.util.ArrayList;
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.tcc.BranchRecord;
 import dev.quorate.client.tcc.BranchRecord.Progress;
@@ -16,6 +15,7 @@ import dev.quorate.protocol.TransactionIds;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientException;
+import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
 
@@ -90,7 +90,12 @@ public final class ActionRepair implements BranchRepair {
   @Override
   public void resolveRecords(long transactionId, Resolution resolution) throws SQLException {
     resolveRecords(
-        readRecords(transactionId).stream().filter(record -> resolution != Resolution.DISCARD || record.tryState() != TryState.COMMITTED).toList(), resolution);
+        readRecords(transactionId).stream()
+            .filter(
+                record ->
+                    resolution != Resolution.DISCARD || record.tryState() != TryState.COMMITTED)
+            .toList(),
+        resolution);
   }
 
   /** A running try of a committed transaction shows that the store was restored. */
@@ -101,11 +106,13 @@ public final class ActionRepair implements BranchRepair {
     resolveRecords(records, Resolution.COMMIT);
     if (hasLostResult) {
       throw new SQLNonTransientException(
-          "The store has lost the result of each try that `recover show` lists as RUNNING. An instance confirms the other branches. Confirm those tries by hand, and choose discard", "55000");
+          "The store has lost the result of each try that `recover show` lists as RUNNING. An instance confirms the other branches. Confirm those tries by hand, and choose discard",
+          "55000");
     }
   }
 
-  private void resolveRecords(List<BranchRecord> records, Resolution resolution) throws SQLException {
+  private void resolveRecords(List<BranchRecord> records, Resolution resolution)
+      throws SQLException {
     for (BranchRecord record : records) {
       if (resolution != Resolution.DISCARD
           && !allowsOutcome(record, resolution == Resolution.COMMIT)) {

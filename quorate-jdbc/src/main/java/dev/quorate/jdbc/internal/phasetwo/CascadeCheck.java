@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import java.util.Arrays;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -11,6 +10,7 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
 import dev.quorate.jdbc.internal.undo.References;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,7 +99,7 @@ final class CascadeCheck {
           .map(RowChange::after)
           .filter(Objects::nonNull)
           .map(row -> new Tuple(Arrays.copyOf(row.copyValues(), child.getStoredColumns().size())))
-.forEach(row -> ownCounts.merge(row, 1, Integer::sum));
+          .forEach(row -> ownCounts.merge(row, 1, Integer::sum));
       children.removeIf(
           image ->
               ownCounts.merge(child.getStoredColumns().selectValues(image), -1, Integer::sum) >= 0);

@@ -1,9 +1,9 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.catalog.ColumnList;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
 import dev.quorate.jdbc.internal.undo.Change.RowChange;
@@ -103,9 +103,9 @@ final class ConflictReport {
   }
 
   /**
-   * Follows the entries of one {@code statement}, from {@code firstEntryIndex} on. An update of a key, or
-   * of a table without one, is a delete and an insert. If the inserted row is missing, reverting the delete
-   * would revive or duplicate the row.
+   * Follows the entries of one {@code statement}, from {@code firstEntryIndex} on. An update of a
+   * key, or of a table without one, is a delete and an insert. If the inserted row is missing,
+   * reverting the delete would revive or duplicate the row.
    */
   void findUnrestorableRows(List<Change> statement, int firstEntryIndex) {
     Set<TableName> tables = new HashSet<>();
@@ -115,7 +115,9 @@ final class ConflictReport {
       }
     }
     for (Change change : statement) {
-      if (change instanceof RowChange row && row.after() == null && tables.contains(row.layout().table())) {
+      if (change instanceof RowChange row
+          && row.after() == null
+          && tables.contains(row.layout().table())) {
         unrestorableTables.add(row.layout().table());
       }
     }

@@ -1,10 +1,10 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.jdbc.internal.catalog.KeylessRows;
 import dev.quorate.jdbc.internal.catalog.Tuple;
+import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.Change.Layout;
@@ -78,7 +78,7 @@ final class KeylessPlan {
           new RowOperation.Insert(binding.table(), before, binding.selectWritableValues(before)));
     }
     Tuple after = requireNonNull(change.after());
- RowValue row = RowValue.create(change, binding, after);
+    RowValue row = RowValue.create(change, binding, after);
     if (rowCounts.getOrDefault(row, 0) == 0) {
       report.addChangedRow(change, null, List.of());
       return Optional.empty();

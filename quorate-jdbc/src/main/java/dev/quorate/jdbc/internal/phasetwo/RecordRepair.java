@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.client.PhaseTwoBatch.EndedBranch;
 import dev.quorate.client.internal.participant.BranchStore.StoredBranch;
 import dev.quorate.jdbc.QuorateSchema;
@@ -15,6 +14,7 @@ import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SessionSource;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.ChangeFormat;
+import dev.quorate.jdbc.internal.undo.RecordedTypes;
 import dev.quorate.jdbc.internal.undo.ResourceTable;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
@@ -156,7 +156,13 @@ public final class RecordRepair implements BranchRepair {
                         BigDecimal.ZERO))
             .toList();
     Declarations declarations =
-        new Declarations(counters, List.of(), List.of(), RecordedTypes.listTablesWithSafeTriggers(UndoRecord.combineRecords(records)), List.of(), null);
+        new Declarations(
+            counters,
+            List.of(),
+            List.of(),
+            RecordedTypes.listTablesWithSafeTriggers(UndoRecord.combineRecords(records)),
+            List.of(),
+            null);
     Schema schema = new Catalog(session.getDialect(), declarations).getVerifiedSchema(session);
     for (TableName name : FormerSchemas.listTables(records)) {
       // The commands reach MySQL through MariaDB's driver, which cannot decode the type VECTOR.

@@ -92,6 +92,7 @@ final class RestoredRows {
     TablePolicy policy = table.getPolicy();
     return !column.hasTrait(Column.Trait.GENERATED)
         && !(policy.triggerColumns().contains(columnIndex)
-            && (policy.triggers().modificationTimes().contains(columnIndex) || policy.hasSafeTriggers()));
+            && (policy.triggers().modificationTimes().contains(columnIndex)
+                || policy.hasSafeTriggers()));
   }
 }

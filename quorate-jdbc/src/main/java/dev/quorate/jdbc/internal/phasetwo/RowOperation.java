@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import dev.quorate.jdbc.internal.catalog.TriggerEffects;
 import dev.quorate.jdbc.internal.catalog.KeylessRows;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TriggerEffects;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Dialect;
@@ -141,15 +141,19 @@ sealed interface RowOperation {
     public void applyOperation(Session session) throws SQLException {
       TriggerEffects triggers = table.getPolicy().triggers();
       // Otherwise a trial could pass without an update that the later undo needs.
-      boolean alwaysUpdates = triggers.assignVaryingDataOnInsert() && triggers.assignDataOnUpdate() && !table.getPolicy().hasSafeTriggers();
+      boolean alwaysUpdates =
+          triggers.assignVaryingDataOnInsert()
+              && triggers.assignDataOnUpdate()
+              && !table.getPolicy().hasSafeTriggers();
       for (Tuple image : table.lockRows(session, List.of(key))) {
-        if (alwaysUpdates || !values.keySet().stream()
-            .allMatch(
-                index ->
-                    table
-                        .getColumn(index)
-                        .codec()
-                        .matchesRecordedValue(image.getValue(index), values.get(index)))) {
+        if (alwaysUpdates
+            || !values.keySet().stream()
+                .allMatch(
+                    index ->
+                        table
+                            .getColumn(index)
+                            .codec()
+                            .matchesRecordedValue(image.getValue(index), values.get(index)))) {
           new Update(table, key, values).applyOperation(session);
         }
       }

@@ -131,7 +131,8 @@ final class UndoPlanner {
       }
     }
     UndoPlan plan =
-        new UndoPlan(statements, planner.storedRows, references, planner.report, planner.restoredRows);
+        new UndoPlan(
+            statements, planner.storedRows, references, planner.report, planner.restoredRows);
     ConflictReport cascades = new ConflictReport();
     new CascadeCheck(session, schema, rowChanges, references, cascades)
         .reportChildren(insertedRows);
@@ -209,7 +210,7 @@ final class UndoPlanner {
 
   private List<RowOperation> revertStatement(List<Change> changes) throws SQLException {
     List<RowOperation> operations = new ArrayList<>();
- int firstEntryIndex = report.getEntryCount();
+    int firstEntryIndex = report.getEntryCount();
     for (int index = changes.size() - 1; index >= 0; index--) {
       if (changes.get(index) instanceof RowChange change) {
         (KeylessPlan.isKeyless(change) ? keylessRows.revertRow(change) : revertRow(change))
@@ -218,8 +219,9 @@ final class UndoPlanner {
         revertCounter(change).ifPresent(operations::add);
       }
     }
- report.findUnrestorableRows(changes, firstEntryIndex);
- return operations; }
+    report.findUnrestorableRows(changes, firstEntryIndex);
+    return operations;
+  }
 
   private Optional<RowOperation> revertRow(RowChange change) throws SQLException {
     LayoutBinding binding = bindings.getBinding(change);
@@ -303,8 +305,12 @@ final class UndoPlanner {
     }
   }
 
-  /** Reports the row as it is stored, although later changes are already reverted in {@code current}. */
-  private void reportRow(RowChange change, LayoutBinding binding, @Nullable Tuple current, List<String> columns) {
+  /**
+   * Reports the row as it is stored, although later changes are already reverted in {@code
+   * current}.
+   */
+  private void reportRow(
+      RowChange change, LayoutBinding binding, @Nullable Tuple current, List<String> columns) {
     Tuple stored = storedRows.getOrDefault(binding.table(), Map.of()).get(change.getKey());
     Tuple after = change.after();
     if (current == null || stored == null || after == null) {
@@ -320,11 +326,18 @@ final class UndoPlanner {
       BigDecimal reverted = Counters.toDecimal(revertedValues.getValue(position));
       if (after.hasSameValue(revertedValues, position)) {
         expectedValues[position] = storedValues.getValue(position);
-      } else if (expected != null && storedNumber != null && reverted != null && storedNumber.compareTo(reverted) != 0) {
-        expectedValues[position] = Counters.narrowDecimal(expected.add(storedNumber).subtract(reverted));
+      } else if (expected != null
+          && storedNumber != null
+          && reverted != null
+          && storedNumber.compareTo(reverted) != 0) {
+        expectedValues[position] =
+            Counters.narrowDecimal(expected.add(storedNumber).subtract(reverted));
       }
     }
-    report.addChangedRow(new RowChange(change.layout(), change.before(), new Tuple(expectedValues)), storedValues, columns);
+    report.addChangedRow(
+        new RowChange(change.layout(), change.before(), new Tuple(expectedValues)),
+        storedValues,
+        columns);
   }
 
   /** Reservations, and the undo of a secondary row, write a row without recording its images. */

@@ -105,7 +105,11 @@ public final class UndoTrial {
 
   private static boolean mayTriggerChangeData(Table table) {
     return !table.getPolicy().hasSafeTriggers()
-        && !table.getPolicy().triggers().modificationTimes().containsAll(table.getPolicy().triggerColumns());
+        && !table
+            .getPolicy()
+            .triggers()
+            .modificationTimes()
+            .containsAll(table.getPolicy().triggerColumns());
   }
 
   /** No UPDATE can assign a value to PostgreSQL's GENERATED ALWAYS identity. */

@@ -165,7 +165,8 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     WriteResult expectedKeys = new WriteResult(0, generatedKeys);
     runStatement();
     // For a statement that writes nothing, SQLite reports the count of the connection's last write.
-    boolean hasStaleCount = access == Access.READ && holder.getSession().getDialect().getSingleWriter().isPresent();
+    boolean hasStaleCount =
+        access == Access.READ && holder.getSession().getDialect().getSingleWriter().isPresent();
     boolean isSame =
         (hasStaleCount || Arrays.equals(expectedCounts, updateCounts))
             && Objects.equals(expectedFoundRowCount, foundRowCount)

@@ -32,7 +32,7 @@ public final class MigrationConnection extends JdbcProxy {
   private final DataSource pool;
   private final Dialect dialect;
   private final Duration timeout;
-  
+
   /** Set during a statement on MariaDB and MySQL, where the lock would commit {@code delegate}. */
   private @Nullable Connection lockConnection;
 
@@ -68,7 +68,8 @@ public final class MigrationConnection extends JdbcProxy {
 
   /** Wraps {@code connection}, which is from {@code pool}. */
   public static Connection wrapConnection(
-      DataSource pool, Connection connection, Dialect dialect, Duration timeout) throws SQLException {
+      DataSource pool, Connection connection, Dialect dialect, Duration timeout)
+      throws SQLException {
     // A snapshot from before a guard could show a write that has been undone since.
     if (dialect.getSingleWriter().isEmpty()
         && connection.getTransactionIsolation() != Connection.TRANSACTION_READ_COMMITTED) {
@@ -126,7 +127,9 @@ public final class MigrationConnection extends JdbcProxy {
       statement.runStatement();
       return;
     }
-    if (isInTransaction && dialect.getSingleWriter().isPresent() && effects.kind() != MigrationEffects.Kind.QUERY) {
+    if (isInTransaction
+        && dialect.getSingleWriter().isPresent()
+        && effects.kind() != MigrationEffects.Kind.QUERY) {
       // After a read, another connection's commit would make the write fail.
       Queries.executeSql(delegate, MigrationGuard.SQLITE_LOCK_SQL);
     }

@@ -127,8 +127,11 @@ public final class DatabaseGuard {
     }
   }
 
-  /** Returns whether the snapshot of {@code connection} is at most 2 s behind {@code minCheckpoint}. */
-  public boolean hasRecentCheckpoint(Connection connection, long minCheckpoint) throws SQLException {
+  /**
+   * Returns whether the snapshot of {@code connection} is at most 2 s behind {@code minCheckpoint}.
+   */
+  public boolean hasRecentCheckpoint(Connection connection, long minCheckpoint)
+      throws SQLException {
     long recentCheckpoint = checkpointSamples.addSample(minCheckpoint, System.nanoTime());
     return checkpoints.readCheckpoint(connection) >= recentCheckpoint;
   }

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.session;
 
-import org.jspecify.annotations.Nullable;
 import dev.quorate.protocol.ResourceName;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +44,15 @@ public final class DurabilityMonitor {
 
   /**
    * Fails if the latest check has found a risk. The next one gets its own thread, because the
-   * caller may hold the pool's last connection. An outdated result is first replaced, through {@code callerConnection} if the caller holds one.
+   * caller may hold the pool's last connection. An outdated result is first replaced, through
+   * {@code callerConnection} if the caller holds one.
    */
   public void checkDatabase(@Nullable CatalogReader callerConnection) throws SQLException {
     if (nanoClock.getAsLong() - resultNanos >= MAX_RESULT_AGE.toNanos()) {
-      setRisks(callerConnection == null ? queryPool() : callerConnection.readCatalog(DurabilityCheck::listFailoverRisks));
+      setRisks(
+          callerConnection == null
+              ? queryPool()
+              : callerConnection.readCatalog(DurabilityCheck::listFailoverRisks));
     } else if (nanoClock.getAsLong() - nextReadNanos >= 0 && isReading.compareAndSet(false, true)) {
       Thread thread = new Thread(this::readRisks, "quorate-durability-check");
       thread.setDaemon(true);

@@ -15,7 +15,8 @@ import java.util.Set;
  * @param relations the tables concerned, and possibly other names
  * @param calls the functions that a query or a write may call
  */
-public record MigrationEffects(Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
+public record MigrationEffects(
+    Kind kind, List<RelationName> relations, List<FunctionCalls.Call> calls) {
   private static final MigrationEffects NONE = new MigrationEffects(Kind.NONE, List.of());
   private static final MigrationEffects UNKNOWN = new MigrationEffects(Kind.UNKNOWN, List.of());
 
@@ -81,7 +82,8 @@ public record MigrationEffects(Kind kind, List<RelationName> relations, List<Fun
       if (tokens.isKeyword(0, "COPY")) {
         addName(names, tokens, 1);
       } else if (names.isEmpty()
-          && (tokens.isKeyword(0, "SELECT", "WITH", "TABLE", "VALUES", "SET", "DECLARE") || tokens.isSymbol(0, "("))) {
+          && (tokens.isKeyword(0, "SELECT", "WITH", "TABLE", "VALUES", "SET", "DECLARE")
+              || tokens.isSymbol(0, "("))) {
         kind = Kind.QUERY;
       } else if (names.isEmpty() || tokens.isKeyword(0, "GRANT", "REVOKE")) {
         return NONE;

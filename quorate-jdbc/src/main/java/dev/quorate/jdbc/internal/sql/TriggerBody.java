@@ -35,7 +35,8 @@ public record TriggerBody(
           "@|(current|utc)_\\w+|localtime(stamp)?|(session_|system_)?user|next|previous|now|today|tomorrow|yesterday");
 
   private static final Pattern CURRENT_TIME =
-      Pattern.compile("(?i)now|sysdate|localtimestamp|(current|utc|clock|statement|transaction)_timestamp");
+      Pattern.compile(
+          "(?i)now|sysdate|localtimestamp|(current|utc|clock|statement|transaction)_timestamp");
 
   /** Returns null if it may assign any column. */
   public static @Nullable TriggerBody parseBody(SqlBody body, SqlSyntax syntax) {
@@ -56,14 +57,15 @@ public record TriggerBody(
    * Returns whether {@code body} computes its row from OLD and NEW alone. It may assign anything to
    * {@code timeColumns}, which are in lower case, but must not read them.
    */
-  public static boolean isDeterministic(SqlBody body, SqlSyntax syntax, Set<String> timeColumns, boolean skipsInsertBranches)
+  public static boolean isDeterministic(
+      SqlBody body, SqlSyntax syntax, Set<String> timeColumns, boolean skipsInsertBranches)
       throws SQLException {
     Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
     for (int index = 0; index < tokens.size(); index++) {
       String text = tokens.getToken(index).text().toLowerCase(Locale.ROOT);
       if (skipsInsertBranches && startsInsertBranch(tokens, index)) {
- index = findInsertBranchEnd(tokens, index);
- } else if (tokens.isSymbol(index - 1, ".") && timeColumns.contains(text)) {
+        index = findInsertBranchEnd(tokens, index);
+      } else if (tokens.isSymbol(index - 1, ".") && timeColumns.contains(text)) {
         if (!isTarget(tokens, index - 2, index + 1) || !tokens.isSymbol(index + 1, ":=")) {
           return false;
         }
@@ -77,12 +79,17 @@ public record TriggerBody(
     return true;
   }
 
-  /** Returns the columns that {@code body} sets to the current time on every path, in lower case. */
-  public static Set<String> findCurrentTimeColumns(SqlBody body, SqlSyntax syntax) throws SQLException {
+  /**
+   * Returns the columns that {@code body} sets to the current time on every path, in lower case.
+   */
+  public static Set<String> findCurrentTimeColumns(SqlBody body, SqlSyntax syntax)
+      throws SQLException {
     Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
     Set<String> names = new HashSet<>();
     int conditionDepth = 0;
-    int endIndex = tokens.findKeyword(0, "RETURN", "LEAVE", "EXIT", "CASE", "LOOP", "WHILE", "FOR", "EXCEPTION");
+    int endIndex =
+        tokens.findKeyword(
+            0, "RETURN", "LEAVE", "EXIT", "CASE", "LOOP", "WHILE", "FOR", "EXCEPTION");
     for (int index = 0; index < endIndex; index = tokens.skipToken(index)) {
       if (tokens.isKeyword(index, "IF")) {
         conditionDepth += tokens.isKeyword(index - 1, "END") ? -1 : 1;
@@ -91,7 +98,8 @@ public record TriggerBody(
           && tokens.isSymbol(index + 1, ".")
           && isTarget(tokens, index, index + 3)) {
         int valueIndex = tokens.findIndex(index + 3, next -> !tokens.isSymbol(next, ":="));
-        if (tokens.isIdentifier(valueIndex) && CURRENT_TIME.matcher(tokens.getToken(valueIndex).text()).matches()) {
+        if (tokens.isIdentifier(valueIndex)
+            && CURRENT_TIME.matcher(tokens.getToken(valueIndex).text()).matches()) {
           int valueEndIndex = tokens.findIndex(valueIndex + 1, next -> !tokens.isSymbol(next, "("));
           if (valueEndIndex == tokens.findSymbol(valueIndex, ",;")) {
             names.add(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT));
@@ -103,7 +111,8 @@ public record TriggerBody(
   }
 
   /** Returns whether {@code body} may read one of the lower-case {@code columns} of OLD. */
-  public static boolean readsOldValue(SqlBody body, SqlSyntax syntax, Set<String> columns) throws SQLException {
+  public static boolean readsOldValue(SqlBody body, SqlSyntax syntax, Set<String> columns)
+      throws SQLException {
     Tokens tokens = Lexer.tokenize(Objects.requireNonNullElse(body.text(), ""), syntax);
     return !columns.isEmpty()
         && tokens.containsMatch(
@@ -112,7 +121,8 @@ public record TriggerBody(
                     && tokens.getToken(index).text().equalsIgnoreCase("old")
                     && !(tokens.isSymbol(index + 1, ".")
                         && tokens.isIdentifier(index + 2)
-                        && !columns.contains(tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT))));
+                        && !columns.contains(
+                            tokens.getToken(index + 2).text().toLowerCase(Locale.ROOT))));
   }
 
   public boolean assignsColumn(String name) {

@@ -1,9 +1,5 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.undo.MigrationKeys;
-import dev.quorate.jdbc.internal.undo.Change;
-import java.util.stream.Collectors;
 import dev.quorate.client.AcquireResult;
 import dev.quorate.client.Branch;
 import dev.quorate.client.BranchVote;
@@ -17,12 +13,15 @@ import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
+import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.session.CatalogReader;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
+import dev.quorate.jdbc.internal.undo.Change;
+import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import dev.quorate.jdbc.internal.undo.UndoTable;
 import dev.quorate.protocol.LockKey;
@@ -36,6 +35,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A branch of a global transaction: the locks that it holds and the record that undoes it. */
@@ -182,7 +182,9 @@ final class BranchLocks implements GlobalLocks, Capture.BranchState {
   }
 
   private Set<TableName> listRecordedTables() {
-    return undoRecord.listChanges(Change.class).stream().map(change -> change.layout().table()).collect(Collectors.toSet());
+    return undoRecord.listChanges(Change.class).stream()
+        .map(change -> change.layout().table())
+        .collect(Collectors.toSet());
   }
 
   void writeUndoRecord(Session session, Checks checks) throws SQLException {

@@ -1,18 +1,18 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.undo.MigrationKeys;
-import java.sql.Connection;
-import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.client.BranchVote;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.dialect.DefinitionProbes.Checks;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.UndoCommit;
 import dev.quorate.jdbc.internal.phasetwo.UndoTrial;
+import dev.quorate.jdbc.internal.session.DatabaseGuard;
 import dev.quorate.jdbc.internal.session.DeferredWriteException;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.StaleSchemaException;
 import dev.quorate.jdbc.internal.session.WrittenTables;
+import dev.quorate.jdbc.internal.undo.MigrationKeys;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import org.jspecify.annotations.Nullable;
@@ -94,10 +94,13 @@ final class DatabaseCommit {
     } else if (canReadCheckpoint
         ? !guard.hasRecentCheckpoint(connection, minCheckpoint)
         : participant.outsideReader().retainsConnection()) {
-      participant.outsideReader().readCatalog(other -> {
-        guard.verifyCheckpoint(other, minCheckpoint);
-        return true;
-      });
+      participant
+          .outsideReader()
+          .readCatalog(
+              other -> {
+                guard.verifyCheckpoint(other, minCheckpoint);
+                return true;
+              });
     }
   }
 

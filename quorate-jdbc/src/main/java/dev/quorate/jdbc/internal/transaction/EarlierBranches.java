@@ -1,10 +1,10 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.dialect.Dialect;
-import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.undo.MigrationKeys;
 import dev.quorate.protocol.LockKey;
 import java.util.HashMap;
 import java.util.HashSet;

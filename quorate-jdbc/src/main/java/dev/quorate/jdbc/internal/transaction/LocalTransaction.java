@@ -319,7 +319,8 @@ public final class LocalTransaction {
     replayTransaction(cause, () -> {});
   }
 
-  void replayTransaction(StaleSchemaException cause, StepRunner.ReplayWait wait) throws SQLException {
+  void replayTransaction(StaleSchemaException cause, StepRunner.ReplayWait wait)
+      throws SQLException {
     releaseFollowers(Outcome.NOT_APPLIED);
     try {
       new StepRunner(

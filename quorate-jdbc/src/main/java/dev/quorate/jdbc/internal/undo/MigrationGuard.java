@@ -1,27 +1,27 @@
 package dev.quorate.jdbc.internal.undo;
 
-import java.util.regex.Pattern;
-import java.util.List;
-import java.util.ArrayList;
-import dev.quorate.jdbc.internal.undo.MigrationLock.Scope;
-import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
-import dev.quorate.jdbc.internal.dialect.StoredCode;
-import dev.quorate.jdbc.internal.dialect.Dialects;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
+import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.StoredCode;
 import dev.quorate.jdbc.internal.dialect.TableMetadata;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CatalogReader;
+import dev.quorate.jdbc.internal.sql.FunctionCalls.Call;
 import dev.quorate.jdbc.internal.sql.FunctionCalls.RelationName;
 import dev.quorate.jdbc.internal.sql.MigrationEffects;
 import dev.quorate.jdbc.internal.sql.MigrationEffects.Kind;
+import dev.quorate.jdbc.internal.undo.MigrationLock.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Runs one statement that could invalidate an undo, or read a value that is undone, under a {@link
@@ -70,7 +70,8 @@ public final class MigrationGuard {
     kind = effects.kind();
     mayConcernAnyTable = kind == Kind.UNKNOWN;
     for (RelationName name : Set.copyOf(effects.relations())) {
-      TableName resolved = dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
+      TableName resolved =
+          dialect.resolveTable(connection, name.schema(), name.name()).orElse(null);
       if (resolved != null) {
         addTable(resolved);
       }
@@ -99,7 +100,8 @@ public final class MigrationGuard {
         || (!isInTransaction && (kind == Kind.CONCURRENT || kind == Kind.UNKNOWN))) {
       runUnderSessionLock(connection, statement);
     } else {
-      runLocked(connection, isInTransaction ? Scope.OPEN_TRANSACTION : Scope.NEW_TRANSACTION, statement);
+      runLocked(
+          connection, isInTransaction ? Scope.OPEN_TRANSACTION : Scope.NEW_TRANSACTION, statement);
     }
   }
 
@@ -107,13 +109,17 @@ public final class MigrationGuard {
    * Like {@link #runStatement}, for a statement that may begin or end transactions. On MariaDB and
    * MySQL it commits the open transaction of {@code lockConnection}.
    */
-  public void runUnderSessionLock(Connection lockConnection, GuardedStatement statement) throws SQLException {
+  public void runUnderSessionLock(Connection lockConnection, GuardedStatement statement)
+      throws SQLException {
     boolean hasSessionLocks =
         switch (dialect.getConstraintControl()) {
           case MYSQL -> true;
           case SQLITE -> false;
           // Behind a pooler, the release could reach another session.
-          case POSTGRESQL -> Dialects.findProvider(lockConnection.getMetaData()).getServerInspector().keepsServer(lockConnection);
+          case POSTGRESQL ->
+              Dialects.findProvider(lockConnection.getMetaData())
+                  .getServerInspector()
+                  .keepsServer(lockConnection);
         };
     if (hasSessionLocks) {
       runLocked(lockConnection, Scope.SESSION, statement);
@@ -122,12 +128,14 @@ public final class MigrationGuard {
     }
   }
 
-  private void runLocked(Connection lockConnection, Scope scope, GuardedStatement statement) throws SQLException {
+  private void runLocked(Connection lockConnection, Scope scope, GuardedStatement statement)
+      throws SQLException {
     if (isEmpty()) {
       statement.runStatement();
       return;
     }
-    MigrationKeys keys = new MigrationKeys(dialect, mayConcernAnyTable ? Set.of() : tables, mayConcernAnyTable);
+    MigrationKeys keys =
+        new MigrationKeys(dialect, mayConcernAnyTable ? Set.of() : tables, mayConcernAnyTable);
     MigrationLock lock = new MigrationLock(lockConnection, dialect, keys, scope);
     while (!tryRunLocked(lock, statement)) {
       lock.abandonLock();
@@ -159,7 +167,8 @@ public final class MigrationGuard {
   }
 
   private void addTable(TableName name) throws SQLException {
-    if (tables.contains(name) || SYSTEM_TABLE.matcher(name.schema() + "." + name.name()).matches()) {
+    if (tables.contains(name)
+        || SYSTEM_TABLE.matcher(name.schema() + "." + name.name()).matches()) {
       return;
     }
     TableMetadata table = dialect.loadTable(connection, name).orElse(null);
@@ -170,7 +179,8 @@ public final class MigrationGuard {
     mayConcernAnyTable |= !table.readDefinition().sources().isEmpty();
     if (table.refusalReason() == null) {
       tables.add(table.name());
-      mayConcernAnyTable |= kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
+      mayConcernAnyTable |=
+          kind == Kind.DATA && !(table.foreignKeys().isEmpty() && table.triggerNames().isEmpty());
     }
   }
 

@@ -9,7 +9,6 @@ import dev.quorate.protocol.Digests;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -49,7 +48,8 @@ public final class MigrationKeys {
         dialect.getConstraintControl() == ConstraintControl.POSTGRESQL
             ? formatKeys("pg_try_advisory_xact_lock_shared(%s)", " AND ")
             : "%s AND count(*) = 0 FROM %s WHERE 0"
-                .formatted(formatKeys("IS_FREE_LOCK('quorate_%s')", " AND "), formatCheckpointTable()));
+                .formatted(
+                    formatKeys("IS_FREE_LOCK('quorate_%s')", " AND "), formatCheckpointTable()));
   }
 
   /** Waits until no migration holds a key. {@code connection} must be in autocommit mode. */

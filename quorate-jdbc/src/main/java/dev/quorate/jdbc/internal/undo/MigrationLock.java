@@ -106,7 +106,8 @@ final class MigrationLock {
 
   /** LOCK TABLES waits for the branches that have found the keys free. */
   private boolean tryAcquireMysqlLock() throws SQLException {
-    if (!MigrationKeys.queryCondition(connection, keys.formatKeys("GET_LOCK('quorate_%s', 1)", " AND "))) {
+    if (!MigrationKeys.queryCondition(
+        connection, keys.formatKeys("GET_LOCK('quorate_%s', 1)", " AND "))) {
       return false;
     }
     String timeoutS = Queries.queryString(connection, "SELECT @@lock_wait_timeout");

@@ -31,7 +31,11 @@ public final class RecordedTypes {
         .map(WrittenRow::table)
         .filter(table -> table.getPolicy().hasSafeTriggers())
         .distinct()
-        .<Change>map(table -> new ColumnTypes(new Layout(table.getName(), SAFE_TRIGGERS_MARKER, 1), new Tuple(new Object[] {""})))
+        .<Change>map(
+            table ->
+                new ColumnTypes(
+                    new Layout(table.getName(), SAFE_TRIGGERS_MARKER, 1),
+                    new Tuple(new Object[] {""})))
         .toList();
   }
 

@@ -131,7 +131,7 @@ public record UndoRecord(List<List<Change>> statements, @Nullable String conflic
         .distinct()
         .forEach(additions::add);
     additions.addAll(RecordedTypes.listTypes(rows));
- additions.addAll(RecordedTypes.listSafeTriggerMarks(rows));
+    additions.addAll(RecordedTypes.listSafeTriggerMarks(rows));
     if (!additions.isEmpty()) {
       statements.add(additions);
     }

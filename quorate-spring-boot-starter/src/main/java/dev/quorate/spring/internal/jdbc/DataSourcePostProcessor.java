@@ -49,10 +49,12 @@ public final class DataSourcePostProcessor
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String beanName) {
-    return MigrationDataSource.addGuard(bean, () -> {
-      beanFactory.getBeansOfType(DataSource.class);
-      return sourcesByBeanName.values();
-    });
+    return MigrationDataSource.addGuard(
+        bean,
+        () -> {
+          beanFactory.getBeansOfType(DataSource.class);
+          return sourcesByBeanName.values();
+        });
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.quorate.spring.internal.jdbc;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.QuorateClient;
@@ -17,6 +16,7 @@ import dev.quorate.protocol.ResourceName;
 import dev.quorate.spring.internal.context.Invocation;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
@@ -170,7 +170,9 @@ public final class ManagedDataSource extends DelegatingDataSource {
 
   /** Precedes a migration that waits for undo records, which no other instance may be applying. */
   void startPendingPhaseTwo() throws SQLException {
-    if (wrapper == null && MigrationConnection.findResourceDialect(getPool()) != null && MigrationConnection.hasUndoRecords(getPool())) {
+    if (wrapper == null
+        && MigrationConnection.findResourceDialect(getPool()) != null
+        && MigrationConnection.hasUndoRecords(getPool())) {
       obtainWrapper();
     }
   }

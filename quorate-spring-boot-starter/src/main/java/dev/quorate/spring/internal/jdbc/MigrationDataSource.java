@@ -11,7 +11,6 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Set;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,8 @@ final class MigrationDataSource extends DelegatingDataSource {
 
   private final Supplier<Collection<ManagedDataSource>> managedSources;
 
-  private MigrationDataSource(DataSource target, Supplier<Collection<ManagedDataSource>> managedSources) {
+  private MigrationDataSource(
+      DataSource target, Supplier<Collection<ManagedDataSource>> managedSources) {
     super(target);
     this.managedSources = managedSources;
   }
@@ -34,8 +34,10 @@ final class MigrationDataSource extends DelegatingDataSource {
   static Object addGuard(Object bean, Supplier<Collection<ManagedDataSource>> managedSources) {
     if (bean.getClass().getName().equals("org.flywaydb.core.Flyway")) {
       Object configuration = invokeMethod(bean, "getConfiguration");
-      if (invokeMethod(configuration, "getDataSource") instanceof DataSource source && !isGuarded(source)) {
-        Object copy = invokeMethod(bean, "configure", invokeMethod(configuration, "getClassLoader"));
+      if (invokeMethod(configuration, "getDataSource") instanceof DataSource source
+          && !isGuarded(source)) {
+        Object copy =
+            invokeMethod(bean, "configure", invokeMethod(configuration, "getClassLoader"));
         invokeMethod(copy, "configuration", configuration);
         invokeMethod(copy, "dataSource", new MigrationDataSource(source, managedSources));
         return requireNonNull(invokeMethod(copy, "load"));
@@ -44,7 +46,8 @@ final class MigrationDataSource extends DelegatingDataSource {
     for (Class<?> type = bean.getClass(); type != null; type = type.getSuperclass()) {
       if (type.getName().equals(LIQUIBASE_CLASS)) {
         DirectFieldAccessor fields = new DirectFieldAccessor(bean);
-        if (fields.getPropertyValue("dataSource") instanceof DataSource source && !isGuarded(source)) {
+        if (fields.getPropertyValue("dataSource") instanceof DataSource source
+            && !isGuarded(source)) {
           fields.setPropertyValue("dataSource", new MigrationDataSource(source, managedSources));
         }
       }
@@ -79,13 +82,15 @@ final class MigrationDataSource extends DelegatingDataSource {
 
   private static boolean isGuarded(DataSource source) {
     try {
-      return DataSourcePostProcessor.isWrapped(source) || source.isWrapperFor(ManagedDataSource.class);
+      return DataSourcePostProcessor.isWrapped(source)
+          || source.isWrapperFor(ManagedDataSource.class);
     } catch (SQLException | UnsupportedOperationException opaqueSource) {
       return false;
     }
   }
 
-  private static @Nullable Object invokeMethod(@Nullable Object target, String name, @Nullable Object... arguments) {
+  private static @Nullable Object invokeMethod(
+      @Nullable Object target, String name, @Nullable Object... arguments) {
     MethodInvoker invoker = new MethodInvoker();
     invoker.setTargetObject(target);
     invoker.setTargetMethod(name);
@@ -94,7 +99,8 @@ final class MigrationDataSource extends DelegatingDataSource {
       invoker.prepare();
       return invoker.invoke();
     } catch (ReflectiveOperationException failure) {
-      throw new IllegalStateException("Could not guard Flyway's data source: " + name + " failed", failure);
+      throw new IllegalStateException(
+          "Could not guard Flyway's data source: " + name + " failed", failure);
     }
   }
 }

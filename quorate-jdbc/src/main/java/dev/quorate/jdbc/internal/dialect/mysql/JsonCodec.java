@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.mysql;
 
-import java.util.HashMap;
-import java.util.ArrayList;
 import dev.quorate.jdbc.internal.dialect.SqlTemplate;
 import dev.quorate.jdbc.internal.dialect.ValueCodec;
 import dev.quorate.jdbc.internal.dialect.support.ParameterConverter;
@@ -13,24 +11,24 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.ArrayDeque;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A JSON column of MySQL, whose binary form can hold decimals, dates and times that its text does
  * not distinguish from doubles and strings. The image value is the text. If parsing that would give
  * another document, a second line lists the paths of the true strings, and the undo casts the other
- * scalars. A third line, which records of release 0.2 lack, has the types of the numbers that need a cast.
+ * scalars. A third line, which records of release 0.2 lack, has the types of the numbers that need
+ * a cast.
  */
 final class JsonCodec implements ValueCodec {
   private static final String TEXT_SQL = "CAST({} AS CHAR CHARACTER SET utf8mb4)";
@@ -144,7 +142,10 @@ final class JsonCodec implements ValueCodec {
     textCodec.addToLockKey(key, value);
   }
 
-  /** Returns the tokens that need a cast, by path; its type may precede a number. Every key of a path is quoted. */
+  /**
+   * Returns the tokens that need a cast, by path; its type may precede a number. Every key of a
+   * path is quoted.
+   */
   private static Map<String, String> findTypedScalars(@Nullable Object value) {
     if (value == null || value.toString().indexOf('\n') < 0) {
       return Map.of();
@@ -159,7 +160,9 @@ final class JsonCodec implements ValueCodec {
     for (String token : listTokens(lines[0])) {
       if (!parentPaths.isEmpty() && !"]},".contains(token) && !token.endsWith(":")) {
         String parentPath = parentPaths.element();
-        Objects.requireNonNull(membersByPath.getOrDefault(parentPath, elementsByPath.get(parentPath))).add(path);
+        Objects.requireNonNull(
+                membersByPath.getOrDefault(parentPath, elementsByPath.get(parentPath)))
+            .add(path);
       }
       if (token.equals("{") || token.equals("[")) {
         (token.equals("{") ? membersByPath : elementsByPath).put(path, new ArrayList<>());
@@ -172,11 +175,12 @@ final class JsonCodec implements ValueCodec {
       } else if (token.equals(",") && path.endsWith("]")) {
         int index = Integer.parseInt(path.substring(path.lastIndexOf('[') + 1, path.length() - 1));
         path = parentPaths.element() + "[" + (index + 1) + "]";
-      } else if (token.startsWith("\"") || (lines.length == 2 && DECIMAL.matcher(token).matches())) {
- tokensByPath.put(path, token);
- } else {
- numbersByPath.putIfAbsent(path, token);
- }
+      } else if (token.startsWith("\"")
+          || (lines.length == 2 && DECIMAL.matcher(token).matches())) {
+        tokensByPath.put(path, token);
+      } else {
+        numbersByPath.putIfAbsent(path, token);
+      }
     }
     for (String token : listTokens(splitLines(value)[1])) {
       if (token.startsWith("\"")) {

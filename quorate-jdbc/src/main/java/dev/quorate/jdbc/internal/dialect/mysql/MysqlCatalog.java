@@ -189,7 +189,10 @@ final class MysqlCatalog {
                 .sorted(Comparator.comparing(column -> column.hasTrait(Trait.HIDDEN)))
                 .toList(),
             columnRows.stream()
-                .collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())), columnRows.stream().filter(row -> !row.expression.isEmpty()).collect(Collectors.toMap(ColumnRow::name, ColumnRow::expression)),
+                .collect(Collectors.toMap(ColumnRow::name, row -> row.type().name())),
+            columnRows.stream()
+                .filter(row -> !row.expression.isEmpty())
+                .collect(Collectors.toMap(ColumnRow::name, ColumnRow::expression)),
             primaryKey,
             uniqueKeys,
             foreignKeys,
@@ -213,7 +216,9 @@ final class MysqlCatalog {
                 columnComparisons,
                 table.get().type().equals("VIEW") ? readViewQueries(connection, name) : List.of(),
                 triggerBodies,
-                updateTriggerBodies, updateTriggerBodies, List.of())));
+                updateTriggerBodies,
+                updateTriggerBodies,
+                List.of())));
   }
 
   /**

@@ -122,8 +122,12 @@ final class PostgresqlBodies {
         connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0", oid); // TRIGGER_TYPE_UPDATE
   }
 
-  static List<SqlBody> readUnconditionalUpdateTriggers(Connection connection, String oid) throws SQLException {
-    return readFunctions(connection, TRIGGERS_SQL + " AND tgtype & 16 <> 0 AND tgqual IS NULL AND tgattr[0] IS NULL", oid);
+  static List<SqlBody> readUnconditionalUpdateTriggers(Connection connection, String oid)
+      throws SQLException {
+    return readFunctions(
+        connection,
+        TRIGGERS_SQL + " AND tgtype & 16 <> 0 AND tgqual IS NULL AND tgattr[0] IS NULL",
+        oid);
   }
 
   static List<SqlBody> readOtherWriteBodies(Connection connection, String oid) throws SQLException {

@@ -1,6 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.postgresql;
 
-import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.Comparison;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads table definitions from {@code pg_catalog}. */
@@ -294,7 +294,15 @@ final class PostgresqlCatalog {
         new TableMetadata(
             table,
             List.copyOf(columns.values()),
-            typeNames, Queries.queryRows(connection, GENERATION_EXPRESSIONS_SQL, row -> Map.entry(row.getString(1), String.valueOf(row.getString(2))), oid).stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)), primaryKey,
+            typeNames,
+            Queries.queryRows(
+                    connection,
+                    GENERATION_EXPRESSIONS_SQL,
+                    row -> Map.entry(row.getString(1), String.valueOf(row.getString(2))),
+                    oid)
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+            primaryKey,
             uniqueKeys,
             Queries.queryRows(connection, FOREIGN_KEYS_SQL, PostgresqlCatalog::mapForeignKey, oid),
             Queries.queryStrings(connection, CHECKS_SQL, oid),
@@ -314,7 +322,8 @@ final class PostgresqlCatalog {
                 comparisons,
                 PostgresqlBodies.readSources(connection, oid, implicitCalls.recognizesParseTrees()),
                 PostgresqlBodies.readTriggers(connection, oid),
-                PostgresqlBodies.readUpdateTriggers(connection, oid), PostgresqlBodies.readUnconditionalUpdateTriggers(connection, oid),
+                PostgresqlBodies.readUpdateTriggers(connection, oid),
+                PostgresqlBodies.readUnconditionalUpdateTriggers(connection, oid),
                 PostgresqlBodies.readOtherWriteBodies(connection, oid))));
   }
 

@@ -62,8 +62,8 @@ final class PostgresqlInspector implements ServerInspector {
 
   /**
    * A sender that is connected to a database serves logical decoding, and no standby. A base backup
-   * has two senders of one name. A disconnected standby leaves only its slot, which nothing but
-   * the name tells from an archiver's.
+   * has two senders of one name. A disconnected standby leaves only its slot, which nothing but the
+   * name tells from an archiver's.
    */
   @Override
   public Optional<String> findFailoverRisk(Connection connection) throws SQLException {

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.dialect.sqlite;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,9 @@ final class SqliteCatalog {
       throws SQLException {
     return new TableMetadata(
         table,
-        List.of(), Map.of(), Map.of(),
+        List.of(),
+        Map.of(),
+        Map.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -157,7 +159,14 @@ final class SqliteCatalog {
     }
     return new TableMetadata(
         table,
-        columns, Map.of(), IntStream.range(0, columnRows.size()).filter(index -> columnRows.get(index).isGenerated).boxed().collect(Collectors.toMap(index -> columnRows.get(index).name, definition::getGenerationExpression)),
+        columns,
+        Map.of(),
+        IntStream.range(0, columnRows.size())
+            .filter(index -> columnRows.get(index).isGenerated)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    index -> columnRows.get(index).name, definition::getGenerationExpression)),
         columnRows.stream()
             .filter(row -> row.keyPosition > 0)
             .sorted(Comparator.comparingInt(ColumnRow::keyPosition))

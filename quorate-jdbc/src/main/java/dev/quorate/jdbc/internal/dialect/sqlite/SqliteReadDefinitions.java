@@ -60,7 +60,9 @@ final class SqliteReadDefinitions {
         comparisons,
         readBodies(connection, "view", table),
         triggers,
-        triggers, List.of(), List.of());
+        triggers,
+        List.of(),
+        List.of());
   }
 
   /** Only a column with numeric affinity converts text that is an integer. */

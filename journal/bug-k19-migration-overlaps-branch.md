@@ -1,0 +1,25 @@
+# Queries, procedures and some DDL of a migration overlapped undecided writes
+
+**Found by.** The model that wrote the first guard, which listed these gaps. Another found clients3/16 on the real system: under READ COMMITTED,
+a backfill on MariaDB and MySQL skipped a row whose write was then undone.
+
+**Cause.** The guard relied on table and row locks. A procedure names no table, `CONCURRENTLY` and `RENAME TABLE` cannot run under a table
+lock, and InnoDB releases the locks of unmatched rows. Queries, and tools with their own URL, had no guard.
+
+**Fix.** A migration takes advisory locks (`MigrationKeys`) for its tables, or one for all. A branch checks them before it commits, and otherwise
+rolls back, waits and is replayed. Phase two ignores them, so the records drain. MariaDB and MySQL have no shared advisory lock; there the check
+reads `quorate_checkpoint`, and the migration waits for that metadata lock once. Migrations run at READ COMMITTED, so that no snapshot predates a
+lock. `MigrationDataSource` guards Flyway and Liquibase with their own URL.
+
+Rejected: locking `quorate_undo`, which also stops its draining; and a global lock, which every branch would have to reserve.
+
+**Cost.** A round trip in a transaction's first branch on a table. Global writes wait during `CREATE UNIQUE INDEX CONCURRENTLY`, and in all tables during a
+procedure or a backfill with foreign keys. A branch that cannot be replayed fails with 40001.
+
+**Still open.** A tool outside the service bypasses the wrapper. Behind PgBouncer a session lock could be left in another client's session, where it
+would stop all branches, so statements that cannot run in a transaction only wait there. No test shows these two.
+
+The test also showed that Spring Boot cannot derive a data source from the starter's, so `spring.sql.init.username` fails the startup. By reading, so does a
+migration `user` without a `url`. Letting `unwrap(DataSource.class)` return the pool would fix that, but would hand the bare pool to any caller.
+
+**Test.** `MigrationOverlapTest`, `MigrationTest#queryOfMigrationToolDoesNotReturnUndoneValue`, `RollingMigrationTest`.
