@@ -1,6 +1,6 @@
 package dev.quorate.coordinator.home;
 
-import dev.quorate.coordinator.resource.LongQueue;
+import dev.quorate.coordinator.collection.LongQueue;
 import dev.quorate.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;

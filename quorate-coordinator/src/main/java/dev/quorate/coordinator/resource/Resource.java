@@ -2,6 +2,7 @@ package dev.quorate.coordinator.resource;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.quorate.coordinator.collection.LongQueue;
 import dev.quorate.coordinator.command.Acquire;
 import dev.quorate.coordinator.command.Resolve;
 import dev.quorate.coordinator.format.Conflict;

@@ -1,12 +1,12 @@
 package dev.quorate.coordinator.state;
 
+import dev.quorate.coordinator.collection.LongQueue;
 import dev.quorate.coordinator.format.SnapshotHeader;
 import dev.quorate.coordinator.format.SnapshotPage;
 import dev.quorate.coordinator.format.StoredResource;
 import dev.quorate.coordinator.home.OutcomeHistory.Segment;
 import dev.quorate.coordinator.home.Transaction;
 import dev.quorate.coordinator.home.TransactionTable;
-import dev.quorate.coordinator.resource.LongQueue;
 import dev.quorate.coordinator.resource.Participation;
 import dev.quorate.coordinator.resource.Resource;
 import dev.quorate.coordinator.resource.Waiter;

@@ -1,7 +1,7 @@
 package dev.quorate.coordinator.leader.phasetwo;
 
+import dev.quorate.coordinator.collection.LongQueue;
 import dev.quorate.coordinator.format.QueueProgress;
-import dev.quorate.coordinator.resource.LongQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**

@@ -1,4 +1,4 @@
-package dev.quorate.coordinator.resource;
+package dev.quorate.coordinator.collection;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.quorate.coordinator.resource;
+package dev.quorate.coordinator.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

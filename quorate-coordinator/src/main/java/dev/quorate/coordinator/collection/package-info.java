@@ -1,0 +1,5 @@
+/** Data structures that both state machines use. */
+@NullMarked
+package dev.quorate.coordinator.collection;
+
+import org.jspecify.annotations.NullMarked;
