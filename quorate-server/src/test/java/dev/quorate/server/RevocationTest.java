@@ -1,4 +1,9 @@
 package dev.quorate.server;
+import dev.quorate.server.security.Identity;
+import dev.quorate.server.wire.Directory;
+import dev.quorate.server.core.PeerMessageCodec;
+import dev.quorate.server.core.PeerMessage;
+import java.nio.ByteBuffer;
 
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
@@ -87,6 +92,38 @@ class RevocationTest {
     cluster.startNode(2);
     cluster.waitUntil(status -> status.nodes().getLast().isReachable());
     assertThatIOException().isThrownBy(() -> sendHello(3, leaked));
+  }
+
+  @Test
+  void nodeWithoutAMajorityMakesNoChange() throws IOException {
+    cluster.killNode(1);
+    cluster.killNode(2);
+
+    assertThatIOException().isThrownBy(() -> revokeCertificate(leaked.certificateFile(), Duration.ZERO)).withMessageContaining("Only 0 of 3 nodes");
+    assertThat(sendHello(3, leaked).getRefusal()).isEmpty();
+  }
+
+  @Test
+  void nodeThatMissedARevocationReadsNothingFromTheRevokedPeer() throws IOException {
+    TlsConfig leakedNode = CertificateAuthority.load(directory.resolve("certificates")).issueCertificate("leaked-node", new Identity.Node(2), List.of("127.0.0.1"), Duration.ofDays(1));
+    cluster.stopNode(3);
+    revokeCertificate(leakedNode.certificateFile(), TIMEOUT);
+    cluster.killNode(2);
+    cluster.killNode(1);
+    cluster.startNode(3);
+    PeerMessage gossip = new PeerMessage.Gossip(2, Directory.newBuilder().addRevokedSerialNumbers(SerialNumbers.readRevocationId(leaked.certificateFile())).build());
+    ByteBuffer frame = ByteBuffer.allocate(PeerMessageCodec.getEncodedSize(gossip));
+    PeerMessageCodec.encode(gossip, frame);
+
+    try (RawConnection peer = openConnection(3, leakedNode)) {
+      peer.sendHello(createHello(Purpose.PEER).setClusterId(cluster.getConfig(3).cluster().id()).setNodeId(2));
+      peer.sendFrame(frame.array());
+      cluster.startNode(2);
+      cluster.waitUntil(status -> status.nodes().getLast().isReachable());
+
+      assertThat(sendHello(3, leaked).getRefusal()).isEmpty();
+      peer.waitUntilClosed();
+    }
   }
 
   @Test

@@ -64,6 +64,20 @@ public final class AdminService {
     return result.orTimeout(REQUEST_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
+  /** Completes with whether this node now knows the revocations that precede {@code change}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  public CompletableFuture<Boolean> fetchRevocations(AdminRequest change) {
+    return loops
+        .callOnLoop(0, core -> core.fetchRevocations(change instanceof AdminRequest.RevokeCertificate))
+        .thenCompose(isCurrent -> isCurrent);
+  }
+
+  /** Completes with whether {@code serialNumber} is revoked already, and that is stored. */
+  public CompletableFuture<Boolean> confirmKnownRevocation(String serialNumber) {
+    return loops.callOnLoop(0, core -> core.isRevoked(serialNumber))
+        .thenCompose(isRevoked -> isRevoked ? revokeCertificate(serialNumber) : CompletableFuture.completedFuture(false));
+  }
+
   public CompletableFuture<NodeStatus> getNodeStatus() {
     return loops
         .callOnEveryLoop(core -> core.listGroups().stream().map(this::describeReplica).toList())

@@ -52,6 +52,7 @@ public final class LoopCore {
   private final RequestQueue requestQueue;
   private final LeaderBalancer balancer;
   private final RevocationSync revocationSync;
+  private final RevocationQueries revocationQueries;
   private final long startTimeMs;
 
   private final List<HostedGroup> groups = new ArrayList<>();
@@ -95,6 +96,7 @@ public final class LoopCore {
     if (!dataDirectory.listInitialReplicas().isEmpty()) {
       revocationSync.checkMajority(directory.listPeerIds());
     }
+    revocationQueries = new RevocationQueries(config.nodeId(), directory, router, this::listLeaderNodeIds);
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
@@ -162,6 +164,7 @@ public final class LoopCore {
       }
     }
     long nowMs = runtime.getMonotonicTimeMs();
+    revocationQueries.continueQueries(nowMs);
     if (nowMs >= nextMaintenanceMs) {
       nextMaintenanceMs = nowMs + MAINTENANCE_INTERVAL_MS;
       runMaintenance(nowMs);
@@ -256,6 +259,28 @@ public final class LoopCore {
     return dataDirectory.syncMetadata();
   }
 
+  public boolean isRevoked(String serialNumber) {
+    return dataDirectory.listRevokedSerialNumbers().contains(serialNumber);
+  }
+
+  /**
+   * Fetches the peers' revocations. Call it on the loop of group 0.
+   *
+   * @param requiresMajority if false, the leader of a hosted group suffices when no majority answers,
+   *     as after a forced recovery
+   * @return completes with whether enough nodes have answered
+   */
+  public CompletableFuture<Boolean> fetchRevocations(boolean requiresMajority) {
+    return revocationQueries.startQuery(random.nextLong(1, Long.MAX_VALUE), requiresMajority, runtime.getMonotonicTimeMs());
+  }
+
+  /** Makes a starting node connect at once to {@code peerId}, which has connected to it. */
+  public void requestMissedRevocations(int peerId) {
+    if (!revocationSync.isComplete()) {
+      router.requestDirectory(peerId);
+    }
+  }
+
   /** Returns the nodes that are part of the cluster, by id. */
   public List<NodeEndpoint> listNodes() {
     return directory.listEndpoints();
@@ -346,6 +371,18 @@ public final class LoopCore {
   private void handleGossip(PeerMessage.Gossip gossip) {
     Directory received = gossip.directory();
     dataDirectory.addRevocations(received.getRevokedSerialNumbersList());
+    if (received.getRevocationQueryId() != 0) {
+      Directory.Builder reply = Directory.newBuilder().setRevocationReplyId(received.getRevocationQueryId()).addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
+      router.sendToNode(gossip.senderNodeId(), new PeerMessage.Gossip(config.nodeId(), reply.build()));
+      return;
+    }
+    if (received.getRevocationReplyId() != 0) {
+      if (acceptOrForward(/* groupId= */ 0, gossip)) {
+        directory.mergeRevocations(received.getRevokedSerialNumbersList());
+        revocationQueries.recordReply(received.getRevocationReplyId(), gossip.senderNodeId(), runtime.getMonotonicTimeMs());
+      }
+      return;
+    }
     router.handleGossip(gossip);
     // Only the sender's whole directory has both nodes and routes.
     if (!revocationSync.isComplete()
@@ -354,6 +391,10 @@ public final class LoopCore {
       revocationSync.addSource(gossip.senderNodeId());
       revocationSync.checkMajority(directory.listPeerIds());
     }
+  }
+
+  private List<Integer> listLeaderNodeIds() {
+    return groups.stream().map(group -> group.getReplica().getLeaderNodeId()).toList();
   }
 
   private void continueRevocationSync(long nowMs) {

@@ -1,4 +1,5 @@
 package dev.quorate.server.core;
+import java.security.cert.Certificate;
 
 import java.util.List;
 import java.util.Set;
@@ -21,15 +22,25 @@ public final class RevocationSync {
 
   private final int nodeId;
   private final Set<Integer> sourceNodeIds = ConcurrentHashMap.newKeySet();
+  private final Set<Certificate> dialedCertificates = ConcurrentHashMap.newKeySet();
   private volatile boolean isComplete;
 
-  RevocationSync(int nodeId, boolean usesTls) {
+  public RevocationSync(int nodeId, boolean usesTls) {
     this.nodeId = nodeId;
     isComplete = !usesTls;
   }
 
   public boolean isComplete() {
     return isComplete;
+  }
+
+  /** Records a certificate that has answered this node's own connection to a peer's address. */
+  public void addDialedCertificate(Certificate certificate) {
+    dialedCertificates.add(certificate);
+  }
+
+  public boolean isDialedCertificate(Certificate certificate) {
+    return dialedCertificates.contains(certificate);
   }
 
   /** Records that all revocations of {@code peerId} are in effect on this node. */

@@ -57,6 +57,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private final AdminService adminService;
   private final HttpGateway http;
   private final RejectionLog rejections = new RejectionLog();
+  private final StartupPeers startupPeers = new StartupPeers();
   private final BufferBudget budget;
   private final Semaphore handshakePermits;
 
@@ -255,6 +256,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   /** Runs on the loop of {@code core}, and continues on {@code target}. */
   private void admitPeer(FramedChannel channel, LoopCore core, LoopThread target, int nodeId) {
     Welcome welcome = core.createWelcome();
+    core.requestMissedRevocations(nodeId);
     Runnable onJoined =
         core.isNodeRemoved(nodeId)
             ? () ->
@@ -266,7 +268,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
             : () -> {
               channel.setListener(target.getPeers().acceptPeer(channel, nodeId));
               channel.sendFrame(welcome);
-              channel.setReadingPaused(false);
+              startupPeers.resumeWhenVerified(channel, target.getEventLoop());
             };
     target.getEventLoop().execute(() -> channel.joinLoop(target.getEventLoop(), onJoined));
   }

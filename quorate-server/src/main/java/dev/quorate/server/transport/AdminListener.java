@@ -1,4 +1,5 @@
 package dev.quorate.server.transport;
+import java.util.concurrent.CompletableFuture;
 
 import dev.quorate.server.admin.AdminCodec;
 import dev.quorate.server.admin.AdminException;
@@ -40,14 +41,29 @@ final class AdminListener implements FrameListener {
         throw new AdminException("Only an operator's certificate permits a change");
       }
       var _ =
-          service
-              .handleRequest(request, channel.readSubject().orElse("operator"))
+          runRequest(request, channel.readSubject().orElse("operator"))
               .thenApplyAsync(AdminCodec::encodeResult, loop)
               .exceptionally(failure -> AdminCodec.encodeFailure(unwrapFailure(failure)))
               .thenAcceptAsync(this::sendResponse, loop);
     } catch (AdminException refusal) {
       sendResponse(AdminCodec.encodeFailure(refusal));
     }
+  }
+
+  private CompletableFuture<?> runRequest(AdminRequest request, String operatorName) {
+    RevocationFilter filter = channel.getChannel().pipeline().get(RevocationFilter.class);
+    if (filter == null || !(request instanceof AdminRequest.Change)) {
+      return service.handleRequest(request, operatorName);
+    }
+    return service.fetchRevocations(request).<Object>thenComposeAsync(isCurrent -> {
+      if (isCurrent && !filter.isCertificateRevoked()) {
+        return service.handleRequest(request, operatorName).thenApply(result -> result);
+      }
+      // A revocation needs only a majority, so one node's refusal must not end the command.
+      return request instanceof AdminRequest.RevokeCertificate revoke
+          ? service.confirmKnownRevocation(revoke.serialNumber()).thenApply(result -> result)
+          : CompletableFuture.failedFuture(new AdminException(isCurrent ? "The operator's certificate is revoked" : "The node reaches too few nodes to verify that the operator's certificate is not revoked"));
+    }, loop);
   }
 
   private void sendResponse(byte[] response) {

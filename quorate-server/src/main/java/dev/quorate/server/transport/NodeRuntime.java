@@ -83,7 +83,7 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
     context
         .sockets()
         .setRevocationSource(
-            dataDirectory::listRevokedSerialNumbers, dataDirectory.getRevocationSync()::isComplete);
+            dataDirectory::listRevokedSerialNumbers, dataDirectory.getRevocationSync());
     loopThreads.start(dataDirectory);
   }
 

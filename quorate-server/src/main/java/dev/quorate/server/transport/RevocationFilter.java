@@ -1,4 +1,5 @@
 package dev.quorate.server.transport;
+import dev.quorate.server.core.RevocationSync;
 
 import dev.quorate.server.security.SerialNumbers;
 import io.netty.channel.Channel;
@@ -21,15 +22,15 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
   /** The list only grows, so its size shows whether it has changed. */
   private final Supplier<List<String>> revokedSerialNumbers;
 
-  private final BooleanSupplier isSyncComplete;
+  private final RevocationSync sync;
   private int checkedCount;
   private boolean hasCheckedCompleteList;
 
   RevocationFilter(
       SSLEngine engine,
       Supplier<List<String>> revokedSerialNumbers,
-      BooleanSupplier isSyncComplete) {
-    this.isSyncComplete = isSyncComplete;
+      RevocationSync sync) {
+    this.sync = sync;
     this.engine = engine;
     this.revokedSerialNumbers = revokedSerialNumbers;
   }
@@ -40,10 +41,23 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
     return filter != null && !filter.hasCheckedCompleteList;
   }
 
+  /** See {@link StartupPeers}. */
+  boolean isUnverified() {
+    return !sync.isComplete() && !(findCertificate() instanceof X509Certificate certificate && sync.isDialedCertificate(certificate));
+  }
+
+  /** For input that has passed this filter, and was then delayed. */
+  boolean isCertificateRevoked() {
+    return !(findCertificate() instanceof X509Certificate certificate) || isRevoked(certificate, revokedSerialNumbers.get());
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object input) {
     // Read before the list, which is updated before the sync completes.
-    hasCheckedCompleteList = isSyncComplete.getAsBoolean();
+    hasCheckedCompleteList = sync.isComplete();
+    if (!hasCheckedCompleteList && engine.getUseClientMode() && findCertificate() instanceof X509Certificate dialed) {
+      sync.addDialedCertificate(dialed);
+    }
     List<String> revoked = revokedSerialNumbers.get();
     if (revoked.size() != checkedCount
         && findCertificate() instanceof X509Certificate certificate

@@ -1,4 +1,5 @@
 package dev.quorate.server.transport;
+import dev.quorate.server.core.RevocationSync;
 
 import dev.quorate.protocol.TcpOptions;
 import io.netty.buffer.ByteBufAllocator;
@@ -34,7 +35,7 @@ final class SocketProvider {
   private final ChannelCustomizer customizer;
   private final @Nullable ReloadingCredentials credentials;
   private volatile Supplier<List<String>> revokedSerialNumbers = List::of;
-  private volatile BooleanSupplier isRevocationSyncComplete = () -> false;
+  private volatile RevocationSync revocationSync = new RevocationSync(/* nodeId= */ 0, /* usesTls= */ true);
 
   SocketProvider(
       int loopCount, ChannelCustomizer customizer, @Nullable ReloadingCredentials credentials) {
@@ -77,8 +78,8 @@ final class SocketProvider {
   }
 
   /** Call it before the first connection. */
-  void setRevocationSource(Supplier<List<String>> source, BooleanSupplier isSyncComplete) {
-    isRevocationSyncComplete = isSyncComplete;
+  void setRevocationSource(Supplier<List<String>> source, RevocationSync sync) {
+    revocationSync = sync;
     revokedSerialNumbers = source;
   }
 
@@ -102,7 +103,7 @@ final class SocketProvider {
           .pipeline()
           .addLast(
               tls,
-              new RevocationFilter(tls.engine(), revokedSerialNumbers, isRevocationSyncComplete));
+              new RevocationFilter(tls.engine(), revokedSerialNumbers, revocationSync));
     }
   }
 }
