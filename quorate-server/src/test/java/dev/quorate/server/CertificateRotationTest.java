@@ -1,4 +1,11 @@
 package dev.quorate.server;
+import dev.quorate.server.security.TlsCredentials;
+import dev.quorate.server.security.Identity;
+import java.time.Instant;
+import java.time.Duration;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,7 +51,44 @@ class CertificateRotationTest {
   }
 
   @Test
-  void clientKeepsItsCredentialsWhileOnlyTheCertificateIsReplaced() throws IOException {
+  void clientKeepsItsCredentialsWhileOnlyTheCertificateIsReplaced() throws Throwable {
+    assertClientReconnectsAfter(service -> {
+      TlsConfig renewed = authority.issueServiceCertificate("renewed", List.of("*"));
+      Files.copy(renewed.certificateFile(), service.certificateFile(), REPLACE_EXISTING);
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "P-521, clientAuth, quorate:service:*, certificates",
+    "P-256, serverAuth, quorate:service:*, certificates",
+    "P-256, clientAuth, quorate:operator, certificates",
+    "P-256, clientAuth, quorate:service:*, foreign"
+  })
+  void clientKeepsItsCredentialsIfNodesWouldRefuseTheRenewedOnes(String curve, String usage, String role, String issuerDirectory) throws Throwable {
+    CertificateAuthority.create(directory.resolve("foreign"));
+    String command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:%1$s -nodes -subj /CN=stock -addext extendedKeyUsage=%2$s -addext subjectAltName=URI:%3$s -addext basicConstraints=CA:FALSE -CA %4$s/ca.pem -CAkey %4$s/ca.key -keyout certificates/stock.key -out certificates/stock.pem".formatted(curve, usage, role, issuerDirectory);
+
+    assertClientReconnectsAfter(_ -> assertThat(new ProcessBuilder(command.split(" ")).directory(directory.toFile()).start().waitFor()).isZero());
+  }
+
+  @Test
+  void expiryIsThatOfTheAuthorityIfEarlier() throws IOException {
+    TlsConfig files = authority.issueCertificate("long", new Identity.Node(1), HOSTS, Duration.ofDays(10_000));
+
+    assertThat(TlsCredentials.load(files).getExpiry()).isBefore(Instant.now().plus(Duration.ofDays(7_301)));
+  }
+
+  @Test
+  void keyOfAReplacedAuthorityIsNamed() throws IOException {
+    CertificateAuthority.create(directory.resolve("next"));
+    CertificateAuthority.create(directory.resolve("previous"));
+    Files.copy(directory.resolve("next/ca.pem"), directory.resolve("previous/ca.pem"), REPLACE_EXISTING);
+
+    assertThatIOException().isThrownBy(() -> CertificateAuthority.load(directory.resolve("previous")).issueOperatorCertificate("alice")).withMessageContaining("ca.key is not the key");
+  }
+
+  private void assertClientReconnectsAfter(ThrowingConsumer<TlsConfig> renewal) throws Throwable {
     TlsConfig service = authority.issueServiceCertificate("stock", List.of("*"));
     ClientConfig.Tls files =
         new ClientConfig.Tls(
@@ -52,8 +96,7 @@ class CertificateRotationTest {
     try (CheckoutDriver driver =
         new CheckoutDriver(CheckoutDriver.configureClient(cluster.getSeeds()).setTls(files))) {
       driver.commitTransactions(1);
-      TlsConfig renewed = authority.issueServiceCertificate("renewed", List.of("*"));
-      Files.copy(renewed.certificateFile(), service.certificateFile(), REPLACE_EXISTING);
+      renewal.accept(service);
 
       cluster.killNode(1);
       cluster.startNode(1);

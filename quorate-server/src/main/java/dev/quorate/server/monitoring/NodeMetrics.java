@@ -242,7 +242,7 @@ final class NodeMetrics {
             expiry ->
                 metrics.addGauge(
                     "certificate_expiry_timestamp_seconds",
-                    "When the node's certificate expires",
+                    "When the node's certificate or one of its issuers expires",
                     none,
                     expiry.getEpochSecond()));
   }

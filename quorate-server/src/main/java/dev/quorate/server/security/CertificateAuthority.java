@@ -89,13 +89,20 @@ public final class CertificateAuthority {
     return load(directory);
   }
 
-  /** Opens the authority whose certificate is the first one in {@code directory/ca.pem}. */
+  /** Opens the authority of {@code directory/ca.key}, which may be any in {@code ca.pem}. */
   public static CertificateAuthority load(Path directory) throws IOException {
     TlsConfig files = locateFiles(directory, AUTHORITY_NAME);
-    return new CertificateAuthority(
-        directory,
-        PemFiles.readCertificates(files.certificateFile()).getFirst(),
-        PemFiles.readPrivateKey(files.privateKeyFile()));
+    PrivateKey key = PemFiles.readPrivateKey(files.privateKeyFile());
+    try {
+      for (X509Certificate certificate : PemFiles.readCertificates(files.certificateFile())) {
+        if (KeyPairs.isKeyOf(certificate, key)) {
+          return new CertificateAuthority(directory, certificate, key);
+        }
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(files.privateKeyFile() + " is not usable: " + e, e);
+    }
+    throw new IOException(files.privateKeyFile() + " is not the key of an authority in " + files.certificateFile() + "; after a rotation, replace it too");
   }
 
   /** Issues {@code node-ID}, valid for the {@code hosts} by which others reach the node. */

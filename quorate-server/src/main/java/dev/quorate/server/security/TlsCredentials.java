@@ -1,4 +1,7 @@
 package dev.quorate.server.security;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Optional;
 
 import dev.quorate.protocol.KeyPairs;
 import dev.quorate.server.config.TlsConfig;
@@ -60,8 +63,13 @@ public final class TlsCredentials {
     return identity;
   }
 
+  /** Returns when the certificate, an intermediate or their authority expires, whichever is first. */
   public Instant getExpiry() {
-    return chain.getFirst().getNotAfter().toInstant();
+    Optional<Instant> authorityExpiry = authorities.stream()
+        .filter(authority -> authority.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
+        .map(authority -> authority.getNotAfter().toInstant())
+        .max(Comparator.naturalOrder());
+    return Stream.concat(authorityExpiry.stream(), chain.stream().map(certificate -> certificate.getNotAfter().toInstant())).min(Comparator.naturalOrder()).orElseThrow();
   }
 
   public SSLContext getContext() {

@@ -30,14 +30,20 @@ final class ReloadingCredentials {
             e);
       }
     }
+
+    boolean isValidForHost(String host) {
+      return TlsWarmUp.isValidForHost(incoming, credentials, host);
+    }
   }
 
   private final TlsConfig files;
   private final int nodeId;
+  private final String advertisedHost;
   private volatile Contexts current;
   private @Nullable String lastFailure;
 
-  ReloadingCredentials(TlsConfig files, int nodeId) throws IOException {
+  ReloadingCredentials(TlsConfig files, int nodeId, String advertisedHost) throws IOException {
+    this.advertisedHost = advertisedHost;
     this.files = files;
     this.nodeId = nodeId;
     current = Contexts.create(loadCredentials(files, nodeId), files);
@@ -60,11 +66,15 @@ final class ReloadingCredentials {
   synchronized void reloadFiles() {
     try {
       TlsCredentials loaded = loadCredentials(files, nodeId);
-      lastFailure = null;
       if (!loaded.hasSameCertificates(current.credentials())) {
-        current = Contexts.create(loaded, files);
+        Contexts changed = Contexts.create(loaded, files);
+        if (!changed.isValidForHost(advertisedHost) && current.isValidForHost(advertisedHost)) {
+          throw new IOException(files.certificateFile() + " is not valid for the node's host " + advertisedHost);
+        }
+        current = changed;
         LOGGER.info("New connections use the changed TLS files");
       }
+      lastFailure = null;
     } catch (IOException e) {
       if (!Objects.equals(e.getMessage(), lastFailure)) {
         lastFailure = e.getMessage();

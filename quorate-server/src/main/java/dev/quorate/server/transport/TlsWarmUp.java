@@ -1,4 +1,7 @@
 package dev.quorate.server.transport;
+import dev.quorate.server.security.TlsCredentials;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLEngine;
 
 import dev.quorate.server.security.Identity;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -32,8 +35,25 @@ final class TlsWarmUp {
   }
 
   static void runHandshake(SslContext incoming, SslContext outgoing) throws IOException {
-    EmbeddedChannel server = createChannel(incoming);
-    EmbeddedChannel client = createChannel(outgoing);
+    exchangeHandshake(createChannel(incoming), createChannel(outgoing));
+  }
+
+  /** Returns whether a client that connects to {@code host} would accept {@code incoming}. */
+  static boolean isValidForHost(SslContext incoming, TlsCredentials credentials, String host) {
+    SSLEngine engine = credentials.getContext().createSSLEngine(host, /* peerPort= */ -1);
+    engine.setUseClientMode(true);
+    SSLParameters parameters = credentials.createParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    try {
+      exchangeHandshake(createChannel(incoming), new EmbeddedChannel(new SslHandler(engine)));
+      return true;
+    } catch (IOException | RuntimeException _) {
+      return false;
+    }
+  }
+
+  private static void exchangeHandshake(EmbeddedChannel server, EmbeddedChannel client) throws IOException {
     try {
       while (!client.outboundMessages().isEmpty()) {
         transferOutput(client, server);

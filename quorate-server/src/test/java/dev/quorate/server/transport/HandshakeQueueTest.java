@@ -23,7 +23,7 @@ class HandshakeQueueTest {
   void issueCertificate(@TempDir Path directory) throws IOException {
     var files =
         CertificateAuthority.create(directory).issueNodeCertificate(1, List.of("localhost"));
-    credentials = new ReloadingCredentials(files, 1);
+    credentials = new ReloadingCredentials(files, 1, "localhost");
     sockets = new SocketProvider(1, _ -> {}, credentials);
   }
 

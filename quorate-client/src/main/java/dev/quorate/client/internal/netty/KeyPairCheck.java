@@ -1,4 +1,6 @@
 package dev.quorate.client.internal.netty;
+import java.security.cert.CertificateException;
+import java.nio.file.Path;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.protocol.KeyPairs;
@@ -14,12 +16,16 @@ import java.security.spec.PKCS8EncodedKeySpec;
 abstract class KeyPairCheck extends SslContext {
   private KeyPairCheck() {}
 
+  static X509Certificate[] readCertificates(Path file) throws CertificateException {
+    return toX509Certificates(file.toFile());
+  }
+
   /**
    * Throws {@link IllegalArgumentException} unless the key fits a certificate that is valid now.
    */
   static void verifyKeyPair(ClientConfig.Tls files) {
     try {
-      X509Certificate certificate = toX509Certificates(files.certificateFile().toFile())[0];
+      X509Certificate certificate = readCertificates(files.certificateFile())[0];
       certificate.checkValidity();
       // The JDK cannot sign with a key that Bouncy Castle has parsed for Netty.
       byte[] encodedKey = toPrivateKey(files.privateKeyFile().toFile(), null).getEncoded();

@@ -1,4 +1,5 @@
 package dev.quorate.client.internal.netty;
+import java.util.Set;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
@@ -27,6 +28,10 @@ final class TlsCredentials {
 
   private final ClientConfig.Tls files;
   private final Executor handshakeExecutor;
+
+  /** Those that the first certificate did not meet. This cluster may not have them. */
+  private final Set<CertificateRequirement> ignoredRequirements;
+
   private List<Long> modificationTimesMs;
   private List<Long> rejectedTimesMs = List.of();
   private SslContext context;
@@ -37,6 +42,7 @@ final class TlsCredentials {
     this.handshakeExecutor = handshakeExecutor;
     modificationTimesMs = readModificationTimes(files);
     context = createContext(files);
+    ignoredRequirements = CertificateRequirement.findUnmetRequirements(files);
   }
 
   SslHandler createHandler(ByteBufAllocator allocator, ServerAddress address) {
@@ -45,6 +51,7 @@ final class TlsCredentials {
       try {
         SslContext changed = createContext(files);
         KeyPairCheck.verifyKeyPair(files);
+        verifyRequirements();
         context = changed;
         modificationTimesMs = currentTimesMs;
       } catch (IllegalArgumentException e) {
@@ -65,16 +72,23 @@ final class TlsCredentials {
     } catch (CertificateParsingException e) {
       throw new SSLException("the peer's subject alternative names are malformed", e);
     }
-    if (names == null || names.stream().noneMatch(TlsCredentials::isNodeName)) {
+    if (names == null || names.stream().noneMatch(name -> hasUriPrefix(name, NODE_URI_PREFIX))) {
       throw new SSLPeerUnverifiedException(
           "the peer's certificate has no URI name that starts with " + NODE_URI_PREFIX);
     }
   }
 
-  private static boolean isNodeName(List<?> name) {
+  private void verifyRequirements() {
+    Set<CertificateRequirement> unmet = CertificateRequirement.findUnmetRequirements(files);
+    if (!ignoredRequirements.containsAll(unmet)) {
+      throw new IllegalArgumentException(files.certificateFile() + " lacks " + unmet);
+    }
+  }
+
+  static boolean hasUriPrefix(List<?> name, String prefix) {
     return URI_NAME_TYPE.equals(name.get(0))
         && name.get(1) instanceof String uri
-        && uri.startsWith(NODE_URI_PREFIX);
+        && uri.startsWith(prefix);
   }
 
   private static List<Long> readModificationTimes(ClientConfig.Tls files) {
