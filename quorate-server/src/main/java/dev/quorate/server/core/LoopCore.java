@@ -96,7 +96,7 @@ public final class LoopCore {
     if (!dataDirectory.listInitialReplicas().isEmpty()) {
       revocationSync.checkMajority(directory.listPeerIds());
     }
-    revocationQueries = new RevocationQueries(config.nodeId(), directory, router, this::listLeaderNodeIds);
+    revocationQueries = new RevocationQueries(config.nodeId(), directory, router, revocationSync::listLeaderNodeIds);
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
@@ -456,6 +456,7 @@ public final class LoopCore {
       router.reportSchedulingDelay();
       dataDirectory.saveNodes(directory.listNodes());
     }
+    revocationSync.recordLeaders(loopIndex, listLeaderNodeIds());
     if (!revocationSync.isComplete()) {
       continueRevocationSync(nowMs);
     }

@@ -1,4 +1,5 @@
 package dev.quorate.server.core;
+import java.util.Map;
 import java.security.cert.Certificate;
 
 import java.util.List;
@@ -23,6 +24,7 @@ public final class RevocationSync {
   private final int nodeId;
   private final Set<Integer> sourceNodeIds = ConcurrentHashMap.newKeySet();
   private final Set<Certificate> dialedCertificates = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, List<Integer>> leaderNodeIdsByLoop = new ConcurrentHashMap<>();
   private volatile boolean isComplete;
 
   public RevocationSync(int nodeId, boolean usesTls) {
@@ -46,6 +48,15 @@ public final class RevocationSync {
   /** Records that all revocations of {@code peerId} are in effect on this node. */
   void addSource(int peerId) {
     sourceNodeIds.add(peerId);
+  }
+
+  void recordLeaders(int loopIndex, List<Integer> leaderNodeIds) {
+    leaderNodeIdsByLoop.put(loopIndex, leaderNodeIds);
+  }
+
+  /** Returns the leaders of this node's groups, as of each loop's last maintenance. */
+  List<Integer> listLeaderNodeIds() {
+    return leaderNodeIdsByLoop.values().stream().flatMap(List::stream).toList();
   }
 
   List<Integer> listMissingSources(List<Integer> peerIds) {

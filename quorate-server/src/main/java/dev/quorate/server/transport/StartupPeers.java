@@ -9,7 +9,7 @@ import dev.quorate.server.core.LoopCore;
  */
 final class StartupPeers {
   /** Then every peer is read, because all the others may have new addresses. */
-  private static final long MAX_DELAY_MS = 5_000;
+  private static final long MAX_DELAY_MS = 10_000;
 
   private final long deadlineMs = EventLoop.getMonotonicTimeMs() + MAX_DELAY_MS;
 
