@@ -1,11 +1,4 @@
 package dev.quorate.server;
-import dev.quorate.server.security.TlsCredentials;
-import dev.quorate.server.security.Identity;
-import java.time.Instant;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.function.ThrowingConsumer;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,14 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.quorate.client.ClientConfig;
 import dev.quorate.server.config.TlsConfig;
 import dev.quorate.server.security.CertificateAuthority;
+import dev.quorate.server.security.Identity;
+import dev.quorate.server.security.TlsCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes and clients adopt only TLS files with which they can connect. */
 class CertificateRotationTest {
@@ -52,10 +52,11 @@ class CertificateRotationTest {
 
   @Test
   void clientKeepsItsCredentialsWhileOnlyTheCertificateIsReplaced() throws Throwable {
-    assertClientReconnectsAfter(service -> {
-      TlsConfig renewed = authority.issueServiceCertificate("renewed", List.of("*"));
-      Files.copy(renewed.certificateFile(), service.certificateFile(), REPLACE_EXISTING);
-    });
+    assertClientReconnectsAfter(
+        service -> {
+          TlsConfig renewed = authority.issueServiceCertificate("renewed", List.of("*"));
+          Files.copy(renewed.certificateFile(), service.certificateFile(), REPLACE_EXISTING);
+        });
   }
 
   @ParameterizedTest
@@ -65,27 +66,45 @@ class CertificateRotationTest {
     "P-256, clientAuth, quorate:operator, certificates",
     "P-256, clientAuth, quorate:service:*, foreign"
   })
-  void clientKeepsItsCredentialsIfNodesWouldRefuseTheRenewedOnes(String curve, String usage, String role, String issuerDirectory) throws Throwable {
+  void clientKeepsItsCredentialsIfNodesWouldRefuseTheRenewedOnes(
+      String curve, String usage, String role, String issuerDirectory) throws Throwable {
     CertificateAuthority.create(directory.resolve("foreign"));
-    String command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:%1$s -nodes -subj /CN=stock -addext extendedKeyUsage=%2$s -addext subjectAltName=URI:%3$s -addext basicConstraints=CA:FALSE -CA %4$s/ca.pem -CAkey %4$s/ca.key -keyout certificates/stock.key -out certificates/stock.pem".formatted(curve, usage, role, issuerDirectory);
+    String command =
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:%1$s -nodes -subj /CN=stock -addext extendedKeyUsage=%2$s -addext subjectAltName=URI:%3$s -addext basicConstraints=CA:FALSE -CA %4$s/ca.pem -CAkey %4$s/ca.key -keyout certificates/stock.key -out certificates/stock.pem"
+            .formatted(curve, usage, role, issuerDirectory);
 
-    assertClientReconnectsAfter(_ -> assertThat(new ProcessBuilder(command.split(" ")).directory(directory.toFile()).start().waitFor()).isZero());
+    assertClientReconnectsAfter(
+        _ ->
+            assertThat(
+                    new ProcessBuilder(command.split(" "))
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero());
   }
 
   @Test
   void expiryIsThatOfTheAuthorityIfEarlier() throws IOException {
-    TlsConfig files = authority.issueCertificate("long", new Identity.Node(1), HOSTS, Duration.ofDays(10_000));
+    TlsConfig files =
+        authority.issueCertificate("long", new Identity.Node(1), HOSTS, Duration.ofDays(10_000));
 
-    assertThat(TlsCredentials.load(files).getExpiry()).isBefore(Instant.now().plus(Duration.ofDays(7_301)));
+    assertThat(TlsCredentials.load(files).getExpiry())
+        .isBefore(Instant.now().plus(Duration.ofDays(7_301)));
   }
 
   @Test
   void keyOfAReplacedAuthorityIsNamed() throws IOException {
     CertificateAuthority.create(directory.resolve("next"));
     CertificateAuthority.create(directory.resolve("previous"));
-    Files.copy(directory.resolve("next/ca.pem"), directory.resolve("previous/ca.pem"), REPLACE_EXISTING);
+    Files.copy(
+        directory.resolve("next/ca.pem"), directory.resolve("previous/ca.pem"), REPLACE_EXISTING);
 
-    assertThatIOException().isThrownBy(() -> CertificateAuthority.load(directory.resolve("previous")).issueOperatorCertificate("alice")).withMessageContaining("ca.key is not the key");
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                CertificateAuthority.load(directory.resolve("previous"))
+                    .issueOperatorCertificate("alice"))
+        .withMessageContaining("ca.key is not the key");
   }
 
   private void assertClientReconnectsAfter(ThrowingConsumer<TlsConfig> renewal) throws Throwable {

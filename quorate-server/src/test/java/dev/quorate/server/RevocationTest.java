@@ -1,9 +1,4 @@
 package dev.quorate.server;
-import dev.quorate.server.security.Identity;
-import dev.quorate.server.wire.Directory;
-import dev.quorate.server.core.PeerMessageCodec;
-import dev.quorate.server.core.PeerMessage;
-import java.nio.ByteBuffer;
 
 import static dev.quorate.server.CheckoutDriver.TIMEOUT;
 import static dev.quorate.server.RawConnection.createHello;
@@ -19,10 +14,15 @@ import dev.quorate.server.config.ClusterConfig;
 import dev.quorate.server.config.NodeConfig;
 import dev.quorate.server.config.NodeEndpoint;
 import dev.quorate.server.config.TlsConfig;
+import dev.quorate.server.core.PeerMessage;
+import dev.quorate.server.core.PeerMessageCodec;
 import dev.quorate.server.security.CertificateAuthority;
+import dev.quorate.server.security.Identity;
 import dev.quorate.server.security.SerialNumbers;
+import dev.quorate.server.wire.Directory;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -43,6 +43,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationTest {
   @TempDir Path directory;
@@ -99,24 +100,35 @@ class RevocationTest {
     cluster.killNode(1);
     cluster.killNode(2);
 
-    assertThatIOException().isThrownBy(() -> revokeCertificate(leaked.certificateFile(), Duration.ZERO)).withMessageContaining("Only 0 of 3 nodes");
+    assertThatIOException()
+        .isThrownBy(() -> revokeCertificate(leaked.certificateFile(), Duration.ZERO))
+        .withMessageContaining("Only 0 of 3 nodes");
     assertThat(sendHello(3, leaked).getRefusal()).isEmpty();
   }
 
   @Test
   void nodeThatMissedARevocationReadsNothingFromTheRevokedPeer() throws IOException {
-    TlsConfig leakedNode = CertificateAuthority.load(directory.resolve("certificates")).issueCertificate("leaked-node", new Identity.Node(2), List.of("127.0.0.1"), Duration.ofDays(1));
+    TlsConfig leakedNode =
+        CertificateAuthority.load(directory.resolve("certificates"))
+            .issueCertificate(
+                "leaked-node", new Identity.Node(2), List.of("127.0.0.1"), Duration.ofDays(1));
     cluster.stopNode(3);
     revokeCertificate(leakedNode.certificateFile(), TIMEOUT);
     cluster.killNode(2);
     cluster.killNode(1);
     cluster.startNode(3);
-    PeerMessage gossip = new PeerMessage.Gossip(2, Directory.newBuilder().addRevokedSerialNumbers(SerialNumbers.readRevocationId(leaked.certificateFile())).build());
+    PeerMessage gossip =
+        new PeerMessage.Gossip(
+            2,
+            Directory.newBuilder()
+                .addRevokedSerialNumbers(SerialNumbers.readRevocationId(leaked.certificateFile()))
+                .build());
     ByteBuffer frame = ByteBuffer.allocate(PeerMessageCodec.getEncodedSize(gossip));
     PeerMessageCodec.encode(gossip, frame);
 
     try (RawConnection peer = openConnection(3, leakedNode)) {
-      peer.sendHello(createHello(Purpose.PEER).setClusterId(cluster.getConfig(3).cluster().id()).setNodeId(2));
+      peer.sendHello(
+          createHello(Purpose.PEER).setClusterId(cluster.getConfig(3).cluster().id()).setNodeId(2));
       peer.sendFrame(frame.array());
       cluster.startNode(2);
       cluster.waitUntil(status -> status.nodes().getLast().isReachable());
@@ -124,6 +136,16 @@ class RevocationTest {
       assertThat(sendHello(3, leaked).getRefusal()).isEmpty();
       peer.waitUntilClosed();
     }
+  }
+
+  /** Node 3 has the same input as if a partition had hidden a revocation of {@code leaked}. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void nodeWithoutAMajorityShowsNoStatus() throws IOException {
+    cluster.killNode(1);
+    cluster.killNode(2);
+
+    assertThat(getPage(3, leaked, "/api/history")).doesNotStartWith("HTTP/1.1 200");
   }
 
   @Test

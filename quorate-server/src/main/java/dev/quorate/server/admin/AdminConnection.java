@@ -94,7 +94,9 @@ final class AdminConnection implements Closeable {
       input.readFully(response);
       return response;
     } catch (EOFException e) {
-      throw new IOException("The node closed the connection" + TLS_HINT + ", and that the certificate is not revoked", e);
+      throw new IOException(
+          "The node closed the connection" + TLS_HINT + ", and that the certificate is not revoked",
+          e);
     }
   }
 }

@@ -68,14 +68,20 @@ public final class AdminService {
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
   public CompletableFuture<Boolean> fetchRevocations(AdminRequest change) {
     return loops
-        .callOnLoop(0, core -> core.fetchRevocations(change instanceof AdminRequest.RevokeCertificate))
+        .callOnLoop(
+            0, core -> core.fetchRevocations(change instanceof AdminRequest.RevokeCertificate))
         .thenCompose(isCurrent -> isCurrent);
   }
 
   /** Completes with whether {@code serialNumber} is revoked already, and that is stored. */
   public CompletableFuture<Boolean> confirmKnownRevocation(String serialNumber) {
-    return loops.callOnLoop(0, core -> core.isRevoked(serialNumber))
-        .thenCompose(isRevoked -> isRevoked ? revokeCertificate(serialNumber) : CompletableFuture.completedFuture(false));
+    return loops
+        .callOnLoop(0, core -> core.isRevoked(serialNumber))
+        .thenCompose(
+            isRevoked ->
+                isRevoked
+                    ? revokeCertificate(serialNumber)
+                    : CompletableFuture.completedFuture(false));
   }
 
   public CompletableFuture<NodeStatus> getNodeStatus() {

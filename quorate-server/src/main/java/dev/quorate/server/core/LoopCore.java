@@ -96,7 +96,9 @@ public final class LoopCore {
     if (!dataDirectory.listInitialReplicas().isEmpty()) {
       revocationSync.checkMajority(directory.listPeerIds());
     }
-    revocationQueries = new RevocationQueries(config.nodeId(), directory, router, revocationSync::listLeaderNodeIds);
+    revocationQueries =
+        new RevocationQueries(
+            config.nodeId(), directory, router, revocationSync::listLeaderNodeIds);
     requestQueue = new RequestQueue(runtime);
     groupsById = new HostedGroup[layout.groupCount()];
     for (ReplicaOptions options : dataDirectory.listInitialReplicas()) {
@@ -266,12 +268,13 @@ public final class LoopCore {
   /**
    * Fetches the peers' revocations. Call it on the loop of group 0.
    *
-   * @param requiresMajority if false, the leader of a hosted group suffices when no majority answers,
-   *     as after a forced recovery
+   * @param requiresMajority if false, the leader of a hosted group suffices when no majority
+   *     answers, as after a forced recovery
    * @return completes with whether enough nodes have answered
    */
   public CompletableFuture<Boolean> fetchRevocations(boolean requiresMajority) {
-    return revocationQueries.startQuery(random.nextLong(1, Long.MAX_VALUE), requiresMajority, runtime.getMonotonicTimeMs());
+    return revocationQueries.startQuery(
+        random.nextLong(1, Long.MAX_VALUE), requiresMajority, runtime.getMonotonicTimeMs());
   }
 
   /** Makes a starting node connect at once to {@code peerId}, which has connected to it. */
@@ -372,14 +375,19 @@ public final class LoopCore {
     Directory received = gossip.directory();
     dataDirectory.addRevocations(received.getRevokedSerialNumbersList());
     if (received.getRevocationQueryId() != 0) {
-      Directory.Builder reply = Directory.newBuilder().setRevocationReplyId(received.getRevocationQueryId()).addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
-      router.sendToNode(gossip.senderNodeId(), new PeerMessage.Gossip(config.nodeId(), reply.build()));
+      Directory.Builder reply =
+          Directory.newBuilder()
+              .setRevocationReplyId(received.getRevocationQueryId())
+              .addAllRevokedSerialNumbers(dataDirectory.listRevokedSerialNumbers());
+      router.sendToNode(
+          gossip.senderNodeId(), new PeerMessage.Gossip(config.nodeId(), reply.build()));
       return;
     }
     if (received.getRevocationReplyId() != 0) {
       if (acceptOrForward(/* groupId= */ 0, gossip)) {
         directory.mergeRevocations(received.getRevokedSerialNumbersList());
-        revocationQueries.recordReply(received.getRevocationReplyId(), gossip.senderNodeId(), runtime.getMonotonicTimeMs());
+        revocationQueries.recordReply(
+            received.getRevocationReplyId(), gossip.senderNodeId(), runtime.getMonotonicTimeMs());
       }
       return;
     }

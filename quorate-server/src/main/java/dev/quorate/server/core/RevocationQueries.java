@@ -44,7 +44,11 @@ final class RevocationQueries {
   CompletableFuture<Boolean> startQuery(long queryId, boolean requiresMajority, long nowMs) {
     Query query =
         new Query(
-            queryId, nowMs, requiresMajority, new HashSet<>(Set.of(nodeId)), new CompletableFuture<>());
+            queryId,
+            nowMs,
+            requiresMajority,
+            new HashSet<>(Set.of(nodeId)),
+            new CompletableFuture<>());
     queries.add(query);
     sendQuery(query);
     continueQueries(nowMs);
@@ -53,7 +57,9 @@ final class RevocationQueries {
 
   /** Follows the merge of the revocations in the reply of {@code peerId}. */
   void recordReply(long queryId, int peerId, long nowMs) {
-    queries.stream().filter(query -> query.id() == queryId).forEach(query -> query.sourceNodeIds().add(peerId));
+    queries.stream()
+        .filter(query -> query.id() == queryId)
+        .forEach(query -> query.sourceNodeIds().add(peerId));
     continueQueries(nowMs);
   }
 
@@ -77,7 +83,8 @@ final class RevocationQueries {
 
   private void sendQuery(Query query) {
     PeerMessage message =
-        new PeerMessage.Gossip(nodeId, Directory.newBuilder().setRevocationQueryId(query.id()).build());
+        new PeerMessage.Gossip(
+            nodeId, Directory.newBuilder().setRevocationQueryId(query.id()).build());
     for (int peerId : directory.listPeerIds()) {
       if (!query.sourceNodeIds().contains(peerId)) {
         router.sendToNode(peerId, message);

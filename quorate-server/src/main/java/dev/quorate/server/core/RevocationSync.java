@@ -1,8 +1,8 @@
 package dev.quorate.server.core;
-import java.util.Map;
-import java.security.cert.Certificate;
 
+import java.security.cert.Certificate;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 

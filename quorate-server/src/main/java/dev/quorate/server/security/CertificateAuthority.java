@@ -102,7 +102,11 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException e) {
       throw new IOException(files.privateKeyFile() + " is not usable: " + e, e);
     }
-    throw new IOException(files.privateKeyFile() + " is not the key of an authority in " + files.certificateFile() + "; after a rotation, replace it too");
+    throw new IOException(
+        files.privateKeyFile()
+            + " is not the key of an authority in "
+            + files.certificateFile()
+            + "; after a rotation, replace it too");
   }
 
   /** Issues {@code node-ID}, valid for the {@code hosts} by which others reach the node. */

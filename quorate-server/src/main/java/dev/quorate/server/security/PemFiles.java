@@ -56,7 +56,8 @@ final class PemFiles {
     } catch (IllegalArgumentException | IllegalStateException e) {
       throw new IOException(file + " is not a valid PEM file", e);
     }
-    throw new IOException(file + " contains no unencrypted PEM private key, or starts with a byte order mark");
+    throw new IOException(
+        file + " contains no unencrypted PEM private key, or starts with a byte order mark");
   }
 
   static void writeCertificate(X509Certificate certificate, Path file) throws IOException {

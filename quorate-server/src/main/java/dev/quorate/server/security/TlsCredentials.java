@@ -1,7 +1,4 @@
 package dev.quorate.server.security;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Optional;
 
 import dev.quorate.protocol.KeyPairs;
 import dev.quorate.server.config.TlsConfig;
@@ -15,7 +12,10 @@ import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -63,13 +63,24 @@ public final class TlsCredentials {
     return identity;
   }
 
-  /** Returns when the certificate, an intermediate or their authority expires, whichever is first. */
+  /**
+   * Returns when the certificate, an intermediate or their authority expires, whichever is first.
+   */
   public Instant getExpiry() {
-    Optional<Instant> authorityExpiry = authorities.stream()
-        .filter(authority -> authority.getSubjectX500Principal().equals(chain.getLast().getIssuerX500Principal()))
-        .map(authority -> authority.getNotAfter().toInstant())
-        .max(Comparator.naturalOrder());
-    return Stream.concat(authorityExpiry.stream(), chain.stream().map(certificate -> certificate.getNotAfter().toInstant())).min(Comparator.naturalOrder()).orElseThrow();
+    Optional<Instant> authorityExpiry =
+        authorities.stream()
+            .filter(
+                authority ->
+                    authority
+                        .getSubjectX500Principal()
+                        .equals(chain.getLast().getIssuerX500Principal()))
+            .map(authority -> authority.getNotAfter().toInstant())
+            .max(Comparator.naturalOrder());
+    return Stream.concat(
+            authorityExpiry.stream(),
+            chain.stream().map(certificate -> certificate.getNotAfter().toInstant()))
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   public SSLContext getContext() {

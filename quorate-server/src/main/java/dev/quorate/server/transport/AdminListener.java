@@ -1,5 +1,4 @@
 package dev.quorate.server.transport;
-import java.util.concurrent.CompletableFuture;
 
 import dev.quorate.server.admin.AdminCodec;
 import dev.quorate.server.admin.AdminException;
@@ -8,6 +7,7 @@ import dev.quorate.server.admin.AdminService;
 import dev.quorate.server.security.Identity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Serves an operator's requests, one at a time. */
@@ -55,15 +55,25 @@ final class AdminListener implements FrameListener {
     if (filter == null || !(request instanceof AdminRequest.Change)) {
       return service.handleRequest(request, operatorName);
     }
-    return service.fetchRevocations(request).<Object>thenComposeAsync(isCurrent -> {
-      if (isCurrent && !filter.isCertificateRevoked()) {
-        return service.handleRequest(request, operatorName).thenApply(result -> result);
-      }
-      // A revocation needs only a majority, so one node's refusal must not end the command.
-      return request instanceof AdminRequest.RevokeCertificate revoke
-          ? service.confirmKnownRevocation(revoke.serialNumber()).thenApply(result -> result)
-          : CompletableFuture.failedFuture(new AdminException(isCurrent ? "The operator's certificate is revoked" : "The node reaches too few nodes to verify that the operator's certificate is not revoked"));
-    }, loop);
+    return service
+        .fetchRevocations(request)
+        .<Object>thenComposeAsync(
+            isCurrent -> {
+              if (isCurrent && !filter.isCertificateRevoked()) {
+                return service.handleRequest(request, operatorName).thenApply(result -> result);
+              }
+              // A revocation needs only a majority, so one node's refusal must not end the command.
+              return request instanceof AdminRequest.RevokeCertificate revoke
+                  ? service
+                      .confirmKnownRevocation(revoke.serialNumber())
+                      .thenApply(result -> result)
+                  : CompletableFuture.failedFuture(
+                      new AdminException(
+                          isCurrent
+                              ? "The operator's certificate is revoked"
+                              : "The node reaches too few nodes to verify that the operator's certificate is not revoked"));
+            },
+            loop);
   }
 
   private void sendResponse(byte[] response) {

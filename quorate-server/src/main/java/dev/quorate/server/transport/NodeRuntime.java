@@ -48,7 +48,10 @@ public final class NodeRuntime implements LoopDispatcher, AutoCloseable {
       throws IOException {
     listenAddress = resolveListenAddress(config);
     TlsConfig tls = config.tls();
-    credentials = tls == null ? null : new ReloadingCredentials(tls, config.nodeId(), config.getAdvertisedAddress().host());
+    credentials =
+        tls == null
+            ? null
+            : new ReloadingCredentials(tls, config.nodeId(), config.getAdvertisedAddress().host());
     if (credentials != null) {
       ReloadingCredentials loaded = credentials;
       background.execute(() -> TlsWarmUp.runHandshakes(loaded, () -> isStarting));

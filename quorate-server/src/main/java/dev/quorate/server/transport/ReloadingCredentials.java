@@ -69,7 +69,8 @@ final class ReloadingCredentials {
       if (!loaded.hasSameCertificates(current.credentials())) {
         Contexts changed = Contexts.create(loaded, files);
         if (!changed.isValidForHost(advertisedHost) && current.isValidForHost(advertisedHost)) {
-          throw new IOException(files.certificateFile() + " is not valid for the node's host " + advertisedHost);
+          throw new IOException(
+              files.certificateFile() + " is not valid for the node's host " + advertisedHost);
         }
         current = changed;
         LOGGER.info("New connections use the changed TLS files");

@@ -1,6 +1,6 @@
 package dev.quorate.server.transport;
-import dev.quorate.server.core.RevocationSync;
 
+import dev.quorate.server.core.RevocationSync;
 import dev.quorate.server.security.SerialNumbers;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,7 +9,6 @@ import io.netty.util.ReferenceCountUtil;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -27,9 +26,7 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
   private boolean hasCheckedCompleteList;
 
   RevocationFilter(
-      SSLEngine engine,
-      Supplier<List<String>> revokedSerialNumbers,
-      RevocationSync sync) {
+      SSLEngine engine, Supplier<List<String>> revokedSerialNumbers, RevocationSync sync) {
     this.sync = sync;
     this.engine = engine;
     this.revokedSerialNumbers = revokedSerialNumbers;
@@ -43,19 +40,24 @@ final class RevocationFilter extends ChannelInboundHandlerAdapter {
 
   /** See {@link StartupPeers}. */
   boolean isUnverified() {
-    return !sync.isComplete() && !(findCertificate() instanceof X509Certificate certificate && sync.isDialedCertificate(certificate));
+    return !sync.isComplete()
+        && !(findCertificate() instanceof X509Certificate certificate
+            && sync.isDialedCertificate(certificate));
   }
 
   /** For input that has passed this filter, and was then delayed. */
   boolean isCertificateRevoked() {
-    return !(findCertificate() instanceof X509Certificate certificate) || isRevoked(certificate, revokedSerialNumbers.get());
+    return !(findCertificate() instanceof X509Certificate certificate)
+        || isRevoked(certificate, revokedSerialNumbers.get());
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object input) {
     // Read before the list, which is updated before the sync completes.
     hasCheckedCompleteList = sync.isComplete();
-    if (!hasCheckedCompleteList && engine.getUseClientMode() && findCertificate() instanceof X509Certificate dialed) {
+    if (!hasCheckedCompleteList
+        && engine.getUseClientMode()
+        && findCertificate() instanceof X509Certificate dialed) {
       sync.addDialedCertificate(dialed);
     }
     List<String> revoked = revokedSerialNumbers.get();

@@ -1,7 +1,7 @@
 package dev.quorate.server.transport;
-import dev.quorate.server.core.RevocationSync;
 
 import dev.quorate.protocol.TcpOptions;
+import dev.quorate.server.core.RevocationSync;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -18,7 +18,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,8 @@ final class SocketProvider {
   private final ChannelCustomizer customizer;
   private final @Nullable ReloadingCredentials credentials;
   private volatile Supplier<List<String>> revokedSerialNumbers = List::of;
-  private volatile RevocationSync revocationSync = new RevocationSync(/* nodeId= */ 0, /* usesTls= */ true);
+  private volatile RevocationSync revocationSync =
+      new RevocationSync(/* nodeId= */ 0, /* usesTls= */ true);
 
   SocketProvider(
       int loopCount, ChannelCustomizer customizer, @Nullable ReloadingCredentials credentials) {
@@ -101,9 +101,7 @@ final class SocketProvider {
       }
       channel
           .pipeline()
-          .addLast(
-              tls,
-              new RevocationFilter(tls.engine(), revokedSerialNumbers, revocationSync));
+          .addLast(tls, new RevocationFilter(tls.engine(), revokedSerialNumbers, revocationSync));
     }
   }
 }

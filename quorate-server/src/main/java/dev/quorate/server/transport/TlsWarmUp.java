@@ -1,14 +1,14 @@
 package dev.quorate.server.transport;
-import dev.quorate.server.security.TlsCredentials;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLEngine;
 
 import dev.quorate.server.security.Identity;
+import dev.quorate.server.security.TlsCredentials;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +53,8 @@ final class TlsWarmUp {
     }
   }
 
-  private static void exchangeHandshake(EmbeddedChannel server, EmbeddedChannel client) throws IOException {
+  private static void exchangeHandshake(EmbeddedChannel server, EmbeddedChannel client)
+      throws IOException {
     try {
       while (!client.outboundMessages().isEmpty()) {
         transferOutput(client, server);

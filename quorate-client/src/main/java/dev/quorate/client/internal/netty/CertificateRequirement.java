@@ -66,7 +66,8 @@ enum CertificateRequirement {
       case SERVICE_ROLE -> {
         Collection<List<?>> names = certificate.getSubjectAlternativeNames();
         yield names != null
-            && names.stream().anyMatch(name -> TlsCredentials.hasUriPrefix(name, "quorate:service"));
+            && names.stream()
+                .anyMatch(name -> TlsCredentials.hasUriPrefix(name, "quorate:service"));
       }
       case TRUSTED_AUTHORITY -> isTrusted(chain, authorities);
     };

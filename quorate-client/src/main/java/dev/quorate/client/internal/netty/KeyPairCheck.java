@@ -1,14 +1,14 @@
 package dev.quorate.client.internal.netty;
-import java.security.cert.CertificateException;
-import java.nio.file.Path;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.protocol.KeyPairs;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 

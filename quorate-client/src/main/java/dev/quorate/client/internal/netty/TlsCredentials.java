@@ -1,5 +1,4 @@
 package dev.quorate.client.internal.netty;
-import java.util.Set;
 
 import dev.quorate.client.ClientConfig;
 import dev.quorate.client.ServerAddress;
@@ -12,6 +11,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
