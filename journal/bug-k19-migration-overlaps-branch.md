@@ -22,4 +22,7 @@ would stop all branches, so statements that cannot run in a transaction only wai
 The test also showed that Spring Boot cannot derive a data source from the starter's, so `spring.sql.init.username` fails the startup. By reading, so does a
 migration `user` without a `url`. Letting `unwrap(DataSource.class)` return the pool would fix that, but would hand the bare pool to any caller.
 
+It then failed once with `SQLITE_BUSY_SNAPSHOT`: another instance had stored a checkpoint between Liquibase's catalog query and its DDL. A migration's
+transaction that has read no table of the application now starts again in that case (`MigrationTest#checkpointAfterCatalogQueryDoesNotFailMigration`).
+
 **Test.** `MigrationOverlapTest`, `MigrationTest#queryOfMigrationToolDoesNotReturnUndoneValue`, `RollingMigrationTest`.

@@ -116,6 +116,20 @@ final class MigrationTest extends EngineTest {
   }
 
   @Test
+  void checkpointAfterCatalogQueryDoesNotFailMigration() throws SQLException {
+    try (Connection connection = openMigrationConnection(TestCluster.TIMEOUT)) {
+      connection.setAutoCommit(false);
+      connection.getMetaData().getTables(null, null, "note", null).close();
+      database.execute("INSERT INTO quorate_checkpoint VALUES ('other', 'other', 1)");
+
+      executeSql(connection, "CREATE TABLE note (id INT PRIMARY KEY)");
+      connection.commit();
+    }
+
+    assertThat(database.dumpTable("note")).isEmpty();
+  }
+
+  @Test
   void writerThatFollowsUnlockedWaitIsNoticed() throws SQLException {
     createStock();
     GlobalTransaction transaction = wrapped.beginTransaction();

@@ -3,6 +3,7 @@ package dev.quorate.jdbc.internal.proxy;
 import dev.quorate.jdbc.internal.dialect.ConstraintControl;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Dialects;
+import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.internal.session.CatalogReader;
@@ -38,6 +39,9 @@ public final class MigrationConnection extends JdbcProxy {
 
   private boolean holdsTableLocks;
   private boolean hasBegunWithSql;
+
+  /** Whether the open transaction has neither a savepoint nor a read of an application's table. */
+  private boolean isRestartable = true;
 
   private MigrationConnection(
       DataSource pool, Connection delegate, Dialect dialect, Duration timeout) {
@@ -88,6 +92,11 @@ public final class MigrationConnection extends JdbcProxy {
   @Nullable Object handleCall(Object proxy, Method method, Arguments arguments)
       throws SQLException {
     Object result = callDelegate(delegate, method, arguments);
+    switch (method.getName()) {
+      case "commit", "rollback" -> isRestartable = arguments.size() == 0;
+      case "setSavepoint" -> isRestartable = false;
+      default -> {}
+    }
     return result instanceof Statement statement
         ? new MigrationStatement(proxy, statement, findSql(arguments))
             .createProxy(method.getReturnType())
@@ -123,18 +132,18 @@ public final class MigrationConnection extends JdbcProxy {
     for (String sql : statements) {
       controlsLocks |= recordControl(sql);
     }
+    if (isInTransaction && dialect.getSingleWriter().isPresent() && mayWrite(statements, effects)) {
+      acquireSqliteLock();
+    }
     if (effects.kind() == MigrationEffects.Kind.NONE) {
+      isRestartable &= statements.stream().noneMatch(sql -> hasVerb(sql, "SAVEPOINT"));
       statement.runStatement();
       return;
     }
-    if (isInTransaction
-        && dialect.getSingleWriter().isPresent()
-        && effects.kind() != MigrationEffects.Kind.QUERY) {
-      // After a read, another connection's commit would make the write fail.
-      Queries.executeSql(delegate, MigrationGuard.SQLITE_LOCK_SQL);
-    }
+
     MigrationGuard guard =
         new MigrationGuard(delegate, dialect, this::readRecords, effects, timeout);
+    isRestartable &= guard.isEmpty() || !isInTransaction;
     guard.awaitCurrentWriters();
     if (holdsTableLocks || guard.isEmpty()) {
       statement.runStatement();
@@ -150,6 +159,30 @@ public final class MigrationConnection extends JdbcProxy {
       guard.runUnderSessionLock(delegate, statement);
     } else {
       guard.runStatement(isInTransaction, statement);
+    }
+  }
+
+  private boolean mayWrite(List<String> statements, MigrationEffects effects) {
+    return effects.kind().compareTo(MigrationEffects.Kind.QUERY) > 0
+        || statements.stream().anyMatch(sql -> hasVerb(sql, "CREATE", "ALTER", "DROP"));
+  }
+
+  private boolean hasVerb(String sql, String... verbs) {
+    return List.of(verbs).contains(MigrationEffects.findVerb(sql, dialect.getSyntax()));
+  }
+
+  /** After a read, any other commit makes a write fail, and phase two commits every second. */
+  private void acquireSqliteLock() throws SQLException {
+    try {
+      Queries.executeSql(delegate, MigrationGuard.SQLITE_LOCK_SQL);
+    } catch (SQLException failure) {
+      if (!isRestartable
+          || hasBegunWithSql
+          || dialect.classifyFailure(failure) != FailureKind.LOCK_TIMEOUT) {
+        throw failure;
+      }
+      delegate.rollback(); // It has written nothing, or it would hold the lock.
+      Queries.executeSql(delegate, MigrationGuard.SQLITE_LOCK_SQL);
     }
   }
 
