@@ -119,7 +119,7 @@ public final class QuorateDataSource implements DataSource, AutoCloseable {
               new ContendedRows(),
               new HotRows(),
               new PendingUndos(),
-              new RecentQueries(),
+              new RecentQueries(resource),
               catalog,
               new OutsideCatalogReader(phaseTwoSession, phaseTwoSessions),
               new Planner(dialect, catalog),

@@ -1,4 +1,5 @@
 package dev.quorate.spring.http;
+import dev.quorate.jdbc.internal.transaction.RequestReads;
 
 import dev.quorate.client.QuorateClient;
 import dev.quorate.spring.QuorateProperties;
@@ -48,6 +49,18 @@ public final class HttpServerAutoConfiguration {
         @Value("${spring.security.filter.order:-100}") int securityFilterOrder) {
       return registerFilter(
           TransactionFilter::joinTransaction, Math.max(securityFilterOrder, FILTER_ORDER) + 1);
+    }
+
+    /** Runs last, so that the writes of other filters do not depend on the handler's reads. */
+    @Bean
+    FilterRegistrationBean<Filter> quorateRequestReadsFilter() {
+      return registerFilter(
+          (request, response, chain) -> {
+            try (RequestReads ignored = RequestReads.beginRequest()) {
+              chain.doFilter(request, response);
+            }
+          },
+          Ordered.LOWEST_PRECEDENCE);
     }
 
     private static FilterRegistrationBean<Filter> registerFilter(Filter filter, int order) {

@@ -118,15 +118,16 @@ record DirectRunner(
   private Execution runLockingRead(LockingReadPlan plan) throws SQLException {
     Command command = commands.get(0);
     DirectStep step = createStep(Access.LOCK, true);
+    ValidatedStep validated = new ValidatedStep(getConnection(), step, router.planReads(command), Comparison.CONCLUSIVE);
     router.runStep(
         new LockingReadStep(
             getConnection().getParticipant().planner(),
             getHolder().getNamespace(),
             command,
             plan.getStatement().waitPolicy(),
-            new ValidatedStep(
-                getConnection(), step, router.planReads(command), Comparison.CONCLUSIVE)),
+            validated),
         usedNames);
+    getConnection().getParticipant().recentQueries().addLockingRead(getHolder(), validated.getPlan(), command.parameters(), validated.getRead());
     return createExecution(step);
   }
 
@@ -157,9 +158,8 @@ record DirectRunner(
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
       getHolder().prepareSnapshot();
       recorded.beginRun();
-      recorded.getRead().skipRows();
       step.runStatement();
-      recentQueries.addQuery(plan, commands.get(0).parameters(), recorded.getRead());
+      recentQueries.addQuery(getHolder(), null, plan, commands.get(0).parameters(), recorded.getRead());
       return createExecution(step);
     }
     if (!plan.isEmpty() && getHolder().mayReadUncommitted()) {
@@ -179,7 +179,7 @@ record DirectRunner(
       ValidatedStep validated =
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
       router.runStep(validated, usedNames);
-      recentQueries.addQuery(plan, commands.get(0).parameters(), validated.getRead());
+      recentQueries.addQuery(getHolder(), reads, plan, commands.get(0).parameters(), validated.getRead());
     } catch (SQLException failure) {
       if (!reads.needsRepeat()) {
         throw failure;

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.proxy;
 
+import dev.quorate.jdbc.internal.transaction.Step.Access;
+
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -51,6 +53,9 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     namespace = holder.getNamespace();
     tracker = connection.getTransaction().getReads();
     statement.getResults().setRead(read);
+    if (plan.hasUncapturedWrites()) {
+      tracker.requestScopeReads();
+    }
     if (statement.getAccess() == Access.READ
         && comparison != Comparison.INCONCLUSIVE
         && !holder.isSessionModified()
@@ -122,6 +127,11 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
   @Override
   public boolean isStreaming() throws SQLException {
     return statement.isStreaming();
+  }
+
+  @Override
+  public boolean isRepeatable() {
+    return statement.isRepeatable();
   }
 
   @Override

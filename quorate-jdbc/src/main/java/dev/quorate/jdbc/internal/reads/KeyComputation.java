@@ -25,14 +25,14 @@ final class KeyComputation {
   /** Bounds the round trips for key values that only the server can compute. */
   private static final int MAX_QUERY_COUNT = 32;
 
-  private final SessionSupplier sessions;
+  private final @Nullable SessionSupplier sessions;
   private final Parameters parameters;
   private final @Nullable ReturnedValues returnedValues;
   private final ReadKeys keys = new ReadKeys();
   private int queryCount;
 
   KeyComputation(
-      SessionSupplier sessions, Parameters parameters, @Nullable ReturnedValues returnedValues) {
+      @Nullable SessionSupplier sessions, Parameters parameters, @Nullable ReturnedValues returnedValues) {
     this.sessions = sessions;
     this.parameters = parameters;
     this.returnedValues = returnedValues;
@@ -208,7 +208,7 @@ final class KeyComputation {
   private @Nullable Object computeKeyValue(Comparison comparison, Object value)
       throws SQLException {
     Object keyValue = comparison.converter().convertValue(value);
-    if (keyValue != null || !canQuery(comparison, value) || ++queryCount > MAX_QUERY_COUNT) {
+    if (keyValue != null || sessions == null || !canQuery(comparison, value) || ++queryCount > MAX_QUERY_COUNT) {
       return keyValue;
     }
     try {

@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.reads;
 
+import java.util.List;
+
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Table;
@@ -23,6 +25,14 @@ public final class ReadKeys {
 
   public Set<ReadKey> getKeys() {
     return keys;
+  }
+
+  /** Returns the rows that the reads name by primary key. */
+  public List<LockKey> listRows() {
+    return keys.stream()
+        .filter(ReadKey.WriteLock.class::isInstance)
+        .map(key -> ((ReadKey.WriteLock) key).key())
+        .toList();
   }
 
   /** Returns, by table, the keys that match debits under a reservation. */

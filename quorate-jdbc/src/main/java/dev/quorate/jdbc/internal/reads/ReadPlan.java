@@ -145,10 +145,27 @@ public final class ReadPlan {
         this, parameters, resultColumns.isEmpty() ? null : new ReturnedValues(resultColumns));
   }
 
-  /** Returns keys that cover any result of a query. */
-  public ReadKeys computeQueryKeys(SessionSupplier sessions, Parameters parameters)
+  /** Returns the keys of every writer and every debit of the tables that it reads. */
+  public ReadKeys computeTableKeys() {
+    ReadKeys keys = new ReadKeys();
+    Stream.concat(Stream.ofNullable(reads.target), reads.others.getReads().stream())
+        .forEach(read -> keys.addTable(read.table()));
+    if (reads.others.getUnknownCause() != null) {
+      keys.addKey(ReadKey.EVERY_WRITER);
+    }
+    return keys;
+  }
+
+  /**
+   * Returns keys that cover any result of a query. Without {@code sessions}, a value that only the
+   * database can convert gives the key of its table.
+   */
+  public ReadKeys computeQueryKeys(@Nullable SessionSupplier sessions, Parameters parameters)
       throws SQLException {
-    KeyComputation computation = new KeyComputation(sessions, parameters, null);
+    return computeQueryKeys(new KeyComputation(sessions, parameters, null));
+  }
+
+  ReadKeys computeQueryKeys(KeyComputation computation) throws SQLException {
     computation.addReads(reads.others);
     if (reads.target != null) {
       computation.addRead(reads.target);

@@ -53,6 +53,11 @@ public final class StatementRead {
     updateCount = rowCount;
   }
 
+  /** Like {@link ReadPlan#computeQueryKeys}, for the reported rows only. */
+  public ReadKeys computeQueryKeys(SessionSupplier sessions) throws SQLException {
+    return plan.computeQueryKeys(new KeyComputation(sessions, parameters, returnedValues));
+  }
+
   /** Returns the keys for what has been reported. Text that is not ASCII can take a query. */
   public ReadKeys computeKeys(SessionSupplier sessions) throws SQLException {
     return plan.computeKeys(new KeyComputation(sessions, parameters, returnedValues), updateCount);

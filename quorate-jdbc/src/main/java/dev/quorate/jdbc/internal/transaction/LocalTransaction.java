@@ -102,6 +102,7 @@ public final class LocalTransaction {
         if (step.getAccess() == Access.WRITE) {
           reads.recordWrite();
         }
+        reads.addScopeReads();
         runner =
             new StepRunner(
                 participant, holder, log, joinContext(step.getAccess()), step, precedesCommit);
@@ -171,7 +172,7 @@ public final class LocalTransaction {
     if (session != null && !(failure instanceof SQLFeatureNotSupportedException)) {
       session.getWriteCounter().stopCounting();
     }
-    reads.recordFailure();
+    reads.recordFailure(failure);
     abortAfterUncapturedWrite(failure);
     FailureKind kind = participant.sessions().recordFailure(failure);
     if (kind == FailureKind.CONNECTION || kind == FailureKind.TRANSACTION_ROLLBACK) {
@@ -418,7 +419,7 @@ public final class LocalTransaction {
   public void abort(Exception cause) {
     if (!isEnded) {
       abortCause = cause;
-      reads.recordFailure();
+      reads.recordFailure(cause);
       try {
         holder.rollBackSession();
       } catch (SQLException rollbackFailure) {

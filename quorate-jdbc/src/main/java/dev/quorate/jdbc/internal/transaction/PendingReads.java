@@ -18,6 +18,10 @@ final class PendingReads {
     reads.add(read);
   }
 
+  synchronized void clearReads() {
+    reads.clear();
+  }
+
   synchronized List<RecordedRead> listReads() {
     reads.removeIf(RecordedRead::isComplete);
     return new ArrayList<>(reads);

@@ -1,5 +1,9 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import java.util.concurrent.atomic.AtomicReference;
+import dev.quorate.client.QuorateException;
+import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
+
 import dev.quorate.client.BranchVote;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
@@ -26,12 +30,18 @@ import org.jspecify.annotations.Nullable;
  * ended local transactions of its context. See journal/read-validation-in-the-wrapper.md.
  */
 public final class ReadTracker {
+  private record ScopeRead(ReadKeys keys, RecordedRead read) {}
+
   private final Participant participant;
   private final SessionHolder holder;
   private final PendingReads ownReads = new PendingReads();
-  private final AtomicBoolean areReadsClaimed = new AtomicBoolean(true);
+  private final AtomicReference<TransactionState> state = new AtomicReference<>(TransactionState.OPEN);
   private final PendingReads threadReads = new PendingReads();
-  private final Map<ReadKeys, Set<LockKey>> threadReadRows = new HashMap<>();
+  private final Map<EarlierQuery, Set<LockKey>> threadReadRows = new HashMap<>();
+  private final Map<EarlierQuery, ScopeRead> scopeReads = new HashMap<>();
+  private List<ReadScope> scopes = List.of();
+  private boolean needsScopeReads;
+  private boolean hasRollbackError;
   private final List<Runnable> commitActions = new ArrayList<>(0);
   private final Set<ReadPlan> plans = new HashSet<>();
   private final Set<ReadKey> overwrittenKeys = new HashSet<>();
@@ -111,24 +121,46 @@ public final class ReadTracker {
   }
 
   /** Adds the part of an earlier query of the thread that has read the overwritten {@code rows}. */
-  void addEarlierRead(
-      @Nullable RecordedRead original,
-      Snapshot snapshot,
-      ReadKeys keys,
-      Set<LockKey> rows,
-      RecordedRead.Repetition query) {
-    boolean isCovered = original != null && (original.isComplete() || original.isClaimed());
+  void addEarlierRead(EarlierQuery query, ReadKeys keys, Set<LockKey> rows) {
     // A replay writes the rows again.
-    Set<LockKey> addedRows = threadReadRows.computeIfAbsent(keys, absent -> new HashSet<>());
+    Set<LockKey> addedRows = threadReadRows.computeIfAbsent(query, absent -> new HashSet<>());
     List<LockKey> unlockedRows =
         rows.stream()
             .filter(row -> !rereadKeys.contains(ReadKey.ofLock(row)) && !addedRows.contains(row))
             .toList();
-    if (!isCovered && !unlockedRows.isEmpty()) {
+    if (!scopeReads.containsKey(query) && !unlockedRows.isEmpty()) {
       addedRows.addAll(unlockedRows);
       threadReads.addRead(
-          RecordedRead.createForKeys(snapshot, keys.limitToRows(unlockedRows), query));
+          RecordedRead.createForKeys(query.getSnapshot(), keys.limitToRows(unlockedRows), query::hasSameResult));
     }
+  }
+
+  /** Precedes a write to a table that is not excluded. */
+  public void requestScopeReads() {
+    needsScopeReads = true;
+  }
+
+  /** Adds the earlier queries of the connection and the request, if a write needs them. */
+  void addScopeReads() throws SQLException {
+    if (needsScopeReads) {
+      needsScopeReads = false;
+      scopes = participant.recentQueries().listScopes(holder);
+      for (ReadScope scope : scopes) {
+        scope.addReadsTo(this, holder);
+      }
+    }
+  }
+
+  void addScopeRead(EarlierQuery query, ReadKeys keys) {
+    if (!scopeReads.containsKey(query)) {
+      RecordedRead read = RecordedRead.createForKeys(query.getSnapshot(), keys, query::hasSameResult);
+      scopeReads.put(query, new ScopeRead(keys, read));
+      threadReads.addRead(read);
+    }
+  }
+
+  AtomicReference<TransactionState> getState() {
+    return state;
   }
 
   void addCommitAction(Runnable action) {
@@ -137,6 +169,10 @@ public final class ReadTracker {
 
   void recordCommit() {
     commitActions.forEach(Runnable::run);
+    if (hasWrite) {
+      state.set(TransactionState.EXEMPT);
+      scopeReads.forEach((query, scopeRead) -> query.recordValidation(scopeRead.keys));
+    }
   }
 
   /** Makes the reads of {@code tables} depend on undecided debits, which they otherwise ignore. */
@@ -148,6 +184,7 @@ public final class ReadTracker {
     if (contextReads == null || !contextReads.getContext().equals(context)) {
       contextReads = ContextReads.forContext(participant, context);
       contextReads.addTransaction(ownReads);
+      state.set(TransactionState.EXEMPT);
       contextReads.getAssignedTables().addAll(assignedTables);
       assignedTables = contextReads.getAssignedTables();
     }
@@ -178,7 +215,6 @@ public final class ReadTracker {
     RecordedRead read = step.getRead();
     if (read != null) {
       read.collectPlans(plans);
-      read.setClaimFlag(areReadsClaimed);
       if (!read.isComplete()) {
         ownReads.addRead(read);
       }
@@ -186,8 +222,12 @@ public final class ReadTracker {
   }
 
   /** Notes an error that may have aborted the database transaction. */
-  void recordFailure() {
+  void recordFailure(Exception failure) {
     hasFailure = true;
+    hasRollbackError |=
+        failure instanceof QuorateException
+            || (failure instanceof SQLException error
+                && String.valueOf(error.getSQLState()).startsWith("40"));
   }
 
   /** Precedes the end of the database transaction; see {@link TableNameCheck}. */
@@ -307,7 +347,7 @@ public final class ReadTracker {
     for (RecordedRead read : reads) {
       if (!read.repeatIfStale(holder)) {
         throw SqlErrors.createSerializationFailure(
-            "one of its earlier local transactions may have read a write that was undone", null);
+            "an earlier local transaction may have read a write that was undone; repeat that query", null);
       }
     }
     holder.rollBackForRetry();
@@ -317,7 +357,26 @@ public final class ReadTracker {
   void endTransaction() {
     isEnded = true;
     commitActions.clear();
-    areReadsClaimed.set(hasWrite || hasFailure || contextReads != null);
+    if (hasRollbackError) {
+      state.set(TransactionState.EXEMPT);
+    } else {
+      state.compareAndSet(TransactionState.OPEN, hasWrite || hasFailure ? TransactionState.FAILED : TransactionState.READ_ONLY);
+    }
+    if (hasRollbackError) {
+      scopeReads.forEach(
+          (query, scopeRead) -> {
+            if (!scopeRead.read.isValid()) {
+              query.markRejected();
+            }
+          });
+    }
+    if (hasFailure) {
+      scopes.forEach(ReadScope::recordFailure);
+    }
+    // An ended transaction stays reachable from its queries.
+    scopeReads.clear();
+    threadReadRows.clear();
+    threadReads.clearReads();
     if (contextReads != null) {
       contextReads.endTransaction(ownReads);
     }

@@ -1,88 +1,87 @@
 package dev.quorate.jdbc.internal.transaction;
+import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.quorate.client.ReadKey;
-import dev.quorate.jdbc.internal.catalog.LockSet;
-import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.reads.ReadKeys;
-import dev.quorate.jdbc.internal.reads.ReadPlan;
-import dev.quorate.jdbc.internal.session.Parameters;
-import dev.quorate.jdbc.internal.session.SessionSupplier;
-import dev.quorate.protocol.LockKey;
-import java.lang.ref.SoftReference;
-import java.sql.SQLException;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.client.TransactionContext;
+import java.util.List;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import java.sql.SQLException;
+import com.github.benmanes.caffeine.cache.Cache;
+import java.util.Set;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.session.Parameters;
+
+import dev.quorate.client.Resource;
 
 /**
- * Each thread's latest plain queries in one database. A later local transaction of the thread that
- * overwrites one of their rows may store what they returned, and so validates that row's read.
+ * The plain queries of one database whose values a later local transaction may store, by
+ * {@linkplain ReadScope scope} and by {@linkplain ThreadQueries thread}.
  */
 public final class RecentQueries {
-  private static final int MAX_QUERY_COUNT = 32;
+  private final QueryConfirmer confirmer;
+  private final Cache<Thread, ThreadQueries> queriesByThread =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
-  /** An older query of a pooled thread probably belongs to another request. */
-  private static final Duration MAX_AGE = Duration.ofSeconds(30);
+  public RecentQueries(Resource resource) {
+    confirmer = new QueryConfirmer(resource);
+  }
 
-  /** Latest first. */
-  private final Cache<Thread, Deque<Query>> queriesByThread =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().expireAfterAccess(MAX_AGE).build();
+  ReadScope createConnectionScope() {
+    return new ReadScope(confirmer, /* includesTableScans= */ true);
+  }
 
-  private static final class Query {
-    final ReadPlan plan;
-    final Parameters parameters;
-    final Snapshot snapshot;
-    final SoftReference<RecordedRead> read;
+  /** Follows a successful query. {@code tracker} is null if the driver has committed it. */
+  public void addQuery(
+      SessionHolder holder,
+      @Nullable ReadTracker tracker,
+      ReadPlan plan,
+      Parameters parameters,
+      RecordedRead read)
+      throws SQLException {
+    AtomicReference<TransactionState> state =
+        tracker == null ? new AtomicReference<>(TransactionState.READ_ONLY) : tracker.getState();
+    recordQuery(holder, plan, new EarlierQuery(plan, parameters, read, state));
+  }
 
-    /** The rows that the thread has written or locked since, in committed local transactions. */
-    final Set<LockKey> supersededRows = ConcurrentHashMap.newKeySet();
+  /** Follows a locking read, which is already validated, and may be the new read of a retry. */
+  public void addLockingRead(
+      SessionHolder holder, ReadPlan plan, Parameters parameters, RecordedRead read)
+      throws SQLException {
+    recordQuery(
+        holder,
+        plan,
+        new EarlierQuery(plan, parameters, read, new AtomicReference<>(TransactionState.EXEMPT)));
+  }
 
-    @Nullable ReadKeys keys;
-
-    /** Whether it has failed a write. It then applies only to the rows that it names. */
-    volatile boolean isRejected;
-
-    Query(ReadPlan plan, Parameters parameters, RecordedRead read) {
-      this.plan = plan;
-      this.parameters = parameters;
-      this.read = new SoftReference<>(read);
-      snapshot = read.getSnapshot();
+  private void recordQuery(SessionHolder holder, ReadPlan plan, EarlierQuery query)
+      throws SQLException {
+    if (plan.getReadTables().isEmpty()) {
+      return;
     }
-
-    ReadKeys getKeys(SessionSupplier sessions) throws SQLException {
-      if (keys == null) {
-        keys = plan.computeQueryKeys(sessions, parameters);
+    listScopes(holder).forEach(scope -> scope.removeRejectedQueries(plan.getReadTables()));
+    queriesByThread
+        .get(Thread.currentThread(), absent -> new ThreadQueries(confirmer))
+        .addQuery(query);
+    // Otherwise an audit write would fail after each read of the suspended transaction's rows.
+    if (!query.isObsolete() && TransactionContext.listSuspended().isEmpty()) {
+      for (ReadScope scope : listScopes(holder)) {
+        scope.addQuery(query);
       }
-      return keys;
     }
-
-    boolean hasSameResult(SessionHolder holder) throws SQLException {
-      RecordedRead original = read.get();
-      isRejected = true;
-      isRejected = original == null || !original.repeatQuery(holder);
-      return !isRejected;
+    if (!query.isObsolete()) {
+      confirmer.submitQuery(query);
     }
   }
 
-  /** Follows a successful query. */
-  public void addQuery(ReadPlan plan, Parameters parameters, RecordedRead read) {
-    if (!plan.getReadTables().isEmpty()) {
-      Deque<Query> queries =
-          queriesByThread.get(Thread.currentThread(), absent -> new ArrayDeque<>());
-      queries.addFirst(new Query(plan, parameters, read));
-      if (queries.size() > MAX_QUERY_COUNT) {
-        queries.removeLast();
-      }
-    }
+  List<ReadScope> listScopes(SessionHolder holder) {
+    ReadScope request = RequestReads.findScope(confirmer);
+    return request == null
+        ? List.of(holder.getReadScope())
+        : List.of(holder.getReadScope(), request);
   }
 
   /**
@@ -96,39 +95,9 @@ public final class RecentQueries {
       LockSet locks,
       boolean assignsValues)
       throws SQLException {
-    Deque<Query> queries = queriesByThread.getIfPresent(Thread.currentThread());
-    if (queries == null) {
-      return;
-    }
-    long nowNanos = System.nanoTime();
-    queries.removeIf(query -> nowNanos - query.snapshot.timeNanos() > MAX_AGE.toNanos());
-    Set<LockKey> remainingRows = new HashSet<>(locks.getWriteKeys());
-    Set<List<Object>> laterQueries = new HashSet<>();
-    for (Query query : queries) {
-      if (remainingRows.isEmpty() || Collections.disjoint(tables, query.plan.getReadTables())) {
-        continue;
-      }
-      ReadKeys keys = query.getKeys(sessions);
-      Set<LockKey> namedRows =
-          remainingRows.stream()
-              .filter(row -> keys.getKeys().contains(ReadKey.ofLock(row)))
-              .collect(Collectors.toSet());
-      boolean matchesMark =
-          !query.isRejected
-              && keys.getKeys().stream()
-                  .anyMatch(key -> key instanceof ReadKey.MarkPattern && locks.matchesRead(key));
-      Set<LockKey> rows = new HashSet<>(matchesMark ? remainingRows : namedRows);
-      // A query that does not name a row may not have returned it, and hides only its own earlier
-      // runs.
-      remainingRows.removeAll(namedRows);
-      rows.removeIf(query.supersededRows::contains);
-      if (!laterQueries.add(List.of(query.plan, keys.getKeys())) || rows.isEmpty()) {
-        continue;
-      }
-      tracker.addCommitAction(() -> query.supersededRows.addAll(rows));
-      if (assignsValues) {
-        tracker.addEarlierRead(query.read.get(), query.snapshot, keys, rows, query::hasSameResult);
-      }
+    ThreadQueries queries = queriesByThread.getIfPresent(Thread.currentThread());
+    if (queries != null) {
+      queries.recordWrite(tracker, sessions, tables, locks, assignsValues);
     }
   }
 }

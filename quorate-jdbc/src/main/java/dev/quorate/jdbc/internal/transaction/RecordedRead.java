@@ -30,6 +30,11 @@ public final class RecordedRead {
     /** Follows the end of that transaction. A large result can no longer be compared. */
     default void limitMemory() {}
 
+    /** Returns whether the result is closed and recorded completely. */
+    default boolean isRepeatable() {
+      return true;
+    }
+
     /** Returns whether a new run on {@code holder} certainly gives the application's result. */
     boolean hasSameResult(SessionHolder holder) throws SQLException;
   }
@@ -67,7 +72,6 @@ public final class RecordedRead {
   private boolean mayLoseValidation;
   private boolean awaitsCredits;
   private int creditWaitCount;
-  private @Nullable AtomicBoolean isClaimed;
   private int changeCount;
 
   /**
@@ -86,13 +90,15 @@ public final class RecordedRead {
     return read;
   }
 
-  /** {@code flag} is set while its transaction is open, has failed, or validates its reads. */
-  synchronized void setClaimFlag(AtomicBoolean flag) {
-    isClaimed = flag;
+  /** See {@link StatementRead#computeQueryKeys}. Returns null while further rows may add keys. */
+  synchronized @Nullable ReadKeys computeEndedQueryKeys(SessionSupplier sessions) throws SQLException {
+    return openResult == null && executions.size() == 1
+        ? executions.get(0).read.computeQueryKeys(sessions)
+        : null;
   }
 
-  synchronized boolean isClaimed() {
-    return isClaimed != null && isClaimed.get();
+  synchronized boolean isRepeatable() {
+    return repetition != null && repetition.isRepeatable();
   }
 
   synchronized Snapshot getSnapshot() {

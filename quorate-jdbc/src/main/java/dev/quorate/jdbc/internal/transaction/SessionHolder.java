@@ -46,6 +46,7 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
   private final Map<String, Setting> settings = new LinkedHashMap<>();
   private final List<Cursor> cursors = new ArrayList<>(0);
   private final LastGeneratedKey lastKey = new LastGeneratedKey();
+  private final ReadScope readScope;
   private volatile @Nullable Session session;
   private String namespace;
   private int isolationLevel;
@@ -74,6 +75,11 @@ public final class SessionHolder implements SessionSupplier, CatalogReader {
     namespace = participant.poolDefaults().namespace();
     isolationLevel = participant.poolDefaults().isolationLevel();
     snapshot = createSnapshot();
+    readScope = participant.recentQueries().createConnectionScope();
+  }
+
+  ReadScope getReadScope() {
+    return readScope;
   }
 
   @Override

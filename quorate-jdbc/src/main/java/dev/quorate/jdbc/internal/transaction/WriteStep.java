@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.jdbc.internal.transaction.Step.Access;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
@@ -85,6 +87,7 @@ public final class WriteStep implements Step {
     this.participant = participant;
     this.holder = holder;
     this.tracker = tracker;
+    tracker.requestScopeReads();
     this.namespace = holder.getNamespace();
     for (Command command : commands) {
       if (groups.isEmpty() || !groups.get(groups.size() - 1).sql.equals(command.sql)) {

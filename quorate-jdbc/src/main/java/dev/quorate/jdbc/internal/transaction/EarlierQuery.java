@@ -1,0 +1,232 @@
+package dev.quorate.jdbc.internal.transaction;
+import java.lang.ref.SoftReference;
+
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import dev.quorate.protocol.LockKey;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import java.util.HashSet;
+import java.util.List;
+import java.sql.SQLException;
+import java.util.Set;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import java.util.Map;
+import java.time.Duration;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.session.Parameters;
+import java.util.Collection;
+
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A plain query whose values a later local transaction may store. Thread-safe. */
+final class EarlierQuery {
+  /** The state of the local transaction that ran a query. */
+  enum TransactionState {
+    OPEN,
+    READ_ONLY,
+    FAILED,
+    /** It has validated its reads, leaves that to a global transaction, or failed with class 40. */
+    EXEMPT
+  }
+
+  /** For how long a query that has failed a write keeps failing those without a new read. */
+  private static final Duration REJECTION_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Bounds the keys of the queries that one thread or one scope retains separately. */
+  static final int MAX_KEY_COUNT = 4_096;
+
+  private record Execution(
+      ReadPlan plan, Parameters parameters, SoftReference<RecordedRead> read) {}
+
+  /** Null if the query is merged from others. */
+  private final @Nullable Execution execution;
+
+  private final Set<TableName> tables = new HashSet<>();
+  private final ReadKeys mergedKeys = new ReadKeys();
+  private final Snapshot snapshot;
+  private final AtomicReference<TransactionState> state;
+
+  /** The rows that the thread has written or locked since, in committed local transactions. */
+  private final Set<LockKey> supersededRows = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable ReadKeys coveringKeys;
+  private volatile @Nullable ReadKeys queryKeys;
+  private volatile @Nullable ReadKeys resultKeys;
+  private volatile @Nullable Long rejectionNanos;
+  private volatile boolean isConfirmed;
+  private volatile boolean isResultValidated;
+
+  EarlierQuery(
+      ReadPlan plan,
+      Parameters parameters,
+      RecordedRead read,
+      AtomicReference<TransactionState> state) {
+    execution = new Execution(plan, parameters, new SoftReference<>(read));
+    tables.addAll(plan.getReadTables());
+    snapshot = read.getSnapshot();
+    this.state = state;
+  }
+
+  private EarlierQuery(List<EarlierQuery> queries) {
+    execution = null;
+    state = queries.get(0).state;
+    snapshot =
+        queries.stream().map(EarlierQuery::getSnapshot).reduce(Snapshot::selectEarlier).orElseThrow();
+    for (EarlierQuery query : queries) {
+      tables.addAll(query.tables);
+      mergedKeys.addAll(
+          query.execution == null ? query.mergedKeys : query.execution.plan.computeTableKeys());
+    }
+  }
+
+  /**
+   * Returns a few queries that depend on every writer of the tables of {@code queries}. They cannot
+   * be repeated, so an undo in one of those tables fails one write.
+   */
+  static List<EarlierQuery> mergeQueries(Collection<EarlierQuery> queries) {
+    Map<Object, List<EarlierQuery>> groups = new HashMap<>();
+    for (EarlierQuery query : queries) {
+      Object group = query.getState() == TransactionState.OPEN ? query.state : query.getState();
+      groups.computeIfAbsent(group, absent -> new ArrayList<>()).add(query);
+    }
+    return groups.values().stream().map(EarlierQuery::new).toList();
+  }
+
+  boolean isMerged() {
+    return execution == null;
+  }
+
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  TransactionState getState() {
+    return requireNonNull(state.get());
+  }
+
+  Set<LockKey> getSupersededRows() {
+    return supersededRows;
+  }
+
+  boolean readsAnyTable(Collection<TableName> names) {
+    return !Collections.disjoint(tables, names);
+  }
+
+  /** Returns a value that is equal for the runs of one statement with the same parameters. */
+  Object createSignature() {
+    if (execution == null) {
+      return this;
+    }
+    List<@Nullable Object> signature = new ArrayList<>();
+    signature.add(execution.plan);
+    for (Parameters.Argument argument : execution.parameters.arguments()) {
+      signature.add(argument == null ? null : argument.value());
+    }
+    return signature.contains(Parameters.UNKNOWN_VALUE) ? this : signature;
+  }
+
+  /** Returns keys that cover any result, and that take no round trip to compute. */
+  ReadKeys getCoveringKeys() throws SQLException {
+    ReadKeys keys = coveringKeys;
+    if (keys == null) {
+      keys = computeKeys(null);
+      coveringKeys = keys;
+    }
+    return keys;
+  }
+
+  /** Like {@link #getCoveringKeys}, with the key values that only the database can compute. */
+  ReadKeys getQueryKeys(SessionSupplier sessions) throws SQLException {
+    ReadKeys keys = queryKeys;
+    if (keys == null) {
+      keys = computeKeys(sessions);
+      queryKeys = keys;
+    }
+    return keys;
+  }
+
+  /** Like {@link #getQueryKeys}, narrowed by the returned values if the result has ended. */
+  ReadKeys getResultKeys(SessionSupplier sessions) throws SQLException {
+    ReadKeys keys = resultKeys;
+    if (keys == null) {
+      RecordedRead read = findRead();
+      keys = read == null ? null : read.computeEndedQueryKeys(sessions);
+      keys = keys == null ? getQueryKeys(sessions) : keys;
+      resultKeys = keys;
+    }
+    return keys;
+  }
+
+  private ReadKeys computeKeys(@Nullable SessionSupplier sessions) throws SQLException {
+    return execution == null
+        ? mergedKeys
+        : execution.plan.computeQueryKeys(sessions, execution.parameters);
+  }
+
+  int countKeys() throws SQLException {
+    return 1 + getCoveringKeys().getKeys().size();
+  }
+
+  /** Returns whether no write has to validate it, now or later. */
+  boolean isObsolete() {
+    RecordedRead read = findRead();
+    Long rejectedNanos = rejectionNanos;
+    return isConfirmed
+        || getState() == TransactionState.EXEMPT
+        || (getState() != TransactionState.OPEN && read != null && read.isComplete())
+        || (rejectedNanos != null
+            && (isMerged() || System.nanoTime() - rejectedNanos > REJECTION_TIMEOUT.toNanos()));
+  }
+
+  /** Notes that it has seen no undone write and no undone debit. */
+  void markConfirmed() {
+    isConfirmed = true;
+  }
+
+  /** Notes that its result {@code keys} are valid. Those of debits are still unvalidated. */
+  void recordValidation(ReadKeys keys) {
+    isResultValidated = true;
+    if (keys.getDebitKeys().isEmpty()) {
+      markConfirmed();
+    }
+  }
+
+  boolean needsResultValidation() {
+    return !isResultValidated && !isObsolete();
+  }
+
+  /** Returns whether it has failed a write. */
+  boolean isRejected() {
+    return rejectionNanos != null;
+  }
+
+  void markRejected() {
+    if (rejectionNanos == null) {
+      rejectionNanos = System.nanoTime();
+    }
+  }
+
+  boolean isRepeatable() {
+    RecordedRead read = findRead();
+    return read != null && read.isRepeatable();
+  }
+
+  boolean hasSameResult(SessionHolder holder) throws SQLException {
+    RecordedRead read = findRead();
+    markRejected();
+    boolean isSame = read != null && read.repeatQuery(holder);
+    if (isSame) {
+      rejectionNanos = null;
+    }
+    return isSame;
+  }
+
+  private @Nullable RecordedRead findRead() {
+    return execution == null ? null : execution.read.get();
+  }
+}

@@ -1,0 +1,36 @@
+package dev.quorate.jdbc.internal.transaction;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+
+/** Makes the connections that a thread uses for one request share a {@link ReadScope}. */
+public final class RequestReads implements AutoCloseable {
+  private static final ThreadLocal<@Nullable RequestReads> CURRENT = new ThreadLocal<>();
+
+  private final @Nullable RequestReads outerRequest = CURRENT.get();
+  private final Map<QueryConfirmer, ReadScope> scopesByDatabase = new HashMap<>();
+
+  private RequestReads() {}
+
+  /** Binds a request to the calling thread, which must close the result. */
+  public static RequestReads beginRequest() {
+    RequestReads request = new RequestReads();
+    CURRENT.set(request);
+    return request;
+  }
+
+  static @Nullable ReadScope findScope(QueryConfirmer confirmer) {
+    RequestReads request = CURRENT.get();
+    // A framework's write, as of an HTTP session, must not wait for every writer of a table.
+    return request == null
+        ? null
+        : request.scopesByDatabase.computeIfAbsent(
+            confirmer, absent -> new ReadScope(confirmer, /* includesTableScans= */ false));
+  }
+
+  @Override
+  public void close() {
+    CURRENT.set(outerRequest);
+  }
+}

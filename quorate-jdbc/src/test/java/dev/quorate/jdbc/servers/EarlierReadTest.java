@@ -1,0 +1,156 @@
+package dev.quorate.jdbc.servers;
+
+import java.sql.SQLException;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.Connection;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import dev.quorate.client.GlobalTransaction;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+
+/** An undone value that an ended local transaction has read is not saved by a later one. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class EarlierReadTest extends UndecidedWriteTest {
+  private static final String READ = "SELECT quantity FROM stock WHERE id = ";
+  private static final String SAVE = "UPDATE stock SET quantity = 7 WHERE id = ";
+
+  @Test
+  void connectionCannotCopyUndoneValue() throws Exception {
+    createStock();
+    for (String query : List.of(READ + 1, "SELECT MIN(quantity) FROM stock")) {
+      for (String write :
+          List.of(
+              SAVE + 2,
+              "UPDATE stock SET quantity = quantity + 7 WHERE id = 2",
+              "INSERT INTO stock VALUES (4, 7, 0)",
+              "DELETE FROM stock WHERE id = 3")) {
+        try (Connection connection = openConnection()) {
+          readUndoneValue(connection, query);
+          assertSerializationFailure(() -> executeUpdate(connection, write));
+          assertSerializationFailure(() -> executeUpdate(connection, write));
+          assertThat(queryString(connection, query)).isEqualTo("10");
+          executeUpdate(connection, "UPDATE stock SET quantity = 20 WHERE id = 2");
+        }
+      }
+    }
+    assertThat(readQuantities()).containsExactly("10", "20", "30");
+  }
+
+  @Test
+  void newReadOfTheRowDoesNotHideUndoneValue() throws Exception {
+    createStock();
+    for (String query : List.of(READ + 1, READ + "1 FOR UPDATE")) {
+      try (Connection connection = openConnection()) {
+        readUndoneValue(connection, READ + 1);
+        assertThat(queryString(connection, query)).isEqualTo("10");
+        assertSerializationFailure(() -> executeUpdate(connection, SAVE + 1));
+        assertThat(queryString(connection, query)).isEqualTo("10");
+        executeUpdate(connection, "UPDATE stock SET quantity = 10 WHERE id = 1");
+      }
+    }
+  }
+
+  @Test
+  void readOfRolledBackTransactionIsValidatedByTheNextWrite() throws Exception {
+    createStock();
+    try (Connection connection = openConnection()) {
+      GlobalTransaction writer = beginOtherWriter();
+      connection.setAutoCommit(false);
+      assertThat(queryString(connection, READ + 1)).isEqualTo("7");
+      catchSqlFailure(() -> queryString(connection, "SELECT missing FROM stock"));
+      connection.rollback();
+      connection.setAutoCommit(true);
+      wrapped.rollBack(writer);
+      assertSerializationFailure(() -> executeUpdate(connection, SAVE + 1));
+    }
+  }
+
+  @Test
+  void laterQueriesDoNotEvictUndoneRead() throws Exception {
+    createStock();
+    // The second size exceeds the number of keys that are retained separately.
+    for (int keyCount : List.of(1, 200)) {
+      for (boolean isSameConnection : List.of(true, false)) {
+        try (Connection reader = openConnection();
+            Connection other = openConnection()) {
+          readUndoneValue(reader, READ + 1);
+          GlobalTransaction holder = wrapped.beginTransaction();
+          wrapped.executeAsync(holder, SAVE + 3).join();
+          for (int index = 1; index <= 70; index++) {
+            String keys =
+                IntStream.range(1_000 * index, 1_000 * index + keyCount)
+                    .mapToObj(Integer::toString)
+                    .collect(Collectors.joining(", "));
+            queryString(reader, "SELECT depot FROM stock WHERE id IN (3, " + keys + ")");
+          }
+          wrapped.rollBack(holder);
+          Connection writer = isSameConnection ? reader : other;
+          assertSerializationFailure(() -> executeUpdate(writer, SAVE + (isSameConnection ? 2 : 1)));
+          assertThat(queryString(writer, READ + 1)).isEqualTo("10");
+          executeUpdate(writer, "UPDATE stock SET quantity = 10 WHERE id = 1");
+        }
+      }
+    }
+  }
+
+  @Test
+  void scanWithOtherParametersDoesNotHideUndoneRead() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginOtherWriter();
+    String scan = "SELECT quantity FROM stock WHERE depot = ?";
+    try (Connection connection = openConnection()) {
+      SqlCall.of(scan, 1).executeUnlessViolating(connection);
+      SqlCall.of(scan, 2).executeUnlessViolating(connection);
+    }
+    wrapped.rollBack(writer);
+    try (Connection connection = openConnection()) {
+      assertSerializationFailure(() -> executeUpdate(connection, SAVE + 1));
+    }
+  }
+
+  @Test
+  void readThatWasConfirmedInTheBackgroundFailsNoWrite() throws Exception {
+    createStock();
+    CompletableFuture<Object> confirmation = new CompletableFuture<>();
+    wrapped
+        .getInstance()
+        .setCoordinatorInterceptor(
+            (method, arguments, invocation) -> {
+              Object result = invocation.call();
+              if (method.getName().equals("checkAsync")) {
+                var unused = ((CompletableFuture<?>) result).thenAccept(confirmation::complete);
+              }
+              return result;
+            });
+    try (Connection connection = openConnection()) {
+      executeUpdate(connection, SAVE + 3);
+      assertThat(queryString(connection, READ + 1)).isEqualTo("10");
+      confirmation.get(1, TimeUnit.MINUTES);
+      database.execute("UPDATE stock SET quantity = 11 WHERE id = 1");
+      wrapped.rollBack(beginOtherWriter());
+      executeUpdate(connection, SAVE + 1);
+    }
+    assertThat(readQuantities()).containsExactly("7", "20", "7");
+  }
+
+  private GlobalTransaction beginOtherWriter() {
+    GlobalTransaction writer = wrapped.beginTransaction();
+    wrapped.executeAsync(writer, "UPDATE stock SET quantity = quantity - 3 WHERE id = 1").join();
+    return writer;
+  }
+
+  private void readUndoneValue(Connection connection, String query) throws SQLException {
+    GlobalTransaction writer = beginOtherWriter();
+    assertThat(queryString(connection, query)).isEqualTo("7");
+    wrapped.rollBack(writer);
+  }
+
+  private Connection openConnection() throws SQLException {
+    return wrapped.getInstance().getDataSource().getConnection();
+  }
+}
