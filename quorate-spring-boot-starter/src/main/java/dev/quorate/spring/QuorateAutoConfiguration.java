@@ -158,6 +158,11 @@ public final class QuorateAutoConfiguration {
   }
 
   @Bean
+  static EarlyBeanProcessor quorateEarlyBeanProcessor(ConfigurableListableBeanFactory beanFactory) {
+    return new EarlyBeanProcessor(beanFactory);
+  }
+
+  @Bean
   static DataSourcePostProcessor quorateDataSourcePostProcessor(
       ConfigurableListableBeanFactory beanFactory) {
     return new DataSourcePostProcessor(beanFactory);

@@ -1,5 +1,9 @@
 package dev.quorate.spring;
 
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
+import dev.quorate.client.TransactionContext;
+
 import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static dev.quorate.spring.Applications.startApplication;
@@ -46,6 +50,54 @@ class ConfigurationTest {
     @Bean
     DataSource lazyAuditDataSource(@Qualifier("auditDataSource") DataSource audit) {
       return new LazyConnectionDataSourceProxy(audit);
+    }
+  }
+
+  static class EarlyDataSource {
+    @Bean
+    static DataSource earlyDataSource(@Value("${directory}") String directory) {
+      return Applications.createPool(Path.of(directory, "early.db"));
+    }
+
+    @Bean
+    static BeanPostProcessor auditPostProcessor(@Qualifier("earlyDataSource") DataSource source) {
+      return new BeanPostProcessor() {};
+    }
+  }
+
+  static class EarlyExecutor {
+    @Bean
+    static ThreadPoolTaskExecutor earlyExecutor() {
+      return new ThreadPoolTaskExecutor();
+    }
+
+    @Bean
+    static BeanPostProcessor taskPostProcessor(ThreadPoolTaskExecutor earlyExecutor) {
+      return new BeanPostProcessor() {};
+    }
+  }
+
+  @Test
+  void dataSourceThatPrecedesThePostProcessorsStopsTheStartup() {
+    assertThatThrownBy(
+            () ->
+                startTwoDatabases(
+                        "spring.main.sources=" + EarlyDataSource.class.getName(),
+"quorate.data-sources.auditDataSource.resource-name=audit-${suffix}")
+                    .close())
+        .hasStackTraceContaining("'earlyDataSource' was created for a BeanPostProcessor");
+  }
+
+  @Test
+  void executorThatPrecedesThePostProcessorsPropagates() throws Exception {
+    try (ConfigurableApplicationContext application =
+        startTwoDatabases(
+            "spring.main.sources=" + EarlyExecutor.class.getName(),
+            "quorate.data-sources.auditDataSource.resource-name=audit-${suffix}")) {
+      ThreadPoolTaskExecutor executor = application.getBean("earlyExecutor", ThreadPoolTaskExecutor.class);
+      application
+          .getBean(Transactions.class)
+          .runGlobal(() -> assertThat(executor.submit(TransactionContext::getCurrent).get()).isNotNull());
     }
   }
 

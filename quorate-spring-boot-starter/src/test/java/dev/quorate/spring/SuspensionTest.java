@@ -1,5 +1,8 @@
 package dev.quorate.spring;
 
+import dev.quorate.client.TransactionContext;
+import java.lang.reflect.Proxy;
+
 import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -169,6 +172,57 @@ class SuspensionTest {
           Account account = findAccount();
           suspension.accept(() -> credit.accept(account));
         });
+  }
+
+  @Test
+  void changeAfterTheGlobalTransactionIsMergedOrRefused() throws Exception {
+    AtomicReference<Account> account = new AtomicReference<>();
+    Work lookup = () -> transactions.runOutside(() -> account.set(findAccount()));
+    transactions.runGlobal(lookup);
+    transactions.runLocal(() -> {});
+    assertThatThrownBy(() -> transactions.runLocal(() -> account.get().balance += 10))
+        .hasStackTraceContaining("Account would be lost");
+    transactions.runGlobal(lookup);
+    transactions.runLocal(
+        () -> {
+          account.get().balance += 10;
+          entities.flush();
+          entities.merge(account.get());
+        });
+    assertThat(readSettledBalance()).isEqualTo(110);
+  }
+
+  @Test
+  void manualSuspensionDoesNotFlushTheRequestsEntities() {
+    assertThatThrownBy(
+            () ->
+                transactions.runAndFail(
+                    () -> {
+                      findAccount().balance += 10;
+                      try (TransactionContext.Scope ignored = TransactionContext.join(null)) {
+                        transactions.runLocal(() -> insertEntry(database, "audit"));
+                      }
+                    }))
+        .hasMessageContaining("would flush a change");
+    assertThat(readSettledBalance()).isEqualTo(100);
+  }
+
+  @Test
+  void requestScopedEntityManagerOfAnotherProviderIsRefused() {
+    Object key = new Object();
+    EntityManager foreign =
+        (EntityManager)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {EntityManager.class},
+                (proxy, method, arguments) -> method.getReturnType() == boolean.class ? Boolean.FALSE : null);
+    TransactionSynchronizationManager.bindResource(key, new EntityManagerHolder(foreign));
+    try {
+      assertThatThrownBy(() -> transactions.runGlobal(() -> transactions.runOutside(() -> {})))
+          .hasMessageContaining("spring.jpa.open-in-view");
+    } finally {
+      TransactionSynchronizationManager.unbindResource(key);
+    }
   }
 
   @Test

@@ -252,12 +252,27 @@ final class LockingReadTest extends UndecidedWriteTest {
 
   @Test
   void effectOnSessionIsNotRepeated() throws Exception {
+    String acquire = chooseSql("SELECT pg_advisory_lock(2)", "SELECT GET_LOCK('" + database.getName() + "', 0)");
+    String release =
+        chooseSql("SELECT pg_advisory_unlock(2)::int", "SELECT COALESCE(RELEASE_LOCK(DATABASE()), 0)");
+    runAfterUndo(
+        WRITE,
+        Scope.LOCAL,
+        inTransaction(
+            connection -> {
+              executeSql(connection, acquire);
+              executeSql(connection, WRITE);
+              connection.rollback();
+              assertThat(queryStrings(connection, release)).containsExactly("1");
+              assertThat(queryStrings(connection, release)).containsExactly("0");
+            }));
+
     GlobalTransaction writer = beginWriter(WRITE);
     ConnectionAction lock =
         connection -> {
           executeSql(
               connection,
-              chooseSql("SELECT pg_advisory_lock_shared(1)", "SELECT GET_LOCK(DATABASE(), 0)"));
+              chooseSql("SELECT pg_advisory_lock_shared(abs(1))", "SELECT GET_LOCK(DATABASE(), 0)"));
           executeSql(connection, WRITE);
         };
     assertThat(catchSqlFailure(startReader(Scope.LOCAL, inTransaction(lock))::join).getMessage())

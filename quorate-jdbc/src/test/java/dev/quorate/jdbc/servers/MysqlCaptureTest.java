@@ -27,6 +27,76 @@ final class MysqlCaptureTest extends UndecidedWriteTest {
   }
 
   @Test
+  void joinIsRejectedForInvalidComparisonInUnmatchedRow() throws SQLException {
+    createStock();
+    database.execute(
+        "CREATE TABLE tag (stock_id INT, code VARCHAR(9))",
+        "INSERT INTO tag VALUES (1, '100'), (2, 'abc')");
+    compareWithDriver(
+        "UPDATE stock JOIN (SELECT stock_id FROM tag WHERE code = 100) chosen ON id = stock_id SET quantity = 0");
+  }
+
+  @Test
+  void subqueryOfWriteReadsInformationSchema() throws SQLException {
+    createStock();
+    compareWithDriver(
+        "DELETE FROM stock WHERE id IN (SELECT ordinal_position FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'stock')");
+  }
+
+  @Test
+  void upsertThatRepeatsKeyGeneratesFirstId() throws SQLException {
+    database.execute("CREATE TABLE item (id INT AUTO_INCREMENT PRIMARY KEY, sku INT UNIQUE)");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      Queries.executeSql(
+          connection, "INSERT INTO item (sku) VALUES (7), (7) ON DUPLICATE KEY UPDATE sku = 7");
+    }
+    assertThat(database.queryRows("SELECT id FROM item")).containsExactly("1");
+  }
+
+  /** The source row exists during one statement of the wrapper, for each statement in turn. */
+  @Test
+  void upsertOfShortLivedSourceRowIsUndone() throws Exception {
+    createStock();
+    database.execute("CREATE TABLE delivery (id INT PRIMARY KEY)", "INSERT INTO delivery VALUES (1), (2)");
+    PausePoint pausePoint = wrapped.getInstance().getPausePoint();
+    boolean wasPaused = true;
+    for (int callCount = -1; wasPaused; callCount++) {
+      GlobalTransaction transaction = wrapped.beginTransaction();
+      int passingCallCount = callCount;
+      pausePoint.pauseAfter(-1);
+      CompletableFuture<Void> branch =
+          wrapped.runAsync(
+              transaction,
+              connection -> {
+                connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+                connection.setAutoCommit(false);
+                Queries.executeSql(connection, "UPDATE stock SET depot = 0 WHERE id = 3");
+                pausePoint.skipCalls(passingCallCount);
+                Queries.executeSql(
+                    connection,
+                    "INSERT INTO stock SELECT id, 0, 0 FROM delivery ON DUPLICATE KEY UPDATE quantity = 10");
+                pausePoint.skipCalls(-1);
+                connection.commit();
+              });
+      if (pausePoint.waitUntilPaused(branch)) {
+        database.execute("INSERT INTO delivery VALUES (9)");
+        pausePoint.resumeForOneCall();
+        pausePoint.waitUntilPaused(branch);
+        if (!database.queryRows("SELECT id FROM delivery WHERE id = 9 FOR UPDATE SKIP LOCKED").isEmpty()) {
+          database.execute("DELETE FROM delivery WHERE id = 9");
+        }
+        pausePoint.resume();
+      } else {
+        wasPaused = callCount < 0; // The first run only fills the caches.
+      }
+      branch.join();
+      database.execute("DELETE FROM delivery WHERE id = 9");
+      wrapped.rollBack(transaction);
+      assertThat(readQuantities()).as("call %d", callCount).containsExactly("10", "20", "30");
+    }
+  }
+
+  @Test
   void aliasAfterPartitionIsUndone() throws SQLException {
     createStock();
     database.execute(
@@ -245,5 +315,10 @@ final class MysqlCaptureTest extends UndecidedWriteTest {
       }
       statement.executeBatch();
     }
+  }
+
+  private void compareWithDriver(String sql) throws SQLException {
+    new StatementComparison(wrapped, List.of("stock"), List.of(), List.of())
+        .assertEquivalent(sql, false);
   }
 }

@@ -1,5 +1,8 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.ArrayList;
+import java.util.Random;
+
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +40,53 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
   @AfterEach
   void stopExecutor() {
     phaseTwoExecutor.shutdownNow();
+  }
+
+  /** The oracle ignores every rolled-back write. A copy is retried from its read after 40001. */
+  @Test
+  void randomCopiesBesideRollbacksEqualTheOracle() throws Exception {
+    createStock();
+    Random random = new Random(7);
+    List<String> expected = new ArrayList<>(List.of("10", "20", "30"));
+    for (int round = 0; round < 20; round++) {
+      int sourceId = random.nextInt(1, 4);
+      boolean keepsConnection = random.nextBoolean();
+      int targetId = keepsConnection ? random.nextInt(1, 4) : sourceId;
+      String query = READ + sourceId + (random.nextBoolean() ? "" : " + 0 * depot");
+      List<GlobalTransaction> writers = new ArrayList<>();
+      for (int id = 1; id <= 3; id++) {
+        if (id == sourceId || random.nextBoolean()) {
+          writers.add(beginWriter(DEBIT + id));
+        }
+      }
+      CountDownLatch resumption = pausePhaseTwo();
+      try (Connection reader = openConnection();
+          Connection other = openConnection()) {
+        reader.setAutoCommit(random.nextBoolean());
+        String value = random.nextBoolean() ? queryString(reader, query) : null;
+        reader.setAutoCommit(true);
+        for (GlobalTransaction writer : writers) {
+          switch (random.nextInt(3)) {
+            case 0 -> writer.rollback();
+            case 1 -> writer.close();
+            default -> CompletableFuture.runAsync(writer::rollback).join();
+          }
+        }
+        CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS).execute(resumption::countDown);
+        Connection saver = keepsConnection ? reader : other;
+        String save = "UPDATE stock SET quantity = %s + 100 WHERE id = " + targetId;
+        try {
+          executeSql(saver, save.formatted(value == null ? queryString(reader, query) : value));
+        } catch (SQLException failure) {
+          assertThat(failure.getSQLState()).as("%s", failure).isEqualTo("40001");
+          wrapped.waitUntilSettled();
+          executeSql(saver, save.formatted(queryString(saver, query)));
+        }
+      }
+      wrapped.waitUntilSettled();
+      expected.set(targetId - 1, Integer.toString(Integer.parseInt(expected.get(sourceId - 1)) + 100));
+      assertThat(readQuantities()).as("round %d", round).isEqualTo(expected);
+    }
   }
 
   @Test

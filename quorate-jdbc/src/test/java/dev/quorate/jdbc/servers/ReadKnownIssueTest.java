@@ -1,5 +1,9 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +17,20 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Reads whose values escape validation. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class ReadKnownIssueTest extends UndecidedWriteTest {
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void readOnlyRequestReturnsNoUndoneValue() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
+    List<String> quantities = new ArrayList<>();
+    CompletableFuture<Void> reader =
+        startReader(Scope.LOCAL, connection -> quantities.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")));
+    WrappedDatabase.createWait().until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
+    wrapped.rollBack(writer);
+    reader.join();
+    assertThat(quantities).containsExactly("10");
+  }
+
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void undoneValueThatPassesToAnotherThreadIsNotSaved() throws Exception {

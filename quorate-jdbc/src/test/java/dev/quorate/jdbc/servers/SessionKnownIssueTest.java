@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers;
 
+import java.util.concurrent.CompletableFuture;
+
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +32,20 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
     return super.createOptions()
         .addReservableColumn("stock", "quantity", 0)
         .addVersionColumn("wallet", "version");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rangeWriteDoesNotWaitForRowOutsideItsRange() throws Exception {
+    createStock();
+    GlobalTransaction writer = beginWriter("UPDATE stock SET depot = 7 WHERE id = 3");
+    CompletableFuture<Void> other =
+        startReader(Scope.GLOBAL, connection -> executeSql(connection, "UPDATE stock SET depot = 0 WHERE id < 3"));
+    WrappedDatabase.createWait().until(() -> other.isDone() || wrapped.readStatus().waiterCount() > 0);
+    boolean hasWaited = !other.isDone();
+    writer.rollback();
+    other.join();
+    assertThat(hasWaited).isFalse();
   }
 
   @Test
@@ -81,7 +97,7 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
-  void transactionWithSessionLockWaitsForGlobalLock() throws Exception {
+  void transactionThatReleasesSessionLockWaitsForGlobalLock() throws Exception {
     createStock();
     String write = "UPDATE stock SET quantity = 5 WHERE id = 1";
     runAfterUndo(
@@ -90,6 +106,7 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
         inTransaction(
             connection -> {
               executeSql(connection, "SELECT pg_advisory_lock_shared(1)");
+              executeSql(connection, "SELECT pg_advisory_unlock_shared(1)");
               executeSql(connection, write);
             }));
     assertThat(readQuantities()).containsExactly("5", "20", "30");

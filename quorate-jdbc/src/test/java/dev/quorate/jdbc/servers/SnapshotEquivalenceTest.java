@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.servers;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +23,20 @@ final class SnapshotEquivalenceTest extends UndecidedWriteTest {
   @Override
   DataSourceOptions.Builder createOptions() {
     return super.createOptions().addReservableColumn("stock", "quantity", 0);
+  }
+
+  @Test
+  void savepointBeforeLockingReadTakesNoSnapshot() throws Exception {
+    createStock();
+    ConnectionAction action =
+        connection -> {
+          connection.setSavepoint();
+          executeSql(connection, "SELECT * FROM stock WHERE id = 2 FOR UPDATE");
+          database.execute("UPDATE stock SET depot = 9 WHERE id = 1");
+          assertThat(queryString(connection, "SELECT depot FROM stock WHERE id = 1")).isEqualTo("9");
+        };
+    assumeTrue(engine != Engine.SQLITE, "It has only one writer");
+    startReader(Scope.GLOBAL, inTransaction(action)).join();
   }
 
   @Test

@@ -41,6 +41,37 @@ final class TenantPoolTest extends UndecidedWriteTest {
   }
 
   @Test
+  void readIsValidatedInSchemaThatPoolSelects() throws Exception {
+    String tenant = database.getName() + "_tenant";
+    createStock();
+    database.execute(
+        "CREATE SCHEMA " + tenant,
+        "CREATE TABLE " + tenant + ".stock (id INT PRIMARY KEY, quantity INT)",
+        "INSERT INTO " + tenant + ".stock VALUES (1, 10), (2, 20)");
+    GlobalTransaction writer = beginWriter("UPDATE " + tenant + ".stock SET quantity = 7 WHERE id = 1");
+    try (QuorateClient client = TestCluster.connectClient();
+        HikariDataSource pool = new HikariDataSource()) {
+      pool.setJdbcUrl(database.getUrl());
+      try (QuorateDataSource source =
+              QuorateDataSource.wrap(client, database.getName(), selectTenantOnBorrow(pool), createOptions().build());
+          Connection connection = source.getConnection()) {
+        TENANT.set(tenant);
+        connection.setAutoCommit(false);
+        assertThat(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")).isEqualTo("7");
+        wrapped.rollBack(writer);
+        assertSerializationFailure(
+            () -> {
+              executeSql(connection, "UPDATE stock SET quantity = 7 WHERE id = 2");
+              connection.commit();
+            });
+      }
+    } finally {
+      TENANT.remove();
+      database.execute("DROP SCHEMA " + tenant + chooseSql(" CASCADE", ""));
+    }
+  }
+
+  @Test
   void eachTenantHasExactlyItsCommittedChanges() throws Exception {
     List<String> schemas = List.of(database.getName(), database.getName() + "_tenant");
     database.execute("CREATE SCHEMA " + schemas.get(1));

@@ -39,6 +39,9 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   /** The server compares each repeated key with every proposed row of the guard. */
   private static final int MAX_GUARD_ROW_COUNT = 10_000;
 
+  /** A larger statement lists its rows in the guard only after a key has repeated. */
+  private static final int MAX_EAGER_GUARD_ROW_COUNT = 100;
+
   private record Execution(
       Capture capture,
       Parameters parameters,
@@ -273,7 +276,8 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   /** Returns null, without any effect, if the statement must run row by row. */
   private @Nullable Outcome executeUpsert(Execution execution, List<Tuple> lockedRows)
       throws SQLException {
-    Outcome outcome = tryUpsert(execution, lockedRows, new SqlBuilder(""));
+    Outcome outcome =
+        skipsFirstAttempt(execution) ? null : tryUpsert(execution, lockedRows, new SqlBuilder(""));
     if (outcome != null) {
       return outcome;
     }
@@ -303,6 +307,18 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
       throw createUnknownConflictRefusal();
     }
     return outcome;
+  }
+
+  /** An attempt whose guard fails for a repeated key would consume auto-increment values. */
+  private boolean skipsFirstAttempt(Execution execution) throws SQLException {
+    return dialect.locksSubqueriesOfWrites()
+        && !hasDeadlocked
+        && execution.rows.size() > 1
+        && execution.rows.size() <= MAX_EAGER_GUARD_ROW_COUNT
+        && InsertedRowFinder.findCounterColumn(table) >= 0
+        && !usesCurrentDate()
+        && !mayMissConflicts(execution.rows)
+        && execution.capture.locksMissingRows();
   }
 
   /** Runs the upsert and records its changes, or returns null if its guard fails. */
@@ -360,7 +376,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
       inserted =
           outcome.result().updateCount() == 2 * changedCount
               ? List.of()
-              : findInsertedRows(execution, before, outcome.result(), countsConflicts);
+              : findInsertedRows(execution, before, outcome.result(), countsConflicts, changedCount);
     }
     recordChanges(capture, before, after, inserted);
     return outcome;
@@ -408,7 +424,7 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   }
 
   private List<Tuple> findInsertedRows(
-      Execution execution, List<Tuple> before, WriteResult result, boolean countsConflicts)
+      Execution execution, List<Tuple> before, WriteResult result, boolean countsConflicts, long changedCount)
       throws SQLException {
     Session session = execution.capture.getSession();
     long conflictCount = countsConflicts ? ConflictCounter.readCount(session) : 0;
@@ -420,6 +436,16 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     insertPlan.checkRowCount(inserted.size(), insertCount);
     if (conflictCount > 0) {
       checkSourceRows(execution, before, inserted);
+    }
+    if (conflictCount > 0 && sourceQuery != null && !execution.capture.locksMissingRows()) {
+      // The write may have read a source row that neither query has seen. A changed row counts 2.
+      long unchangedCount =
+          dialect.countsUnchangedRows(session.getConnectionForSettings()) ? conflictCount - changedCount : 0;
+      if (result.updateCount() > inserted.size() + 2 * changedCount + unchangedCount) {
+        throw new ConcurrentInsertException(
+            SqlErrors.createRefusal(
+                "an upsert from a query that repeats a key, or whose rows keep changing, under READ COMMITTED or an isolation level that SQL has set"));
+      }
     }
     return inserted;
   }

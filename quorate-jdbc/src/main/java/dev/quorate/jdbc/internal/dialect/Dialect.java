@@ -111,6 +111,11 @@ public interface Dialect {
   /** Returns whether {@code kind} accepts RETURNING and returns one row per counted row. */
   boolean supportsReturning(WriteKind kind);
 
+  /** Returns whether an update count certainly includes the rows that match and do not change. */
+  default boolean countsUnchangedRows(Connection connection) throws SQLException {
+    return true;
+  }
+
   /** Returns whether a write locks the rows that its subqueries read, although a query does not. */
   default boolean locksSubqueriesOfWrites() {
     return false;

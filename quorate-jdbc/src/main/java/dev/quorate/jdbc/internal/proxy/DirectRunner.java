@@ -181,6 +181,9 @@ record DirectRunner(
       router.runStep(validated, usedNames);
       recentQueries.addQuery(getHolder(), reads, plan, commands.get(0).parameters(), validated.getRead());
     } catch (SQLException failure) {
+      if (isSkippedInReplay(planned) && !connection.isAutoCommit()) {
+        connection.getTransaction().getLog().discardSteps("it failed to take a lock of its session");
+      }
       if (!reads.needsRepeat()) {
         throw failure;
       }
@@ -208,7 +211,16 @@ record DirectRunner(
     }
   }
 
+  static boolean isSkippedInReplay(PlannedStatement planned) {
+    return planned.statement() instanceof Direct query
+        && query.kind() == Direct.Kind.READ
+        && planned.calls().onlyAcquiresSessionLock();
+  }
+
   private Comparison chooseComparison(PlannedStatement planned, Direct query, ReadPlan plan) {
+    if (isSkippedInReplay(planned)) {
+      return Comparison.SKIPPED;
+    }
     if (query.kind() == Direct.Kind.SESSION
         || planned.calls().sessionUse() == SessionUse.CHANGES_STATE) {
       return Comparison.INCONCLUSIVE;

@@ -149,7 +149,8 @@ record StatementRouter(
 
   void recordSessionEffects(PlannedStatement planned, SessionEffects effects) throws SQLException {
     Direct.Kind kind = planned.statement() instanceof Direct direct ? direct.kind() : null;
-    if (kind != Direct.Kind.ADMINISTRATION) { // DDL only stores the code that it contains.
+    // DDL only stores the code that it contains.
+    if (kind != Direct.Kind.ADMINISTRATION && !DirectRunner.isSkippedInReplay(planned)) {
       connection
           .getTransaction()
           .getLog()

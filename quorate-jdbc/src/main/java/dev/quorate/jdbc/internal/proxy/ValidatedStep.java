@@ -31,7 +31,9 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
     /** An equal result is as valid as the earlier one. */
     CONCLUSIVE,
     /** The statement stores what it reads in rows or variables, so every run is a new read. */
-    INCONCLUSIVE
+    INCONCLUSIVE,
+    /** The statement reads no row, and its effect outlives a rollback, so it runs only once. */
+    SKIPPED
   }
 
   private final SessionHolder holder;
@@ -103,6 +105,10 @@ final class ValidatedStep implements Step, RecordedRead.Repetition {
 
   @Override
   public boolean replay(Capture capture) throws SQLException {
+    if (comparison == Comparison.SKIPPED) {
+      // It may also have used a variable, whose value a replay can change.
+      return statement.getResults().isClosed() && !statement.getRequest().sql().contains("@");
+    }
     avoidEarlySnapshot();
     RecordedResultSet results = statement.getResults();
     boolean isOptional =

@@ -39,6 +39,16 @@ public record FunctionCalls(
       "ALL AND AS BETWEEN CASE DISTINCT ELSE EXCEPT EXISTS FROM HAVING IN NOT ON OR SELECT THEN UNION USING VALUES WHEN WHERE"
           .split(" ", -1);
 
+  /** Returns whether its only effect is to acquire a lock of the session, which outlives a rollback. */
+  public boolean onlyAcquiresSessionLock() {
+    return calls.size() == 1
+        && calls.get(0).isPlain
+        && relations.isEmpty()
+        && sessionEffects.equals(
+            SessionEffects.createEffects(
+                SessionEffects.Kind.CHANGES_STATE, SessionEffects.Kind.CHANGES_SESSION_LOCK));
+  }
+
   public static FunctionCalls findCalls(String sql, SqlSyntax syntax) throws SQLException {
     Tokens tokens = Lexer.tokenize(sql, syntax);
     Set<Call> calls = new LinkedHashSet<>();

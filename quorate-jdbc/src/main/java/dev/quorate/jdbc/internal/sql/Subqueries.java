@@ -71,10 +71,24 @@ public final class Subqueries {
     }
   }
 
+  private static boolean readsOnlyInformationSchema(Tokens query) {
+    int startIndex = query.findKeyword(0, "FROM") + 1;
+    Tokens sources =
+        query.slice(startIndex, query.findKeyword(startIndex, "WHERE", "GROUP", "ORDER", "LIMIT"));
+    return sources.isIdentifier(0)
+        && sources.getToken(0).text().equalsIgnoreCase("information_schema")
+        && sources.isSymbol(1, ".")
+        && sources.findSymbol(0, ",") == sources.size()
+        && sources.findKeyword(0, "JOIN", "STRAIGHT_JOIN") == sources.size();
+  }
+
   private void lockQuery(Tokens query, boolean needsParentheses) {
     int clauseIndex = query.findIndex(0, index -> SelectionParser.isLockingClause(query, index));
     if (clauseIndex < query.size() || query.findKeyword(0, "FROM", "TABLE") == query.size()) {
       return;
+    }
+    if (readsOnlyInformationSchema(query)) {
+      return; // MySQL rejects a locking clause there, and its write locks nothing either.
     }
     if (needsParentheses) {
       insertionsByOffset.put(query.getToken(0).startOffset(), "(");

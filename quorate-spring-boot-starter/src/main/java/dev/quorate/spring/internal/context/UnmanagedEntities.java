@@ -1,5 +1,8 @@
 package dev.quorate.spring.internal.context;
 
+import java.util.Set;
+import java.util.HashSet;
+
 import dev.quorate.client.TransactionContext;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -18,6 +21,7 @@ import org.springframework.transaction.IllegalTransactionStateException;
 public final class UnmanagedEntities {
   private final TransactionContext context;
   private final IdentityHashMap<Object, BooleanSupplier> dirtyChecks = new IdentityHashMap<>(0);
+  private final Set<RequestEntities> requests = new HashSet<>();
   private int outsideTransactionCount;
 
   private UnmanagedEntities(TransactionContext context) {
@@ -30,6 +34,7 @@ public final class UnmanagedEntities {
 
   /** {@code checkFactory} creates a dirty check against the state that the merge has saved. */
   public static void recordMerge(Object entity, Supplier<BooleanSupplier> checkFactory) {
+    RequestEntities.listBound().forEach(request -> request.replaceCheck(entity, checkFactory));
     TransactionContext current = TransactionContext.getCurrent();
     if (current != null) {
       forContext(current).replaceCheck(entity, checkFactory);
@@ -46,6 +51,11 @@ public final class UnmanagedEntities {
   /** Adds the entities of a suspending method's persistence context, which is about to close. */
   public synchronized void addInnerEntities(Map<Object, BooleanSupplier> checks) {
     checks.forEach(dirtyChecks::put);
+  }
+
+  /** Notes the {@code holder} of a persistence context that may outlive the transaction. */
+  public synchronized void addCallerContext(Object holder) {
+    requests.add(RequestEntities.forHolder(holder));
   }
 
   /** Adds the caller's unchanged entities. The result verifies them at the suspension's end. */
@@ -67,7 +77,9 @@ public final class UnmanagedEntities {
    */
   public synchronized void verifyInnerEntities() {
     if (!context.isRollbackOnly()) {
-      refuseChange(removeAndFindChanged(List.copyOf(dirtyChecks.keySet())));
+      IdentityHashMap<Object, BooleanSupplier> checks = new IdentityHashMap<>(dirtyChecks);
+      refuseChange(removeAndFindChanged(checks.keySet()));
+      requests.forEach(request -> request.addChecks(checks));
     }
   }
 
@@ -94,10 +106,14 @@ public final class UnmanagedEntities {
     if (entity != null) {
       String type = entity.getClass().getName();
       context.markRollbackOnly("an unsaved change of the unmanaged entity " + type);
-      throw new IllegalTransactionStateException(
-          "A change of a %s would be lost: the entity was passed to or from code outside transaction %s (NOT_SUPPORTED, REQUIRES_NEW or a try), which has its own persistence context. Call save or merge after the change, or load the entity where it is changed"
-              .formatted(type, context));
+      throw new IllegalTransactionStateException(describeLoss(entity, "transaction " + context));
     }
+  }
+
+  static String describeLoss(Object entity, String transaction) {
+    return 
+        "A change of a %s would be lost: the entity was passed to or from code outside %s (NOT_SUPPORTED, REQUIRES_NEW or a try), which has its own persistence context. Call save or merge after the change, or load the entity where it is changed"
+            .formatted(entity.getClass().getName(), transaction);
   }
 
   private synchronized void replaceCheck(Object entity, Supplier<BooleanSupplier> checkFactory) {

@@ -24,6 +24,10 @@ import org.springframework.util.ObjectUtils;
 public final class ManagedEntities {
   private ManagedEntities() {}
 
+  public static boolean isHibernate(EntityManager entityManager) {
+    return entityManager.getDelegate() instanceof SessionImplementor;
+  }
+
   /** Maps each writable entity of {@code entityManager} to whether it has an unsaved change. */
   public static Map<Object, BooleanSupplier> createDirtyChecks(EntityManager entityManager) {
     IdentityHashMap<Object, BooleanSupplier> checks = new IdentityHashMap<>();

@@ -68,6 +68,11 @@ public final class DataSourcePostProcessor
         : bean;
   }
 
+  /** Returns whether the writes of the bean {@code source} would escape an undo unintentionally. */
+  public boolean needsWrapper(DataSource source, String beanName) {
+    return !isWrapped(source) && !isDisabled(findSettings(beanName));
+  }
+
   /** Starts phase two for every database, also if beans are lazy: orders may be pending. */
   @Override
   public void afterSingletonsInstantiated() {

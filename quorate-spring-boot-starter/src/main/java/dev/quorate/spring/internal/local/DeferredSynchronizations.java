@@ -75,7 +75,7 @@ final class DeferredSynchronizations implements IntConsumer {
     for (TransactionSynchronization synchronization : synchronizations) {
       try {
         callback.accept(synchronization);
-      } catch (RuntimeException failure) {
+      } catch (Exception failure) {
         LOGGER.error(
             "{} failed after the global decision. If it needs the thread of its local transaction, implement LocalSynchronization",
             synchronization.getClass().getName(),

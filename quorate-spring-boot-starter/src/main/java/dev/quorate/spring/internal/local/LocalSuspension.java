@@ -20,12 +20,14 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  */
 public final class LocalSuspension implements AutoCloseable {
   private final Deque<Runnable> resumeActions = new ArrayDeque<>();
+  private final TransactionContext context;
   private final UnmanagedEntities unmanagedEntities;
 
   /** The keys of the persistence contexts that Spring alone would have shared with the caller. */
   private final List<Object> separatedKeys = new ArrayList<>();
 
   private LocalSuspension(TransactionContext context, boolean replacesEntityManagers) {
+    this.context = context;
     unmanagedEntities = UnmanagedEntities.forContext(context);
     try {
       if (TransactionSynchronizationManager.isSynchronizationActive()) {
@@ -104,6 +106,8 @@ public final class LocalSuspension implements AutoCloseable {
     }
     boolean isInTransaction = PersistenceContexts.isInTransaction(resource);
     if (!isInTransaction) {
+      PersistenceContexts.checkProvider(resource);
+      unmanagedEntities.addCallerContext(resource);
       resumeActions.push(
           unmanagedEntities.addCallerEntities(PersistenceContexts.createDirtyChecks(resource)));
     }
@@ -112,7 +116,7 @@ public final class LocalSuspension implements AutoCloseable {
     }
     resumeActions.push(
         replacesEntityManagers
-            ? PersistenceContexts.bindReplacement(key, resource)
+            ? PersistenceContexts.bindReplacement(key, resource, context)
             : PersistenceContexts.preventReuse(resource));
   }
 }

@@ -1,4 +1,5 @@
 package dev.quorate.spring.internal.local;
+import dev.quorate.spring.internal.context.RequestEntities;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
@@ -43,6 +44,9 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
     Invocation original = () -> proxy.invokeSuper(manager, arguments);
     if (method.getName().equals("doBegin")) {
       TransactionDefinition definition = (TransactionDefinition) arguments[1];
+      if (!definition.isReadOnly()) {
+ PersistenceContexts.checkSuspendedChanges();
+}
       beginTransaction(arguments[0], definition, original);
       if (!definition.isReadOnly()) {
         UnmanagedEntities.recordWriteTransaction();
@@ -74,6 +78,9 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
   }
 
   private void registerObserver(DefaultTransactionStatus status) {
+    if (status.isNewSynchronization() && status.hasTransaction()) {
+      RequestEntities.listBound().forEach(TransactionSynchronizationManager::registerSynchronization);
+    }
     TransactionContext context = TransactionContext.getCurrent();
     if (context != null && status.isNewSynchronization()) {
       TransactionSynchronizationManager.registerSynchronization(

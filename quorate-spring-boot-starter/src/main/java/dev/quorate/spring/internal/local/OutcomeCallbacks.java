@@ -180,7 +180,7 @@ public final class OutcomeCallbacks implements SmartLifecycle, AutoCloseable {
     for (IntConsumer callback : registration.callbacks) {
       try (TransactionScope ignored = TransactionScope.suspendContext()) {
         CallbackTasks.runCallback(() -> callback.accept(status), tasks);
-      } catch (RuntimeException | Error failure) {
+      } catch (Exception | Error failure) {
         LOGGER.error(
             "A callback of transaction {} failed", TransactionIds.format(transactionId), failure);
       }

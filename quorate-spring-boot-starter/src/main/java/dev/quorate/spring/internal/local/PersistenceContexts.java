@@ -1,5 +1,12 @@
 package dev.quorate.spring.internal.local;
 
+import dev.quorate.client.TransactionContext;
+import org.springframework.transaction.IllegalTransactionStateException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.WeakHashMap;
+
 import dev.quorate.spring.internal.hibernate.ManagedEntities;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
@@ -19,6 +26,9 @@ public final class PersistenceContexts {
           PersistenceContexts.class.getClassLoader());
   private static final boolean IS_HIBERNATE_PRESENT =
       ClassUtils.isPresent("org.hibernate.Session", PersistenceContexts.class.getClassLoader());
+
+  /** Maps the holder of each replacement to the id of the transaction that it is separated from. */
+  private static final Map<Object, Long> SUSPENDED_IDS = Collections.synchronizedMap(new WeakHashMap<>());
 
   private PersistenceContexts() {}
 
@@ -45,15 +55,48 @@ public final class PersistenceContexts {
         : Map.of();
   }
 
+  /** Refuses to separate a request's persistence context if a lost change would go unnoticed. */
+  static void checkProvider(Object resource) {
+    EntityManagerHolder holder = (EntityManagerHolder) resource;
+    if (!holder.isSynchronizedWithTransaction()
+        && !(IS_HIBERNATE_PRESENT && ManagedEntities.isHibernate(holder.getEntityManager()))) {
+      throw new IllegalTransactionStateException(
+          "Suspending a global transaction (NOT_SUPPORTED, REQUIRES_NEW or a try) beside a request's entity manager needs Hibernate. Set spring.jpa.open-in-view to false");
+    }
+  }
+
+  /**
+   * Precedes a read-write local transaction. {@code TransactionContext.join} and a nested {@code
+   * begin} suspend a global transaction without hiding its persistence context.
+   */
+  static void checkSuspendedChanges() {
+    List<TransactionContext> suspended = TransactionContext.listSuspended();
+    if (suspended.isEmpty()) {
+      return;
+    }
+    TransactionContext owner = suspended.get(0);
+    for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
+      if (isPersistenceContext(resource)
+          && !Objects.equals(SUSPENDED_IDS.get(resource), owner.getTransactionId())
+          && createDirtyChecks(resource).values().stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+        throw new IllegalTransactionStateException(
+            "A local transaction would flush a change of the suspended transaction %s. Suspend it with @GlobalTransactional(propagation = NOT_SUPPORTED) instead"
+                .formatted(owner));
+      }
+    }
+  }
+
   /** Binds a new entity manager instead of {@code resource}. The result unbinds and closes it. */
-  static Runnable bindReplacement(Object key, Object resource) {
+  static Runnable bindReplacement(Object key, Object resource, TransactionContext suspended) {
     // Hibernate's native transaction manager requires its own subclass of the holder.
     if (!(key instanceof EntityManagerFactory factory)
         || resource.getClass() != EntityManagerHolder.class) {
       return () -> {};
     }
     EntityManager replacement = factory.createEntityManager();
-    TransactionSynchronizationManager.bindResource(key, new EntityManagerHolder(replacement));
+    EntityManagerHolder holder = new EntityManagerHolder(replacement);
+    SUSPENDED_IDS.put(holder, suspended.getTransactionId());
+    TransactionSynchronizationManager.bindResource(key, holder);
     return () -> {
       TransactionSynchronizationManager.unbindResourceIfPossible(key);
       EntityManagerFactoryUtils.closeEntityManager(replacement);

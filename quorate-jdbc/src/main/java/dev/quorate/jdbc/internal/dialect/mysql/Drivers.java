@@ -27,7 +27,7 @@ final class Drivers {
     Connection driverConnection = connection.unwrap(Connection.class);
     return switch (driverConnection.getClass().getName()) {
       case "org.mariadb.jdbc.Connection" -> true;
-      case "com.mysql.cj.jdbc.ConnectionImpl" -> !mayReconnect(driverConnection);
+      case "com.mysql.cj.jdbc.ConnectionImpl" -> !mayEnableAny(driverConnection, RECONNECT_PROPERTIES);
       default -> false;
     };
   }
@@ -45,13 +45,21 @@ final class Drivers {
     }
   }
 
+  static boolean countsUnchangedRows(Connection connection) throws SQLException {
+    Connection driverConnection = connection.unwrap(Connection.class);
+    // MariaDB's driver builds this URL from all of its properties.
+    return driverConnection.getClass().getName().startsWith("org.mariadb.")
+        ? !String.valueOf(connection.getMetaData().getURL()).contains("useAffectedRows=true")
+        : !mayEnableAny(driverConnection, List.of("useAffectedRows"));
+  }
+
   /** JDBC does not expose the properties that were passed beside the URL. */
-  private static boolean mayReconnect(Connection driverConnection) {
+  private static boolean mayEnableAny(Connection driverConnection, List<String> names) {
     try {
       Object result =
           driverConnection.getClass().getMethod("getProperties").invoke(driverConnection);
       return !(result instanceof Properties properties)
-          || RECONNECT_PROPERTIES.stream()
+          || names.stream()
               .anyMatch(name -> !properties.getProperty(name, "false").equalsIgnoreCase("false"));
     } catch (ReflectiveOperationException unknownVersion) {
       return true;

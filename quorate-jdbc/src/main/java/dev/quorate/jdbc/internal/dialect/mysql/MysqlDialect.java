@@ -195,6 +195,11 @@ final class MysqlDialect implements Dialect {
   }
 
   @Override
+  public boolean countsUnchangedRows(Connection connection) throws SQLException {
+    return Drivers.countsUnchangedRows(connection);
+  }
+
+  @Override
   public boolean locksSubqueriesOfWrites() {
     return true;
   }

@@ -1,0 +1,60 @@
+package dev.quorate.spring.internal.context;
+
+import java.util.function.Supplier;
+import java.util.List;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import dev.quorate.spring.LocalSynchronization;
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.IdentityHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.Collections;
+import java.util.stream.Stream;
+
+import java.util.WeakHashMap;
+import org.springframework.transaction.support.ResourceHolder;
+
+/**
+ * The {@link UnmanagedEntities} of a request's ended global transactions. With open-in-view, the
+ * application expects each later local transaction to flush them too.
+ */
+public final class RequestEntities implements LocalSynchronization {
+  /** By the holder of the request's entity manager. */
+  private static final Map<Object, RequestEntities> INSTANCES =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private final IdentityHashMap<Object, BooleanSupplier> dirtyChecks = new IdentityHashMap<>();
+
+  private RequestEntities() {}
+
+  /** Returns those of the calling thread. */
+  public static List<RequestEntities> listBound() {
+    return TransactionSynchronizationManager.getResourceMap().values().stream()
+        .filter(ResourceHolder.class::isInstance)
+        .flatMap(holder -> Stream.ofNullable(INSTANCES.get(holder)))
+        .toList();
+  }
+
+  static RequestEntities forHolder(Object holder) {
+    return INSTANCES.computeIfAbsent(holder, absent -> new RequestEntities());
+  }
+
+  synchronized void addChecks(Map<Object, BooleanSupplier> checks) {
+    checks.forEach(dirtyChecks::put);
+  }
+
+  synchronized void replaceCheck(Object entity, Supplier<BooleanSupplier> checkFactory) {
+    dirtyChecks.computeIfPresent(entity, (key, check) -> checkFactory.get());
+  }
+
+  @Override
+  public synchronized void beforeCommit(boolean isReadOnly) {
+    for (Object entity : List.copyOf(dirtyChecks.keySet())) {
+      if (!isReadOnly && requireNonNull(dirtyChecks.get(entity)).getAsBoolean()) {
+        dirtyChecks.remove(entity);
+        // After a TransactionException, Spring would not roll back.
+throw new IllegalStateException(UnmanagedEntities.describeLoss(entity, "an earlier global transaction"));
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.quorate.spring;
+
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.springframework.web.client.RestTemplate;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.nio.file.Path;
+import org.springframework.context.annotation.Import;
+import java.util.concurrent.FutureTask;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.junit.jupiter.api.Test;
+import javax.sql.DataSource;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.CompletableFuture;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+
+import org.springframework.http.client.SimpleClientHttpRequestFactory;
+import org.springframework.http.StreamingHttpOutputMessage;
+import org.springframework.http.HttpMethod;
+import dev.quorate.spring.http.TransactionRequestInterceptor;
+
+/** The open limits of the starter. The README lists them as known issues. */
+class KnownIssueTest {
+  private static ConfigurableApplicationContext application;
+  private static Transactions transactions;
+  private static DataSource database;
+
+  @EnableAutoConfiguration
+  @Import(Transactions.class)
+  static class Service {}
+
+  @BeforeAll
+  static void startService(@TempDir Path directory) {
+    application = Applications.startWithEntryTable(Service.class, directory, "known-issues");
+    transactions = application.getBean(Transactions.class);
+    database = application.getBean(DataSource.class);
+  }
+
+  @AfterAll
+  static void stopService() {
+    application.close();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void writeThatLosesItsContextIsUndone() {
+    transactions.runAndRollBack(
+        () -> {
+          Thread writer = new Thread(() -> Applications.insertEntry(database, "lost context"));
+          writer.start();
+          writer.join();
+        });
+    assertThat(Applications.readSettledEntries(database)).doesNotContain("lost context");
+  }
+
+  /** The thread stops in its first callback, as in a crash, while the rest of the service runs. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void callbackDoesNotDependOnTheThreadThatCommitted() throws Exception {
+    CompletableFuture<Void> crash = new CompletableFuture<>();
+    CompletableFuture<Void> testEnd = new CompletableFuture<>();
+    FutureTask<Void> initiator =
+        new FutureTask<>(
+            () -> {
+              transactions.runGlobalAndLocal(
+                  () -> {
+                    Applications.insertEntry(database, "order");
+                    registerAfterCommit(
+                        () -> {
+                          crash.complete(null);
+                          testEnd.join();
+                        });
+                    registerAfterCommit(() -> Applications.insertEntry(database, "email"));
+                  });
+              return null;
+            });
+    new Thread(initiator).start();
+    try {
+      crash.get(1, TimeUnit.MINUTES);
+      assertThat(Applications.readSettledEntries(database)).contains("order", "email");
+    } finally {
+      testEnd.complete(null);
+      initiator.get();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void uploadOutsideATransactionIsStreamed() throws IOException {
+    RestTemplate template = new RestTemplate(new SimpleClientHttpRequestFactory());
+    TransactionRequestInterceptor.addTo(template);
+    // The request is never sent.
+    assertThat(template.getRequestFactory().createRequest(URI.create("http://127.0.0.1/"), HttpMethod.POST))
+        .isInstanceOf(StreamingHttpOutputMessage.class);
+  }
+
+  private static void registerAfterCommit(Runnable callback) {
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            callback.run();
+          }
+        });
+  }
+}

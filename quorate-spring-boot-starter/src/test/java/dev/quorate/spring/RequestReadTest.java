@@ -1,0 +1,65 @@
+package dev.quorate.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.web.bind.annotation.PostMapping;
+import java.nio.file.Path;
+import org.springframework.context.annotation.Import;
+import java.sql.SQLException;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.junit.jupiter.api.Test;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.client.RestClient;
+import java.util.concurrent.CompletableFuture;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+
+
+/** The connections of one request share their reads. */
+class RequestReadTest {
+  @EnableAutoConfiguration
+  @Import({Transactions.class, WebSecurity.class})
+  @RestController
+  static class Service {
+    @Autowired private Transactions transactions;
+    @Autowired private DataSource database;
+
+    @PostMapping("/copy")
+    String copyUndoneEntry() {
+      JdbcTemplate jdbc = new JdbcTemplate(database);
+      CompletableFuture<Void> insert = new CompletableFuture<>();
+      CompletableFuture<String> read = new CompletableFuture<>();
+      Runnable writer =
+          () ->
+              transactions.runAndRollBack(
+                  () -> {
+                    Applications.insertEntry(database, "undone");
+                    insert.complete(null);
+                    read.join();
+                  });
+      new Thread(writer).start();
+      insert.join();
+      read.complete(jdbc.queryForObject("SELECT name FROM entry WHERE name = 'undone'", String.class));
+      try {
+        Applications.insertEntry(database, "copy of " + read.join());
+        return "saved";
+      } catch (RuntimeException failure) {
+        return ((SQLException) failure.getCause()).getSQLState();
+      }
+    }
+  }
+
+  @Test
+  void handlerCannotCopyUndoneValueOnAnotherConnection(@TempDir Path directory) {
+    try (ConfigurableApplicationContext application =
+        Applications.startWithEntryTable(
+            Service.class, directory, "request-reads", "spring.main.web-application-type=servlet")) {
+      assertThat(
+              RestClient.create(Applications.getBaseUrl(application)).post().uri("/copy").retrieve().body(String.class))
+          .isEqualTo("40001");
+      assertThat(Applications.readSettledEntries(application.getBean(DataSource.class))).isEmpty();
+    }
+  }
+}
