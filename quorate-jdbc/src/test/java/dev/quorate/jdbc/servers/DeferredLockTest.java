@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A branch asks for the locks that its parameters do not name once, before its local commit. */
+/** A write asks for the locks that its parameters do not name after it runs, and before it returns. */
 @MethodSource("dev.quorate.jdbc.servers.LockingReadTest#listEngines")
 final class DeferredLockTest extends UndecidedWriteTest {
   private static final String CREDIT = "UPDATE stock SET quantity = quantity + 5 WHERE sku = 1";
@@ -31,7 +31,7 @@ final class DeferredLockTest extends UndecidedWriteTest {
   }
 
   @Test
-  void locksAreTakenAtLocalCommit() throws Exception {
+  void locksAreTakenBeforeTheirStatementReturns() throws Exception {
     GlobalTransaction transaction = wrapped.beginTransaction();
     wrapped.runInTransaction(
         transaction,
@@ -41,7 +41,7 @@ final class DeferredLockTest extends UndecidedWriteTest {
               queryString(connection, "SELECT quantity FROM stock WHERE id = 1");
               executeSql(connection, CREDIT);
               executeSql(connection, "DELETE FROM stock WHERE sku = 2");
-              assertThat(wrapped.readStatus().lockCount()).isZero();
+              assertThat(wrapped.readStatus().lockCount()).isGreaterThanOrEqualTo(3);
             }));
     assertThat(wrapped.readStatus().lockCount()).isGreaterThanOrEqualTo(3);
     wrapped.rollBack(transaction);
@@ -79,7 +79,7 @@ final class DeferredLockTest extends UndecidedWriteTest {
   }
 
   @Test
-  void conflictAtCommitRepeatsWrite() throws Exception {
+  void conflictAfterWriteRepeatsIt() throws Exception {
     runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(connection -> executeSql(connection, CREDIT)));
     assertThat(readQuantities()).containsExactly("15", "20", "30");
   }
@@ -93,7 +93,6 @@ final class DeferredLockTest extends UndecidedWriteTest {
     List<String> keys = new ArrayList<>();
     ConnectionAction action =
         connection -> {
-          executeSql(connection, CREDIT);
           try (Statement insert = connection.createStatement()) {
             insert.executeUpdate(
                 "INSERT INTO purchase (note) VALUES (1)", Statement.RETURN_GENERATED_KEYS);
@@ -101,7 +100,7 @@ final class DeferredLockTest extends UndecidedWriteTest {
             generated.next();
             keys.add(generated.getString(1));
           }
-          assertThat(wrapped.readStatus().lockCount()).as("the writer's lock").isEqualTo(1);
+          executeSql(connection, CREDIT);
         };
     runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(action));
     assertThat(database.queryRows("SELECT id FROM purchase")).isEqualTo(keys);
@@ -119,19 +118,14 @@ final class DeferredLockTest extends UndecidedWriteTest {
   }
 
   @Test
-  void countThatUndoChangesFailsCommitUntilRowIsKnownAsContended() throws Exception {
+  void countThatUndoChangesIsNotReturned() throws Exception {
     String debit = "UPDATE stock SET quantity = quantity - 11 WHERE sku = 1 AND quantity >= 11";
-    ConnectionAction action = inTransaction(connection -> executeSql(connection, debit));
-    assertSerializationFailure(() -> runAfterUndo(CREDIT, Scope.GLOBAL, action));
-    // The entry expires, so a slow machine may need another conflict.
-    WrappedDatabase.createWait()
-        .ignoreException(CompletionException.class)
-        .untilAsserted(() -> runAfterUndo(CREDIT, Scope.GLOBAL, action));
+    runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(connection -> assertThat(executeUpdate(connection, debit)).isZero()));
     assertThat(readQuantities()).containsExactly("10", "20", "30");
   }
 
   @Test
-  void onlyInsertOfBranchLeavesItsLocksToTheCommit() throws Exception {
+  void insertReportsNoSuccessOverUndecidedDelete() throws Exception {
     database.execute("CREATE TABLE coupon (id INT PRIMARY KEY)", "INSERT INTO coupon VALUES (1)");
     for (Scope scope : Scope.values()) {
       GlobalTransaction writer = beginWriter("DELETE FROM coupon WHERE id = 1");
@@ -140,16 +134,10 @@ final class DeferredLockTest extends UndecidedWriteTest {
           connection ->
               insertCount.complete(executeUpdate(connection, "INSERT INTO coupon VALUES (1), (2)"));
       CompletableFuture<Void> inserter = startWaiter(scope, inTransaction(insert));
-      if (scope == Scope.LOCAL) {
         writer.rollback();
         assertThat(catchThrowable(inserter::join).getCause())
             .matches(WrappedDatabase::isConstraintViolation);
         assertThat(insertCount).isNotDone();
-      } else {
-        assertThat(insertCount).isCompletedWithValue(2);
-        writer.rollback();
-        assertSerializationFailure(inserter::join);
-      }
       wrapped.waitUntilSettled();
       assertThat(database.queryRows("SELECT id FROM coupon")).containsExactly("1");
     }

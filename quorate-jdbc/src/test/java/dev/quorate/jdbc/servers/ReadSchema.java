@@ -18,9 +18,6 @@ import java.util.stream.Stream;
 record ReadSchema(boolean hasTextIds, List<String> definitions) {
   static final List<String> TABLES = List.of("table_0", "table_1", "table_2");
 
-  private static final Pattern WRITE_BY_ID =
-      Pattern.compile(
-          "(?:UPDATE|DELETE FROM) (table_\\d) (?:SET (?:(?!FROM).)* )?WHERE \\1\\.id (?:= [?\\d]|IN \\([?\\d, ]+\\))(?: AND .*)?");
   private static final List<String> INDEXES =
       List.of(
           "category", "code", "parent_id", "category, code", "parent_id, category", "amount, code");
@@ -79,17 +76,6 @@ record ReadSchema(boolean hasTextIds, List<String> definitions) {
     definitions.add(
         "CREATE VIEW filtered AS SELECT * FROM table_1 WHERE amount IN (SELECT amount FROM table_0)");
     return new ReadSchema(hasTextIds, definitions);
-  }
-
-  /** Returns the table if {@code sql} updates or deletes by an integer primary key, else null. */
-  String findTableWrittenByKey(String sql) {
-    Matcher write = WRITE_BY_ID.matcher(sql);
-    String table = write.matches() && !hasTextIds ? write.group(1) : null;
-    return definitions.stream()
-            .anyMatch(
-                ddl -> ddl.startsWith("CREATE TABLE " + table) && ddl.contains("PRIMARY KEY (id)"))
-        ? table
-        : null;
   }
 
   void createTables(ScratchDatabase database) throws SQLException {

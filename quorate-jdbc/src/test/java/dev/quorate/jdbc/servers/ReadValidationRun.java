@@ -195,34 +195,14 @@ final class ReadValidationRun implements AutoCloseable {
     List<List<String>> results = new ArrayList<>();
     boolean isCommitted = runTransaction(mode, calls, results);
     List<List<String>> expected = runOnOracle(calls.subList(0, results.size()), isCommitted);
-    // The application may act on the result of a locking statement, even if it then fails. Only a
-    // branch's last writes that found rows may be unconfirmed, and so be why it has failed.
-    boolean mayBeUnconfirmed =
-        !isCommitted && mode == Mode.ONE_BRANCH && oracle.getEngine() != Engine.SQLITE;
+    // The application may act on the result of a locking statement, even if it then fails.
     for (int index = results.size() - 1; index >= 0; index--) {
       SqlCall call = calls.get(index);
       if (isCommitted || takesLocks(call)) {
-        List<String> result = results.get(index);
-        mayBeUnconfirmed &= result.size() == 1 && result.get(0).matches("update count [1-9]\\d*");
-        mayBeUnconfirmed &= mayDeferLocks(call, calls.subList(0, index));
-        if (!mayBeUnconfirmed) {
-          assertEqualsOracle("the result of " + call, result, expected.get(index));
-        }
+        assertEqualsOracle("the result of " + call, results.get(index), expected.get(index));
       }
     }
     commitAfterRollbackCount += isCommitted && hasRollback ? 1 : 0;
-  }
-
-  /** A write by primary key asks for its locks first, unless the branch may hold its rows. */
-  private boolean mayDeferLocks(SqlCall write, List<SqlCall> earlierCalls) {
-    String table = schema.findTableWrittenByKey(write.sql());
-    return !discardedWrites.contains(write)
-        && (table == null
-            || earlierCalls.stream()
-                .anyMatch(
-                    call ->
-                        takesLocks(call)
-                            && call.sql().matches(".*(DELETE|filtered|" + table + ").*")));
   }
 
   /** Runs {@code sql} in place of the text of {@code call}. */

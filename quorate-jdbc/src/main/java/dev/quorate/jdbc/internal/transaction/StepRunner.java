@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class StepRunner {
   static final int MAX_FAILED_ATTEMPT_COUNT = 3;
 
-  /** Bounds the work that a long branch does on rows which another transaction may hold. */
-  private static final int MAX_DEFERRED_LOCK_COUNT = 256;
-
   private final Participant participant;
   private final Dialect dialect;
   private final SessionHolder holder;
@@ -234,7 +231,7 @@ final class StepRunner {
     return true;
   }
 
-  /** Returns whether {@code missing} may wait for the request before the commit. */
+  /** Returns whether {@code missing} may wait for the request before the commit. Earlier branches must hold it, or the step's count could depend on an undecided write. */
   private boolean mayDeferLocks(LockSet missing) {
     // A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed.
     return isOptimistic
@@ -242,7 +239,9 @@ final class StepRunner {
         && !holder.isSessionModified() // As by SAVEPOINT in SQL.
         && step.hasRepeatableResult()
         && step.getWaitLimit().equals(WaitLimit.NONE)
-        && missing.getWriteKeys().size() <= MAX_DEFERRED_LOCK_COUNT;
+        && branch != null
+        && missing.getReservationKeys().isEmpty()
+        && branch.areHeldByTransaction(missing.getWriteKeys());
   }
 
   /** Returns the definitions to use, or null if the open transaction cannot write. */
