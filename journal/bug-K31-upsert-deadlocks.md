@@ -10,4 +10,6 @@
 
 **Rejected.** Always writing first consumes a second auto-increment value for each conflict, and MariaDB's driver logs each failed guard. A lookup without locks would take the transaction's snapshot.
 
-**Test.** `MysqlCaptureTest.concurrentUpsertsOfAdjacentKeysSucceed`.
+**Related.** An upsert that repeated a key consumed ids in a first attempt whose guard failed. Up to 100 rows under REPEATABLE READ, that attempt is skipped. A write's subquery of one `information_schema` view gets no locking clause, which MySQL rejected.
+
+**Test.** `CaptureKnownIssueTest` is expected to fail. `MysqlCaptureTest.upsertThatRepeatsKeyGeneratesFirstId`, `subqueryOfWriteReadsInformationSchema` and `MysqlCaptureTest.concurrentUpsertsOfAdjacentKeysSucceed`.

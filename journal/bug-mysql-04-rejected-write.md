@@ -8,7 +8,6 @@
 
 **Fix.** On MariaDB and MySQL the write keeps its predicate, unless that is random, and tests the keys inside `IF`, so the server examines the same rows as for the original. It costs a second scan.
 
-**Limit.** In a join, the key test can exclude a row before the server reaches the other table's invalid value. The test showed that on MySQL with a merged derived table: the write succeeded where the driver's failed,
-and changed only the row that matches without a warning. The test now uses a materialized one.
+In a join, the key test excluded a row before MySQL reached the other table's invalid value. It now contains `RAND()`, so the server evaluates it last.
 
-**Test.** `PredicateEvaluationTest.resultsAndSideEffectsMatchDriver` and `MysqlCaptureTest.safeUpdateModeRejectsDeleteWithoutKey`.
+**Test.** `MysqlCaptureTest.joinIsRejectedForInvalidComparisonInUnmatchedRow`, `PredicateEvaluationTest.resultsAndSideEffectsMatchDriver` and `MysqlCaptureTest.safeUpdateModeRejectsDeleteWithoutKey`.

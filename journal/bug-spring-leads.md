@@ -15,10 +15,6 @@ A model found these by reading the code. None has a script.
 
 | Entry | State |
 |---|---|
-| K6, entities of other JPA providers | JPA has no dirty check, so each provider needs its own |
-| K8, callbacks in a crash | Cannot be fixed: a synchronization is an object in memory with no stored form. A confirm-only action is durable |
-| K11, a write without a context | Cannot be fixed with `strict=false`: on a thread without a binding, it makes the same calls as a real local write, which must succeed |
-| K37, buffered uploads | Spring buffers the body for any interceptor. A request factory would stream, but is below the application's interceptors, which spring/16 forbids |
 | `@RefreshScope` data sources | A new instance may lack Hibernate's version declarations; not reproduced |
 | `@Async` initiators that fill their own pool | They roll back at their timeout |
 | A global transaction in a listener of a purely local one | It is refused, and Spring only logs that |

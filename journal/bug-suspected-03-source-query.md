@@ -9,6 +9,6 @@
 **Fix.** The first run replaces volatile select items with `NULL`, and treats those columns as unknown. Other side effects are refused, and so are random rows on MariaDB and MySQL. There, a query that depends on the time,
 or runs under READ COMMITTED, runs a third time and must have no new row. SQLite has the count of `bug-postgresql-03-sqlite-replace.md`.
 
-**Limit.** Under READ COMMITTED, a source row that another transaction inserts after the first run and deletes before the third is missed if the statement also has a conflict. A temporary table would close that, but the conflict clause can name the query's columns.
+**Second fix.** Under READ COMMITTED, a source row that existed only during the write was missed. The update count now has to be explained by the found, changed and unchanged rows, or the statement is retried. That also refuses a query that changes one existing row twice at that level.
 
-**Test.** `InsertCapturePropertyTest.writesMatchDriverAndAreUndoneExactly` and `PredicateEvaluationTest.resultsAndSideEffectsMatchDriver`.
+**Test.** `MysqlCaptureTest.upsertOfShortLivedSourceRowIsUndone`, `InsertCapturePropertyTest.writesMatchDriverAndAreUndoneExactly` and `PredicateEvaluationTest.resultsAndSideEffectsMatchDriver`.

@@ -10,6 +10,13 @@
 
 **Failed attempt.** Validating the queries of open, global, failed and writing transactions too failed unrelated writes in `ReadValidationPropertyTest`. They are left to their own validation, so a value that a thread carries out of one is not covered.
 
-**Limit.** A value read before the rollback still survives if it passes to another thread or row, is older than those bounds, or is saved after a new read of the row, as JPA's `merge` does. The wrapper sees the same calls from a program that has computed that value legitimately, so only blocking every local read on the coordinator could exclude it. A version column covers the row's own update.
+**Second fix.** A connection, and with the starter a servlet request, is one unit of work: each write validates all of its earlier local queries (`ReadScope`). That covers another row, a new read as in JPA's `merge`, any age and count,
+and transactions that failed. A thread's reads by primary key no longer expire. `QueryConfirmer` validates in the background, so that only reads that overlapped a rollback are retained; beyond 2,048 keys they merge into their tables, which fails closed.
+A scan also hid its earlier runs with other parameters. Cost: one unlogged request per 256 keys of local queries, and writes that wait or fail for a read on which they do not depend.
 
-**Test.** `ReadAfterRollbackTest.otherThreadCannotSaveUndoneValueInALaterTransaction`, and `undoThatLeavesTheEarlierResultUnchangedFailsNoWrite` against needless failures.
+**Left out by reasoning, not measured.** Debits, uncomparable scans and a request's scans would fail nearly every attempt on a busy table. A rolled-back global transaction has usually read its own writes, so validating those would fail every error handler.
+A pooled thread's other rows belong to other requests.
+
+**Limit.** On another thread and connection, the save makes the same calls as one of a legitimately computed value. Only the read can be refused; see [K16](bug-K16-plain-read-sees-undone-write.md).
+
+**Test.** `EarlierReadTest`, `RequestReadTest`, the seeded `ReadAfterRollbackTest.randomCopiesBesideRollbacksEqualTheOracle`, `ReadAfterRollbackTest.otherThreadCannotSaveUndoneValueInALaterTransaction`, and `undoThatLeavesTheEarlierResultUnchangedFailsNoWrite` against needless failures.

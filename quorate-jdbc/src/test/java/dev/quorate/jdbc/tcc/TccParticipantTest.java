@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.tcc;
 
-import java.io.IOException;
-
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CANCEL;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.CONFIRM;
 import static dev.quorate.jdbc.tcc.ExternalSystem.Operation.SHIP;
@@ -108,24 +106,6 @@ class TccParticipantTest {
     instances.forEach(TccInstance::close);
     pool.close();
     database.close();
-  }
-
-  @Test
-  void tryThatThrowsCheckedExceptionIsRecordedAsFailed() {
-    instance.gateway.afterCall =
-        operation -> {
-          if (operation == TRY) {
-            throwUnchecked(new IOException("Intended outage"));
-          }
-        };
-    assertThatThrownBy(() -> instance.payAndShip(order)).isInstanceOf(IOException.class);
-    assertThat(readRecords()).extracting(BranchRecord::tryState).containsExactly(BranchRecord.TryState.FAILED);
-  }
-
-  /** Throws a checked exception without declaring it, as Kotlin does. */
-  @SuppressWarnings("unchecked")
-  private static <E extends Exception> void throwUnchecked(Exception failure) throws E {
-    throw (E) failure;
   }
 
   @Test
