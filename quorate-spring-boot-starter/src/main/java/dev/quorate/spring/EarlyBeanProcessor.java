@@ -1,16 +1,16 @@
 package dev.quorate.spring;
 
-import org.springframework.beans.factory.config.BeanPostProcessor;
+import dev.quorate.spring.executor.ExecutorPostProcessor;
+import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
+import dev.quorate.spring.internal.local.TransactionManagerPostProcessor;
+import dev.quorate.spring.internal.remote.ClientPostProcessor;
 import java.util.List;
 import java.util.Set;
-import javax.sql.DataSource;
-import dev.quorate.spring.internal.remote.ClientPostProcessor;
-import dev.quorate.spring.internal.local.TransactionManagerPostProcessor;
-import org.springframework.beans.factory.SmartInitializingSingleton;
-import dev.quorate.spring.executor.ExecutorPostProcessor;
-import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
-import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.sql.DataSource;
+import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 
 /**
  * Handles the beans that another post-processor depends on. Spring creates them before it registers

@@ -1,9 +1,5 @@
 package dev.quorate.spring;
 
-import org.springframework.beans.factory.config.BeanPostProcessor;
-import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
-import dev.quorate.client.TransactionContext;
-
 import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static dev.quorate.spring.Applications.startApplication;
@@ -12,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.quorate.client.QuorateClient;
+import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.Transactions.IntendedFailure;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -22,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.beans.factory.annotation.Value;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -29,6 +27,7 @@ import org.springframework.context.annotation.Import;
 import org.springframework.context.annotation.Primary;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 
 class ConfigurationTest {
   @TempDir private Path directory;
@@ -83,7 +82,7 @@ class ConfigurationTest {
             () ->
                 startTwoDatabases(
                         "spring.main.sources=" + EarlyDataSource.class.getName(),
-"quorate.data-sources.auditDataSource.resource-name=audit-${suffix}")
+                        "quorate.data-sources.auditDataSource.resource-name=audit-${suffix}")
                     .close())
         .hasStackTraceContaining("'earlyDataSource' was created for a BeanPostProcessor");
   }
@@ -94,10 +93,12 @@ class ConfigurationTest {
         startTwoDatabases(
             "spring.main.sources=" + EarlyExecutor.class.getName(),
             "quorate.data-sources.auditDataSource.resource-name=audit-${suffix}")) {
-      ThreadPoolTaskExecutor executor = application.getBean("earlyExecutor", ThreadPoolTaskExecutor.class);
+      ThreadPoolTaskExecutor executor =
+          application.getBean("earlyExecutor", ThreadPoolTaskExecutor.class);
       application
           .getBean(Transactions.class)
-          .runGlobal(() -> assertThat(executor.submit(TransactionContext::getCurrent).get()).isNotNull());
+          .runGlobal(
+              () -> assertThat(executor.submit(TransactionContext::getCurrent).get()).isNotNull());
     }
   }
 

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -53,6 +54,7 @@ import org.springframework.util.function.ThrowingConsumer;
 import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
@@ -168,6 +170,51 @@ class EarlyResponseTest {
     void writeResponseAsInitiator(@PathVariable String style, HttpServletResponse response)
         throws Exception {
       transactions.runGlobal(() -> writeResponse(style, response));
+    }
+
+    @RequestMapping("/initiator/async-context")
+    void completeAsInitiator(HttpServletRequest request, HttpServletResponse response) {
+      AsyncContext context = request.startAsync();
+      startInitiator(
+          () -> {
+            response.getWriter().write(BODY);
+            context.complete();
+          });
+    }
+
+    @RequestMapping("/initiator/deferred-result")
+    DeferredResult<String> setResultAsInitiator() {
+      DeferredResult<String> result = new DeferredResult<>();
+      startInitiator(
+          () -> {
+            Applications.waitUntilAsserted(
+                () -> assertThat(result).extracting("resultHandler").isNotNull());
+            result.setResult(BODY);
+          });
+      return result;
+    }
+
+    @RequestMapping("/initiator/early-result")
+    DeferredResult<String> setResultBeforeReturning() {
+      DeferredResult<String> result = new DeferredResult<>();
+      startInitiator(() -> result.setResult(BODY));
+      Applications.waitUntilAsserted(() -> assertThat(result.hasResult()).isTrue());
+      return result;
+    }
+
+    private static void startInitiator(Transactions.Work response) {
+      Runnable lastStep = afterResponse;
+      executor.execute(
+          () -> {
+            var unused =
+                catchThrowable(
+                    () ->
+                        transactions.runGlobal(
+                            () -> {
+                              response.run();
+                              lastStep.run();
+                            }));
+          });
     }
 
     @RequestMapping("/late-length")
@@ -321,7 +368,16 @@ class EarlyResponseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"close", "flush", "content-length", "large", "redirect"})
+  @ValueSource(
+      strings = {
+        "close",
+        "flush",
+        "content-length",
+        "large",
+        "redirect",
+        "async-context",
+        "deferred-result"
+      })
   void httpInitiatorReportsSuccessOnlyAfterItsCommit(String style) throws Exception {
     HttpClient client = application.getBean(HttpClient.class);
     HttpRequest request =
@@ -340,6 +396,14 @@ class EarlyResponseTest {
     afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
     assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
         .isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void resultThatIsSetBeforeTheHandlerReturnsFollowsTheOutcome() throws Exception {
+    afterResponse = () -> TransactionContext.getCurrent().markRollbackOnly();
+    assertThat(fetchBody("initiator/early-result", HttpResponse.BodyHandlers.ofString()))
+        .isNotEqualTo(BODY);
   }
 
   @Test

@@ -1,29 +1,29 @@
 package dev.quorate.spring;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.springframework.web.client.RestTemplate;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.nio.file.Path;
-import org.springframework.context.annotation.Import;
-import java.util.concurrent.FutureTask;
-import org.springframework.transaction.support.TransactionSynchronizationManager;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.springframework.context.ConfigurableApplicationContext;
-import org.junit.jupiter.api.Test;
-import javax.sql.DataSource;
-import org.springframework.transaction.support.TransactionSynchronization;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.CompletableFuture;
-import java.net.URI;
-import java.util.concurrent.TimeUnit;
-import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 
-import org.springframework.http.client.SimpleClientHttpRequestFactory;
-import org.springframework.http.StreamingHttpOutputMessage;
-import org.springframework.http.HttpMethod;
 import dev.quorate.spring.http.TransactionRequestInterceptor;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Import;
+import org.springframework.http.HttpMethod;
+import org.springframework.http.StreamingHttpOutputMessage;
+import org.springframework.http.client.SimpleClientHttpRequestFactory;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.web.client.RestTemplate;
 
 /** The open limits of the starter. The README lists them as known issues. */
 class KnownIssueTest {
@@ -96,7 +96,10 @@ class KnownIssueTest {
     RestTemplate template = new RestTemplate(new SimpleClientHttpRequestFactory());
     TransactionRequestInterceptor.addTo(template);
     // The request is never sent.
-    assertThat(template.getRequestFactory().createRequest(URI.create("http://127.0.0.1/"), HttpMethod.POST))
+    assertThat(
+            template
+                .getRequestFactory()
+                .createRequest(URI.create("http://127.0.0.1/"), HttpMethod.POST))
         .isInstanceOf(StreamingHttpOutputMessage.class);
   }
 

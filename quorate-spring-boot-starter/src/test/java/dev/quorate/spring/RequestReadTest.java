@@ -1,21 +1,21 @@
 package dev.quorate.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.springframework.jdbc.core.JdbcTemplate;
-import org.springframework.beans.factory.annotation.Autowired;
-import org.springframework.web.bind.annotation.PostMapping;
+
 import java.nio.file.Path;
-import org.springframework.context.annotation.Import;
 import java.sql.SQLException;
-import org.springframework.context.ConfigurableApplicationContext;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Import;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
-import java.util.concurrent.CompletableFuture;
-import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
-
 
 /** The connections of one request share their reads. */
 class RequestReadTest {
@@ -41,7 +41,8 @@ class RequestReadTest {
                   });
       new Thread(writer).start();
       insert.join();
-      read.complete(jdbc.queryForObject("SELECT name FROM entry WHERE name = 'undone'", String.class));
+      read.complete(
+          jdbc.queryForObject("SELECT name FROM entry WHERE name = 'undone'", String.class));
       try {
         Applications.insertEntry(database, "copy of " + read.join());
         return "saved";
@@ -55,9 +56,16 @@ class RequestReadTest {
   void handlerCannotCopyUndoneValueOnAnotherConnection(@TempDir Path directory) {
     try (ConfigurableApplicationContext application =
         Applications.startWithEntryTable(
-            Service.class, directory, "request-reads", "spring.main.web-application-type=servlet")) {
+            Service.class,
+            directory,
+            "request-reads",
+            "spring.main.web-application-type=servlet")) {
       assertThat(
-              RestClient.create(Applications.getBaseUrl(application)).post().uri("/copy").retrieve().body(String.class))
+              RestClient.create(Applications.getBaseUrl(application))
+                  .post()
+                  .uri("/copy")
+                  .retrieve()
+                  .body(String.class))
           .isEqualTo("40001");
       assertThat(Applications.readSettledEntries(application.getBean(DataSource.class))).isEmpty();
     }

@@ -1,13 +1,11 @@
 package dev.quorate.spring;
 
-import dev.quorate.client.TransactionContext;
-import java.lang.reflect.Proxy;
-
 import static dev.quorate.spring.Applications.insertEntry;
 import static dev.quorate.spring.Applications.readSettledEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.quorate.client.TransactionContext;
 import dev.quorate.client.tcc.TccParticipant;
 import dev.quorate.spring.HibernateTest.Account;
 import dev.quorate.spring.HibernateTest.Price;
@@ -16,6 +14,7 @@ import dev.quorate.spring.Transactions.Work;
 import dev.quorate.testdatabases.DatabaseProduct;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -215,7 +214,8 @@ class SuspensionTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {EntityManager.class},
-                (proxy, method, arguments) -> method.getReturnType() == boolean.class ? Boolean.FALSE : null);
+                (proxy, method, arguments) ->
+                    method.getReturnType() == boolean.class ? Boolean.FALSE : null);
     TransactionSynchronizationManager.bindResource(key, new EntityManagerHolder(foreign));
     try {
       assertThatThrownBy(() -> transactions.runGlobal(() -> transactions.runOutside(() -> {})))

@@ -1,13 +1,10 @@
 package dev.quorate.jdbc.servers;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,5 +28,4 @@ final class CaptureKnownIssueTest extends EngineTest {
           .doesNotThrowAnyException();
     }
   }
-
 }

@@ -13,12 +13,13 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A write asks for the locks that its parameters do not name after it runs, and before it returns. */
+/**
+ * A write asks for the locks that its parameters do not name after it runs, and before it returns.
+ */
 @MethodSource("dev.quorate.jdbc.servers.LockingReadTest#listEngines")
 final class DeferredLockTest extends UndecidedWriteTest {
   private static final String CREDIT = "UPDATE stock SET quantity = quantity + 5 WHERE sku = 1";
@@ -120,7 +121,10 @@ final class DeferredLockTest extends UndecidedWriteTest {
   @Test
   void countThatUndoChangesIsNotReturned() throws Exception {
     String debit = "UPDATE stock SET quantity = quantity - 11 WHERE sku = 1 AND quantity >= 11";
-    runAfterUndo(CREDIT, Scope.GLOBAL, inTransaction(connection -> assertThat(executeUpdate(connection, debit)).isZero()));
+    runAfterUndo(
+        CREDIT,
+        Scope.GLOBAL,
+        inTransaction(connection -> assertThat(executeUpdate(connection, debit)).isZero()));
     assertThat(readQuantities()).containsExactly("10", "20", "30");
   }
 
@@ -134,10 +138,10 @@ final class DeferredLockTest extends UndecidedWriteTest {
           connection ->
               insertCount.complete(executeUpdate(connection, "INSERT INTO coupon VALUES (1), (2)"));
       CompletableFuture<Void> inserter = startWaiter(scope, inTransaction(insert));
-        writer.rollback();
-        assertThat(catchThrowable(inserter::join).getCause())
-            .matches(WrappedDatabase::isConstraintViolation);
-        assertThat(insertCount).isNotDone();
+      writer.rollback();
+      assertThat(catchThrowable(inserter::join).getCause())
+          .matches(WrappedDatabase::isConstraintViolation);
+      assertThat(insertCount).isNotDone();
       wrapped.waitUntilSettled();
       assertThat(database.queryRows("SELECT id FROM coupon")).containsExactly("1");
     }

@@ -1,23 +1,54 @@
 package dev.quorate.jdbc.servers;
 
-import java.sql.SQLException;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.sql.Connection;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.quorate.client.GlobalTransaction;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.quorate.client.GlobalTransaction;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** An undone value that an ended local transaction has read is not saved by a later one. */
 @MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
 final class EarlierReadTest extends UndecidedWriteTest {
   private static final String READ = "SELECT quantity FROM stock WHERE id = ";
   private static final String SAVE = "UPDATE stock SET quantity = 7 WHERE id = ";
+
+  @Test
+  void everyRowOfAnIndexedQueryIsValidated() throws Exception {
+    createStock();
+    database.execute("CREATE INDEX stock_depot ON stock (depot)");
+    GlobalTransaction writer =
+        beginWriter("UPDATE stock SET quantity = 7, depot = 9 WHERE id IN (1, 2)");
+    try (Connection reader = openConnection();
+        Connection other = openConnection()) {
+      assertThat(queryString(reader, "SELECT SUM(quantity) FROM stock WHERE depot = 9"))
+          .isEqualTo("14");
+      wrapped.rollBack(writer);
+      assertSerializationFailure(() -> executeUpdate(other, SAVE + 1));
+      assertSerializationFailure(() -> executeUpdate(other, SAVE + 2));
+    }
+  }
+
+  @Test
+  void incrementKeepsTheEarlierReadAndAnyNewQueryEndsItsRejection() throws Exception {
+    createStock();
+    try (Connection reader = openConnection();
+        Connection other = openConnection()) {
+      readUndoneValue(reader, READ + 1);
+      executeUpdate(other, "UPDATE stock SET depot = depot + 5 WHERE id = 1");
+      assertSerializationFailure(() -> executeUpdate(other, SAVE + 1));
+      assertSerializationFailure(() -> executeUpdate(other, SAVE + 1));
+      assertThat(queryString(other, "SELECT quantity FROM stock WHERE depot = 6")).isEqualTo("10");
+      executeUpdate(other, SAVE + 1);
+    }
+  }
 
   @Test
   void connectionCannotCopyUndoneValue() throws Exception {
@@ -90,7 +121,8 @@ final class EarlierReadTest extends UndecidedWriteTest {
           }
           wrapped.rollBack(holder);
           Connection writer = isSameConnection ? reader : other;
-          assertSerializationFailure(() -> executeUpdate(writer, SAVE + (isSameConnection ? 2 : 1)));
+          assertSerializationFailure(
+              () -> executeUpdate(writer, SAVE + (isSameConnection ? 2 : 1)));
           assertThat(queryString(writer, READ + 1)).isEqualTo("10");
           executeUpdate(writer, "UPDATE stock SET quantity = 10 WHERE id = 1");
         }

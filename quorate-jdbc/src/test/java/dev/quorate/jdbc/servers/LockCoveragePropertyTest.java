@@ -1,14 +1,15 @@
 package dev.quorate.jdbc.servers;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
+
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.internal.dialect.support.Queries;
 import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
-import java.util.Random;
-import org.junit.jupiter.params.provider.MethodSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A seeded statement globally locks exactly the rows that the bare database selects for it. */
 @MethodSource("dev.quorate.jdbc.servers.LockingReadTest#listEngines")
@@ -36,7 +37,9 @@ final class LockCoveragePropertyTest extends UndecidedWriteTest {
           "SELECT id FROM %s WHERE %s%s"
               .formatted(
                   random.nextInt(4) == 0 ? "stock_view" : "stock",
-                  RandomSchema.pickElement(List.of("id = %d", "depot = %d", "quantity > %d0", "id IN (%d, 5)"), random)
+                  RandomSchema.pickElement(
+                          List.of("id = %d", "depot = %d", "quantity > %d0", "id IN (%d, 5)"),
+                          random)
                       .formatted(random.nextInt(1, 4)),
                   RandomSchema.pickElement(List.of("", " ORDER BY id DESC LIMIT 2"), random));
       String sql = STATEMENTS.get(trial % STATEMENTS.size()).formatted(query);
@@ -45,7 +48,9 @@ final class LockCoveragePropertyTest extends UndecidedWriteTest {
       GlobalTransaction holder = beginWriter(sql);
       ConnectionAction probe =
           connection ->
-              assertThat(Queries.queryStrings(connection, "SELECT id FROM stock ORDER BY id FOR UPDATE SKIP LOCKED"))
+              assertThat(
+                      Queries.queryStrings(
+                          connection, "SELECT id FROM stock ORDER BY id FOR UPDATE SKIP LOCKED"))
                   .as(sql)
                   .isEqualTo(expectedFreeIds);
       startReader(Scope.LOCAL, inTransaction(probe)).join();

@@ -252,9 +252,11 @@ final class LockingReadTest extends UndecidedWriteTest {
 
   @Test
   void effectOnSessionIsNotRepeated() throws Exception {
-    String acquire = chooseSql("SELECT pg_advisory_lock(2)", "SELECT GET_LOCK('" + database.getName() + "', 0)");
+    String acquire =
+        chooseSql("SELECT pg_advisory_lock(2)", "SELECT GET_LOCK('" + database.getName() + "', 0)");
     String release =
-        chooseSql("SELECT pg_advisory_unlock(2)::int", "SELECT COALESCE(RELEASE_LOCK(DATABASE()), 0)");
+        chooseSql(
+            "SELECT pg_advisory_unlock(2)::int", "SELECT COALESCE(RELEASE_LOCK(DATABASE()), 0)");
     runAfterUndo(
         WRITE,
         Scope.LOCAL,
@@ -272,7 +274,8 @@ final class LockingReadTest extends UndecidedWriteTest {
         connection -> {
           executeSql(
               connection,
-              chooseSql("SELECT pg_advisory_lock_shared(abs(1))", "SELECT GET_LOCK(DATABASE(), 0)"));
+              chooseSql(
+                  "SELECT pg_advisory_lock_shared(abs(1))", "SELECT GET_LOCK(DATABASE(), 0)"));
           executeSql(connection, WRITE);
         };
     assertThat(catchSqlFailure(startReader(Scope.LOCAL, inTransaction(lock))::join).getMessage())

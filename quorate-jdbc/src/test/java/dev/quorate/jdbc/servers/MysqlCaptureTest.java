@@ -57,7 +57,8 @@ final class MysqlCaptureTest extends UndecidedWriteTest {
   @Test
   void upsertOfShortLivedSourceRowIsUndone() throws Exception {
     createStock();
-    database.execute("CREATE TABLE delivery (id INT PRIMARY KEY)", "INSERT INTO delivery VALUES (1), (2)");
+    database.execute(
+        "CREATE TABLE delivery (id INT PRIMARY KEY)", "INSERT INTO delivery VALUES (1), (2)");
     PausePoint pausePoint = wrapped.getInstance().getPausePoint();
     boolean wasPaused = true;
     for (int callCount = -1; wasPaused; callCount++) {
@@ -82,7 +83,9 @@ final class MysqlCaptureTest extends UndecidedWriteTest {
         database.execute("INSERT INTO delivery VALUES (9)");
         pausePoint.resumeForOneCall();
         pausePoint.waitUntilPaused(branch);
-        if (!database.queryRows("SELECT id FROM delivery WHERE id = 9 FOR UPDATE SKIP LOCKED").isEmpty()) {
+        if (!database
+            .queryRows("SELECT id FROM delivery WHERE id = 9 FOR UPDATE SKIP LOCKED")
+            .isEmpty()) {
           database.execute("DELETE FROM delivery WHERE id = 9");
         }
         pausePoint.resume();

@@ -1,8 +1,5 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.ArrayList;
-import java.util.Random;
-
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +11,9 @@ import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -84,7 +83,8 @@ final class ReadAfterRollbackTest extends UndecidedWriteTest {
         }
       }
       wrapped.waitUntilSettled();
-      expected.set(targetId - 1, Integer.toString(Integer.parseInt(expected.get(sourceId - 1)) + 100));
+      expected.set(
+          targetId - 1, Integer.toString(Integer.parseInt(expected.get(sourceId - 1)) + 100));
       assertThat(readQuantities()).as("round %d", round).isEqualTo(expected);
     }
   }

@@ -1,15 +1,14 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.quorate.client.GlobalTransaction;
 import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -24,8 +23,12 @@ final class ReadKnownIssueTest extends UndecidedWriteTest {
     GlobalTransaction writer = beginWriter("UPDATE stock SET quantity = 7 WHERE id = 1");
     List<String> quantities = new ArrayList<>();
     CompletableFuture<Void> reader =
-        startReader(Scope.LOCAL, connection -> quantities.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")));
-    WrappedDatabase.createWait().until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
+        startReader(
+            Scope.LOCAL,
+            connection ->
+                quantities.add(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")));
+    WrappedDatabase.createWait()
+        .until(() -> reader.isDone() || wrapped.readStatus().waiterCount() > 0);
     wrapped.rollBack(writer);
     reader.join();
     assertThat(quantities).containsExactly("10");

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.servers;
 
-import java.util.concurrent.CompletableFuture;
-
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,7 @@ import dev.quorate.jdbc.servers.WrappedDatabase.ConnectionAction;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -40,8 +39,11 @@ final class SessionKnownIssueTest extends UndecidedWriteTest {
     createStock();
     GlobalTransaction writer = beginWriter("UPDATE stock SET depot = 7 WHERE id = 3");
     CompletableFuture<Void> other =
-        startReader(Scope.GLOBAL, connection -> executeSql(connection, "UPDATE stock SET depot = 0 WHERE id < 3"));
-    WrappedDatabase.createWait().until(() -> other.isDone() || wrapped.readStatus().waiterCount() > 0);
+        startReader(
+            Scope.GLOBAL,
+            connection -> executeSql(connection, "UPDATE stock SET depot = 0 WHERE id < 3"));
+    WrappedDatabase.createWait()
+        .until(() -> other.isDone() || wrapped.readStatus().waiterCount() > 0);
     boolean hasWaited = !other.isDone();
     writer.rollback();
     other.join();

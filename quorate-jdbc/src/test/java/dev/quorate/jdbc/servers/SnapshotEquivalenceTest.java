@@ -1,10 +1,9 @@
 package dev.quorate.jdbc.servers;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
@@ -33,7 +32,8 @@ final class SnapshotEquivalenceTest extends UndecidedWriteTest {
           connection.setSavepoint();
           executeSql(connection, "SELECT * FROM stock WHERE id = 2 FOR UPDATE");
           database.execute("UPDATE stock SET depot = 9 WHERE id = 1");
-          assertThat(queryString(connection, "SELECT depot FROM stock WHERE id = 1")).isEqualTo("9");
+          assertThat(queryString(connection, "SELECT depot FROM stock WHERE id = 1"))
+              .isEqualTo("9");
         };
     assumeTrue(engine != Engine.SQLITE, "It has only one writer");
     startReader(Scope.GLOBAL, inTransaction(action)).join();

@@ -48,16 +48,19 @@ final class TenantPoolTest extends UndecidedWriteTest {
         "CREATE SCHEMA " + tenant,
         "CREATE TABLE " + tenant + ".stock (id INT PRIMARY KEY, quantity INT)",
         "INSERT INTO " + tenant + ".stock VALUES (1, 10), (2, 20)");
-    GlobalTransaction writer = beginWriter("UPDATE " + tenant + ".stock SET quantity = 7 WHERE id = 1");
+    GlobalTransaction writer =
+        beginWriter("UPDATE " + tenant + ".stock SET quantity = 7 WHERE id = 1");
     try (QuorateClient client = TestCluster.connectClient();
         HikariDataSource pool = new HikariDataSource()) {
       pool.setJdbcUrl(database.getUrl());
       try (QuorateDataSource source =
-              QuorateDataSource.wrap(client, database.getName(), selectTenantOnBorrow(pool), createOptions().build());
+              QuorateDataSource.wrap(
+                  client, database.getName(), selectTenantOnBorrow(pool), createOptions().build());
           Connection connection = source.getConnection()) {
         TENANT.set(tenant);
         connection.setAutoCommit(false);
-        assertThat(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")).isEqualTo("7");
+        assertThat(queryString(connection, "SELECT quantity FROM stock WHERE id = 1"))
+            .isEqualTo("7");
         wrapped.rollBack(writer);
         assertSerializationFailure(
             () -> {

@@ -5,6 +5,7 @@ import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
 import static dev.quorate.jdbc.internal.dialect.support.Queries.queryStrings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.TransactionContext;
@@ -35,6 +36,35 @@ final class UndoneReadTest extends UndecidedWriteTest {
   void createTables() throws SQLException {
     createStock();
     database.execute("CREATE TABLE report (id INTEGER PRIMARY KEY, total INT)");
+  }
+
+  @Test
+  void lockingReadValidatesWhatItTakesFromItsSnapshot() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL || engine.isMysql(), "The others have no such clause");
+    database.execute(
+        "CREATE TABLE payment (id INT PRIMARY KEY, code INT UNIQUE, cents INT)",
+        "CREATE TABLE payout (id INT PRIMARY KEY, amount INT)",
+        "INSERT INTO payment VALUES (1, 7, 0)",
+        "INSERT INTO payout VALUES (1, 0)");
+    String query =
+        chooseSql(
+            "SELECT cents FROM payment WHERE code = 7 FOR KEY SHARE",
+            "SELECT cents FROM payout o JOIN payment p ON p.id = o.id FOR UPDATE OF o SKIP LOCKED");
+    GlobalTransaction writer = beginWriter("UPDATE payment SET cents = 60 WHERE id = 1");
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      connection.setAutoCommit(false);
+      queryString(connection, "SELECT amount FROM payout WHERE id = 1");
+      CompletableFuture.runAsync(writer::rollback).join();
+      wrapped.waitUntilSettled();
+      try {
+        executeSql(connection, "UPDATE payout SET amount = " + queryString(connection, query));
+        connection.commit();
+      } catch (SQLException failure) {
+        assertThat(failure.getSQLState()).isEqualTo("40001");
+      }
+    }
+    assertThat(database.queryRows("SELECT amount FROM payout")).containsExactly("0");
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.quorate.spring.http;
-import dev.quorate.jdbc.internal.transaction.RequestReads;
 
 import dev.quorate.client.QuorateClient;
+import dev.quorate.jdbc.internal.transaction.RequestReads;
 import dev.quorate.spring.QuorateProperties;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;

@@ -1,6 +1,7 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.spring.internal.context.DecisionListeners;
+import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,9 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
 
   /** They follow {@link #body}. Null unless the output waits for a decision. */
   private @Nullable List<Output> deferredOutputs;
+
+  /** Ends an asynchronous request, given whether the transaction has committed. */
+  private @Nullable Consumer<Boolean> deferredEnd;
 
   private interface Output {
     void sendOutput() throws IOException;
@@ -97,6 +102,29 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
         });
   }
 
+  /** Runs {@code end} now or after the commit. Any other outcome completes with the status 500. */
+  void endAfterDecision(AsyncContext context, Runnable end) {
+    lock.lock();
+    try {
+      if (findDeferredOutputs() != null) {
+        deferredEnd =
+            isTransactionCommitted -> {
+              if (isTransactionCommitted) {
+                end.run();
+              } else {
+                super.resetBuffer();
+                setStatus(SC_INTERNAL_SERVER_ERROR);
+                context.complete();
+              }
+            };
+        return;
+      }
+    } finally {
+      lock.unlock();
+    }
+    end.run();
+  }
+
   private void sendOrDefer(Output output) throws IOException {
     lock.lock();
     try {
@@ -123,6 +151,7 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
   }
 
   private void handleDecision(boolean isTransactionCommitted) {
+    Consumer<Boolean> end;
     lock.lock();
     try {
       if (!isTransactionCommitted) {
@@ -140,7 +169,12 @@ final class InitiatorResponse extends HttpServletResponseWrapper {
     } finally {
       discardOutput();
       deferredOutputs = null;
+      end = deferredEnd;
+      deferredEnd = null;
       lock.unlock();
+    }
+    if (end != null) {
+      end.accept(isTransactionCommitted);
     }
   }
 

@@ -86,7 +86,8 @@ final class TransactionFilter extends HttpFilter {
       if (request.getAttribute(RESPONSE_ATTRIBUTE) instanceof ParticipantResponse deferred) {
         dispatchCall(request, response, deferred, chain);
       } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
-        chain.doFilter(request, new InitiatorResponse(response));
+        InitiatorResponse initiatorResponse = new InitiatorResponse(response);
+        chain.doFilter(new InitiatorRequest(request, initiatorResponse), initiatorResponse);
       } else {
         chain.doFilter(request, response);
       }

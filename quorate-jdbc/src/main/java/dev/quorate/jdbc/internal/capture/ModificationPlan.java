@@ -233,7 +233,11 @@ final class ModificationPlan implements KeyedBatch.KeyedWrite {
         // The server would evaluate a constant before it examines any row. RAND delays the test
         // until the last table of a join.
         confinement =
-            "IF(%1$s <> %1$s OR %2$s, 1, %3$s)".formatted(selector.getKeyColumnSql(0), confinement, selection.isJoin() ? "RAND() < 0" : "0");
+            "IF(%1$s <> %1$s OR %2$s, 1, %3$s)"
+                .formatted(
+                    selector.getKeyColumnSql(0),
+                    confinement,
+                    selection.isJoin() ? "RAND() < 0" : "0");
       }
       sql.appendText(confinement);
       images.forEach(image -> table.getKey().bindValues(sql, table.getKey().selectValues(image)));

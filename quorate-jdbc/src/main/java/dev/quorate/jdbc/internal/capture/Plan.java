@@ -25,6 +25,13 @@ public sealed interface Plan permits Plan.Unmodified, Plan.Uncaptured, Plan.Writ
   non-sealed interface Write extends Plan {
     Table getTable();
 
+    /**
+     * Returns whether it is an addition, other than a debit, that selects by a reservable column.
+     */
+    default boolean dependsOnDebits(Parameters parameters) throws SQLException {
+      return false;
+    }
+
     /** Returns all tables that the statement names as its targets, from {@link #getTable} on. */
     default List<Table> listTables() {
       return List.of(getTable());

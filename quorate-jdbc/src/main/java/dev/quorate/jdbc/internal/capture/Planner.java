@@ -241,7 +241,7 @@ public final class Planner {
       Modification modification = (Modification) statement;
       RowSelector selector = createSelector(table, target, modification.selection());
       return table.hasKey()
-          ? ReservationPlan.createPlan(modification, selector)
+          ? ReservationPlan.createPlan(modification, selector, dialect.getSyntax())
           : new KeylessModificationPlan(modification, selector);
     }
 

@@ -1,12 +1,15 @@
 package dev.quorate.jdbc.internal.capture;
 
+import dev.quorate.client.Mark;
 import dev.quorate.jdbc.internal.capture.Capture.BranchState;
 import dev.quorate.jdbc.internal.capture.ReservationShape.Amount;
+import dev.quorate.jdbc.internal.catalog.MarkFormat;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.catalog.VersionColumn;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.Identifier;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
@@ -48,10 +51,11 @@ final class ReservationPlan implements Plan.Write {
   /** Whether the last transaction that wrote first by this statement committed right after it. */
   volatile boolean wasLastStatement = true;
 
-  private ReservationPlan(Modification original, RowSelector selector) throws SQLException {
+  private ReservationPlan(Modification original, RowSelector selector, SqlSyntax syntax)
+      throws SQLException {
     this.selector = selector;
     table = selector.getTable();
-    shape = new ReservationShape(original, table);
+    shape = new ReservationShape(original, table, syntax);
     statement = shape.addsToReservableColumn() ? addVersionIncrement(original, table) : original;
     boolean needsExactCounters =
         (shape.selectsByCounter() && !shape.namesUniqueKey())
@@ -67,10 +71,11 @@ final class ReservationPlan implements Plan.Write {
   }
 
   /** Returns the plan of an UPDATE or a DELETE, with reservations if its shape permits them. */
-  static Plan.Write createPlan(Modification statement, RowSelector selector) throws SQLException {
+  static Plan.Write createPlan(Modification statement, RowSelector selector, SqlSyntax syntax)
+      throws SQLException {
     return selector.getTable().getPolicy().lowerBounds().isEmpty()
         ? createExclusivePlan(statement, selector)
-        : new ReservationPlan(statement, selector);
+        : new ReservationPlan(statement, selector, syntax);
   }
 
   @Override
@@ -100,7 +105,10 @@ final class ReservationPlan implements Plan.Write {
   @Override
   public WriteResult execute(Capture capture, Parameters parameters, KeyRequest keyRequest)
       throws SQLException {
-    List<Amount> amounts = capture.getBranch() == null ? null : shape.evaluateAmounts(parameters);
+    List<Amount> amounts =
+        capture.getBranch() == null || returnsRowAsKeys(capture, keyRequest)
+            ? null
+            : shape.evaluateAmounts(parameters);
     List<Tuple> keyImages = computeKeyImages(parameters);
     Reservation reservation = null;
     if (amounts != null && !holdsInexactValue(capture, parameters, amounts)) {
@@ -118,6 +126,20 @@ final class ReservationPlan implements Plan.Write {
     capture.beginStatement();
     addLocks(capture, reservation);
     return applyDebit(capture, reservation, keyImages != null, parameters, keyRequest);
+  }
+
+  @Override
+  public boolean dependsOnDebits(Parameters parameters) throws SQLException {
+    return shape.addsToReservableColumn()
+        && shape.selectsByCounter()
+        && shape.evaluateAmounts(parameters) == null;
+  }
+
+  private boolean returnsRowAsKeys(Capture capture, KeyRequest keyRequest) throws SQLException {
+    return keyRequest.isRequested()
+        && capture.getSession().getDialect().returnsAllColumnsAsGeneratedKeys()
+        && (keyRequest.columnNames().isEmpty()
+            || !table.getKey().getNames().containsAll(keyRequest.columnNames()));
   }
 
   /** Returns null unless another branch's transaction could run this execution. */
@@ -264,7 +286,8 @@ final class ReservationPlan implements Plan.Write {
     capture.getLocks().addReservationKey(reservation.lockKey);
     Tuple image = shape.selectStableValues(reservation.image);
     table.getMarkFormat().addDebitMarks(image, capture.getLocks());
-    if (shape.addsToOtherColumn()) {
+    for (int columnIndex : shape.listOtherCounters()) {
+      capture.getLocks().addMark(Mark.ofValue(MarkFormat.createAdditionValue(table, columnIndex)));
       table.getMarkFormat().addAdditionMarks(image, capture.getLocks());
     }
   }

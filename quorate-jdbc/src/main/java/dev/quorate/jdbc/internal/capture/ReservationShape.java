@@ -5,7 +5,9 @@ import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.Column.Trait;
+import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.sql.ColumnUses;
 import dev.quorate.jdbc.internal.sql.Operand;
 import dev.quorate.jdbc.internal.sql.Operand.Delta;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
@@ -39,6 +41,12 @@ final class ReservationShape {
 
   private static final Pattern NEGATION = Pattern.compile("(?i)\\b(NOT|CASE|XOR|IS|IF)\\b|!");
 
+  /** The start of a condition, and the qualifiers of its column. */
+  private static final String GUARD_PREFIX =
+      "(?i)(?:^|\\b(?:AND|OR)\\b)[\\s(]*(?:[\"`\\[]?\\w+[\"`\\]]?\\.)*[\"`\\[]?";
+
+  private static final String GUARD_SUFFIX = "[\"`\\]]?\\s*(?:-\\s*[?\\d.]+\\s*)?>";
+
   /** A column that the statement adds to. {@code lowerBound} is null unless it is reservable. */
   record Counter(int columnIndex, Delta delta, Layout layout, @Nullable BigDecimal lowerBound) {}
 
@@ -52,7 +60,7 @@ final class ReservationShape {
   private final boolean assignsReservableColumn;
   private @Nullable String exclusionReason;
 
-  ReservationShape(Modification statement, Table table) throws SQLException {
+  ReservationShape(Modification statement, Table table, SqlSyntax syntax) throws SQLException {
     this.statement = statement;
     this.table = table;
     Map<Integer, Operand> values =
@@ -65,7 +73,7 @@ final class ReservationShape {
     }
     if (statement.selection().isJoin() || !statement.selection().limitClause().isEmpty()) {
       exclusionReason = "it has a join or a limit";
-    } else if (!hasOnlyLowerBoundGuards() || mayReturnCounter()) {
+    } else if (!hasOnlyLowerBoundGuards() || mayReturnCounter(syntax)) {
       exclusionReason = "it returns that column, or compares it other than with a minimum";
     }
   }
@@ -74,8 +82,12 @@ final class ReservationShape {
     return counters.stream().anyMatch(counter -> counter.lowerBound != null);
   }
 
-  boolean addsToOtherColumn() {
-    return counters.stream().anyMatch(counter -> counter.lowerBound == null);
+  /** Returns the columns that it adds to and that are not reservable. */
+  List<Integer> listOtherCounters() {
+    return counters.stream()
+        .filter(counter -> counter.lowerBound == null)
+        .map(Counter::columnIndex)
+        .toList();
   }
 
   /** Returns whether a reservable column may decide which rows the statement selects. */
@@ -119,9 +131,13 @@ final class ReservationShape {
   }
 
   /** The value would include the other undecided debits. */
-  private boolean mayReturnCounter() {
+  private boolean mayReturnCounter(SqlSyntax syntax) throws SQLException {
     String list = statement.returningList().text().toLowerCase(Locale.ROOT);
+    String label = statement.targets().get(0).getLabel().text();
+    ColumnUses uses = new ColumnUses(statement.returningList().text(), syntax);
     return list.contains("*")
+        || uses.countBareLabels(label) > 0
+        || uses.hasComputedField(label, name -> table.findColumn(name) >= 0)
         || IntStream.range(0, table.getColumnCount())
             .filter(
                 index ->
@@ -142,12 +158,17 @@ final class ReservationShape {
    */
   private boolean hasOnlyLowerBoundGuards() {
     String predicate = statement.selection().predicate().text();
-    return streamPredicateCounters()
-        .mapToObj(index -> Pattern.quote(table.getColumn(index).name()))
-        .map(
-            name -> Pattern.compile("(?i)\\b" + name + "\\b(?![\"`\\]]?\\s*(-\\s*[?\\d.]+\\s*)?>)"))
-        .noneMatch(
-            otherUse -> otherUse.matcher(predicate).find() || NEGATION.matcher(predicate).find());
+    for (int index : streamPredicateCounters().toArray()) {
+      String name = "\\b" + Pattern.quote(table.getColumn(index).name()) + "\\b";
+      String remainder = predicate.replaceAll(GUARD_PREFIX + name + GUARD_SUFFIX, " ");
+      if (NEGATION.matcher(predicate).find()
+          || Pattern.compile("(?i)" + name).matcher(remainder).find()) {
+        return false;
+      }
+    }
+    return statement.selection().predicateNames().stream()
+        .map(table::findColumn)
+        .noneMatch(listOtherCounters()::contains);
   }
 
   /** Returns the amount of each counter, or null if the execution needs the write lock. */

@@ -376,7 +376,8 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
       inserted =
           outcome.result().updateCount() == 2 * changedCount
               ? List.of()
-              : findInsertedRows(execution, before, outcome.result(), countsConflicts, changedCount);
+              : findInsertedRows(
+                  execution, before, outcome.result(), countsConflicts, changedCount);
     }
     recordChanges(capture, before, after, inserted);
     return outcome;
@@ -424,7 +425,11 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
   }
 
   private List<Tuple> findInsertedRows(
-      Execution execution, List<Tuple> before, WriteResult result, boolean countsConflicts, long changedCount)
+      Execution execution,
+      List<Tuple> before,
+      WriteResult result,
+      boolean countsConflicts,
+      long changedCount)
       throws SQLException {
     Session session = execution.capture.getSession();
     long conflictCount = countsConflicts ? ConflictCounter.readCount(session) : 0;
@@ -440,7 +445,9 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
     if (conflictCount > 0 && sourceQuery != null && !execution.capture.locksMissingRows()) {
       // The write may have read a source row that neither query has seen. A changed row counts 2.
       long unchangedCount =
-          dialect.countsUnchangedRows(session.getConnectionForSettings()) ? conflictCount - changedCount : 0;
+          dialect.countsUnchangedRows(session.getConnectionForSettings())
+              ? conflictCount - changedCount
+              : 0;
       if (result.updateCount() > inserted.size() + 2 * changedCount + unchangedCount) {
         throw new ConcurrentInsertException(
             SqlErrors.createRefusal(

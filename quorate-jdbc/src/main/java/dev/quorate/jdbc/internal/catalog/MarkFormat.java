@@ -134,6 +134,12 @@ public final class MarkFormat {
     locks.addMark(isComplete ? debitMark : incompleteDebitMark);
   }
 
+  /** Returns the value that a reservation marks if it adds to a column that is not reservable. */
+  public static LockKey createAdditionValue(Table table, int columnIndex) {
+    return LockKey.inNamespace("addition to " + table + "." + table.getColumn(columnIndex).name())
+        .build();
+  }
+
   /** Marks a change that every reader depends on, although it has no write lock on its row. */
   public void addAdditionMarks(Tuple image, LockSet locks) {
     addMarks(image, image, locks);

@@ -118,7 +118,8 @@ record DirectRunner(
   private Execution runLockingRead(LockingReadPlan plan) throws SQLException {
     Command command = commands.get(0);
     DirectStep step = createStep(Access.LOCK, true);
-    ValidatedStep validated = new ValidatedStep(getConnection(), step, router.planReads(command), Comparison.CONCLUSIVE);
+    ValidatedStep validated =
+        new ValidatedStep(getConnection(), step, router.planReads(command), Comparison.CONCLUSIVE);
     router.runStep(
         new LockingReadStep(
             getConnection().getParticipant().planner(),
@@ -127,7 +128,10 @@ record DirectRunner(
             plan.getStatement().waitPolicy(),
             validated),
         usedNames);
-    getConnection().getParticipant().recentQueries().addLockingRead(getHolder(), validated.getPlan(), command.parameters(), validated.getRead());
+    getConnection()
+        .getParticipant()
+        .recentQueries()
+        .addLockingRead(getHolder(), validated.getPlan(), command, validated.getRead());
     return createExecution(step);
   }
 
@@ -159,7 +163,7 @@ record DirectRunner(
       getHolder().prepareSnapshot();
       recorded.beginRun();
       step.runStatement();
-      recentQueries.addQuery(getHolder(), null, plan, commands.get(0).parameters(), recorded.getRead());
+      recentQueries.addQuery(getHolder(), null, plan, commands.get(0), recorded.getRead());
       return createExecution(step);
     }
     if (!plan.isEmpty() && getHolder().mayReadUncommitted()) {
@@ -179,10 +183,13 @@ record DirectRunner(
       ValidatedStep validated =
           new ValidatedStep(connection, step, plan, chooseComparison(planned, query, plan));
       router.runStep(validated, usedNames);
-      recentQueries.addQuery(getHolder(), reads, plan, commands.get(0).parameters(), validated.getRead());
+      recentQueries.addQuery(getHolder(), reads, plan, commands.get(0), validated.getRead());
     } catch (SQLException failure) {
       if (isSkippedInReplay(planned) && !connection.isAutoCommit()) {
-        connection.getTransaction().getLog().discardSteps("it failed to take a lock of its session");
+        connection
+            .getTransaction()
+            .getLog()
+            .discardSteps("it failed to take a lock of its session");
       }
       if (!reads.needsRepeat()) {
         throw failure;

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.proxy;
 
-import dev.quorate.jdbc.internal.transaction.Step.Access;
-
 import dev.quorate.jdbc.internal.capture.Capture;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.Parameters;
@@ -13,6 +11,7 @@ import dev.quorate.jdbc.internal.transaction.ReadTracker;
 import dev.quorate.jdbc.internal.transaction.RecordedRead;
 import dev.quorate.jdbc.internal.transaction.SessionHolder;
 import dev.quorate.jdbc.internal.transaction.Step;
+import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.transaction.WaitLimit;
 import java.sql.SQLException;
 import java.util.Arrays;

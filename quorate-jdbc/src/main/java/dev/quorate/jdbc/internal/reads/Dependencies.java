@@ -1,5 +1,6 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.TableName;
@@ -18,11 +19,16 @@ final class Dependencies {
   private @Nullable String unknownCause;
   private SessionEffects sessionEffects = SessionEffects.NONE;
   private boolean hasIndirectRead;
+  private final Set<ReadKey> additionKeys = new HashSet<>();
   private final Set<TableName> counterTables = new HashSet<>();
 
   /** Returns the tables whose reservable columns may be read. */
   Set<TableName> getCounterTables() {
     return counterTables;
+  }
+
+  Set<ReadKey> getAdditionKeys() {
+    return additionKeys;
   }
 
   void addCounterRead(Table table) {

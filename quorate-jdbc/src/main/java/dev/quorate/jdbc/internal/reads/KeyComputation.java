@@ -32,7 +32,9 @@ final class KeyComputation {
   private int queryCount;
 
   KeyComputation(
-      @Nullable SessionSupplier sessions, Parameters parameters, @Nullable ReturnedValues returnedValues) {
+      @Nullable SessionSupplier sessions,
+      Parameters parameters,
+      @Nullable ReturnedValues returnedValues) {
     this.sessions = sessions;
     this.parameters = parameters;
     this.returnedValues = returnedValues;
@@ -208,7 +210,10 @@ final class KeyComputation {
   private @Nullable Object computeKeyValue(Comparison comparison, Object value)
       throws SQLException {
     Object keyValue = comparison.converter().convertValue(value);
-    if (keyValue != null || sessions == null || !canQuery(comparison, value) || ++queryCount > MAX_QUERY_COUNT) {
+    if (keyValue != null
+        || sessions == null
+        || !canQuery(comparison, value)
+        || ++queryCount > MAX_QUERY_COUNT) {
       return keyValue;
     }
     try {

@@ -1,15 +1,15 @@
 package dev.quorate.jdbc.internal.reads;
 
-import java.util.List;
-
 import dev.quorate.client.ReadKey;
 import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.TableName;
 import dev.quorate.protocol.LockKey;
+import dev.quorate.protocol.MarkHashes;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,15 @@ public final class ReadKeys {
         .filter(ReadKey.WriteLock.class::isInstance)
         .map(key -> ((ReadKey.WriteLock) key).key())
         .toList();
+  }
+
+  /** Returns whether the reads may have returned rows other than {@link #listRows}. */
+  public boolean mayReadUnnamedRows() {
+    return keys.stream()
+        .anyMatch(
+            key ->
+                key instanceof ReadKey.MarkPattern mark
+                    && (mark.equals(ReadKey.EVERY_WRITER) || MarkHashes.isTable(mark.pattern())));
   }
 
   /** Returns, by table, the keys that match debits under a reservation. */

@@ -99,7 +99,7 @@ public final class ReadPlan {
 
   /** Returns whether it reads anything but the rows that it selects to write or to lock. */
   public boolean readsBeyondTarget() {
-    return !reads.others.isEmpty();
+    return !reads.others.isEmpty() || !reads.others.getAdditionKeys().isEmpty();
   }
 
   /** Returns whether an execution must be followed by {@link #computeRedefinitionKeys}. */
@@ -212,7 +212,12 @@ public final class ReadPlan {
     if (Math.max(updateCount, 0) < reads.skippableRowCount) {
       computation.addReads(reads.constraints);
     }
-    ReadKeys keys = computation.getKeys();
+    reads.others.getAdditionKeys().forEach(computation.getKeys()::addKey);
+    return includeUsedDebits(computation.getKeys());
+  }
+
+  /** Makes {@code keys} match the debits of the columns that the statement may use. */
+  public ReadKeys includeUsedDebits(ReadKeys keys) {
     for (TableName table : reads.others.getCounterTables()) {
       keys.getDebitKeys().getOrDefault(table, Set.of()).forEach(keys::addKey);
       keys.getDebitKeys().remove(table);

@@ -1,6 +1,9 @@
 package dev.quorate.jdbc.internal.reads;
 
+import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.MarkFormat;
 import dev.quorate.jdbc.internal.catalog.Table;
+import dev.quorate.jdbc.internal.catalog.TablePolicy;
 import dev.quorate.jdbc.internal.dialect.Column;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.dialect.Identifier;
@@ -30,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +137,10 @@ final class StatementAnalysis {
     } else if (statement instanceof Modification modification) {
       lockedSources = analyzeModification(modification, binder);
       skippableRowCount = structure.ignoresViolations() ? Long.MAX_VALUE : 0;
-    } else if (statement instanceof LockingRead read && !read.selection().tables().isEmpty()) {
+    } else if (statement instanceof LockingRead read
+        && !read.selection().tables().isEmpty()
+        // FOR KEY SHARE permits an undo of the other columns.
+        && !read.lockingClause().text().matches("(?is).*\\bKEY\\b.*\\bSHARE\\b.*")) {
       lockedSources =
           binder.getReads().stream()
               .filter(source -> source.isOutermost() && isCaptured(source.read().table()))
@@ -154,7 +161,11 @@ final class StatementAnalysis {
       throws SQLException {
     List<SourceRead> remaining = new ArrayList<>(sources);
     for (SourceRead source : sources) {
-      if (!source.scope().getBlock().skipsLockedRows() || !SkippedRows.locksAllUsedRows(source)) {
+      List<String> lockedLabels = source.scope().getBlock().lockedLabels();
+      if (!source.scope().getBlock().skipsLockedRows()
+          || !(lockedLabels.isEmpty()
+              || lockedLabels.contains(getLabel(source).toLowerCase(Locale.ROOT)))
+          || !SkippedRows.locksAllUsedRows(source)) {
         continue;
       }
       if (lockedSources.contains(source)) {
@@ -199,6 +210,9 @@ final class StatementAnalysis {
               assignment.value() instanceof Operand.Delta
                   && counters.remove(table.findColumn(assignment.column().name()));
         }
+        if (isAddition) {
+          findAdditionReads(table, write);
+        }
       }
       for (int index = 0; !isAddition && index < table.getColumnCount(); index++) {
         if (table.getColumn(index).hasTrait(Column.Trait.GENERATED)) {
@@ -209,6 +223,7 @@ final class StatementAnalysis {
       String label = getLabel(source);
       boolean usesWholeRow =
           uses.hasWildcard()
+              || uses.hasComputedField(label, name -> table.findColumn(name) >= 0)
               || uses.countBareLabels(label)
                   > sources.stream()
                       .filter(other -> getLabel(other).equalsIgnoreCase(label))
@@ -217,6 +232,23 @@ final class StatementAnalysis {
           || counters.stream()
               .anyMatch(index -> uses.containsName(table.getColumn(index).name()))) {
         others.addCounterRead(table);
+      }
+    }
+  }
+
+  /** A reservation does not exclude the others, which may add to any unindexed number. */
+  private void findAdditionReads(Table table, Modification write) throws SQLException {
+    ColumnUses uses =
+        findColumnUses(write.selection().predicate().text() + "\n" + write.returningList().text());
+    for (int index = 0; index < table.getColumnCount(); index++) {
+      int columnIndex = index;
+      Column column = table.getColumn(index);
+      if (uses.containsName(column.name())
+          && !table.getPolicy().lowerBounds().containsKey(index)
+          && TablePolicy.findAdditionProblem(table.getMetadata(), column) == null
+          && table.getMarkFormat().getIndexes().stream()
+              .noneMatch(marked -> marked.getColumns().contains(columnIndex))) {
+        others.getAdditionKeys().add(ReadKey.ofValue(MarkFormat.createAdditionValue(table, index)));
       }
     }
   }

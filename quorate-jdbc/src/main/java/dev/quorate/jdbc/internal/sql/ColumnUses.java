@@ -1,7 +1,9 @@
 package dev.quorate.jdbc.internal.sql;
 
+import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
 import java.sql.SQLException;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Finds the columns that a statement or a part of one may use. Names match in any case. */
@@ -33,6 +35,21 @@ public final class ColumnUses {
     return IntStream.range(0, tokens.size())
         .filter(index -> isName(tokens, index, label) && !tokens.isSymbol(index + 1, "."))
         .count();
+  }
+
+  /** Returns whether {@code label} qualifies a function, to which PostgreSQL passes the row. */
+  public boolean hasComputedField(String label, Predicate<Identifier> isColumn)
+      throws SQLException {
+    for (int index = 0; index < tokens.size(); index++) {
+      if (isName(tokens, index, label)
+          && tokens.isSymbol(index + 1, ".")
+          && tokens.isIdentifier(index + 2)
+          && !isName(tokens, index + 2, label) // A schema can have the name of its table.
+          && !isColumn.test(tokens.getIdentifier(index + 2))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

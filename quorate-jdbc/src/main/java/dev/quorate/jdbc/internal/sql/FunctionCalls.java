@@ -39,7 +39,9 @@ public record FunctionCalls(
       "ALL AND AS BETWEEN CASE DISTINCT ELSE EXCEPT EXISTS FROM HAVING IN NOT ON OR SELECT THEN UNION USING VALUES WHEN WHERE"
           .split(" ", -1);
 
-  /** Returns whether its only effect is to acquire a lock of the session, which outlives a rollback. */
+  /**
+   * Returns whether its only effect is to acquire a lock of the session, which outlives a rollback.
+   */
   public boolean onlyAcquiresSessionLock() {
     return calls.size() == 1
         && calls.get(0).isPlain

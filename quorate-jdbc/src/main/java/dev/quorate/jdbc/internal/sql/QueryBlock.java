@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sources the items of FROM, from left to right, with nested joins flattened
  * @param assignedColumns the columns in SET
- * @param skipsLockedRows whether it has the clause SKIP LOCKED
+ * @param skipsLockedRows whether it has the clause SKIP LOCKED, with a lock that excludes updates
+ * @param lockedLabels the names after the OF of its locking clause, in lower case; empty without OF
  * @param subqueries the blocks inside it
  */
 public record QueryBlock(
@@ -20,6 +21,7 @@ public record QueryBlock(
     Filter where,
     List<Identifier> assignedColumns,
     boolean skipsLockedRows,
+    List<String> lockedLabels,
     Output output,
     List<Subquery> subqueries) {
 

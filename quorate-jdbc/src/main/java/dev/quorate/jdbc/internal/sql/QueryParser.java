@@ -12,7 +12,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +90,11 @@ final class QueryParser {
         from.getJoins(),
         from.parseFilter(where),
         assignments.stream().map(assignment -> assignment.column().name()).toList(),
-        tail.isKeyword(tail.findKeyword(0, "SKIP") + 1, "LOCKED"),
+        tail.isKeyword(tail.findKeyword(0, "SKIP") + 1, "LOCKED")
+            && !tail.isKeyword(tail.findKeyword(0, "SHARE") - 1, "KEY"),
+        IntStream.range(tail.findKeyword(0, "OF") + 1, tail.size())
+            .mapToObj(index -> tail.getToken(index).text().toLowerCase(Locale.ROOT))
+            .toList(),
         isSelect && block.findKeyword(0, "INTO") == block.size()
             ? OutputParser.parseOutput(list, tail)
             : Output.NONE,
@@ -140,6 +146,7 @@ final class QueryParser {
         from.parseFilter(merge.slice(0, 0)),
         List.of(),
         false,
+        List.of(),
         Output.NONE,
         subqueries);
   }

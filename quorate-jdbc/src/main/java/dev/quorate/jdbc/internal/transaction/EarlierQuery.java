@@ -1,27 +1,27 @@
 package dev.quorate.jdbc.internal.transaction;
-import java.lang.ref.SoftReference;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import dev.quorate.protocol.LockKey;
+
 import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.Parameters;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.protocol.LockKey;
+import java.lang.ref.SoftReference;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.sql.SQLException;
-import java.util.Set;
-import dev.quorate.jdbc.internal.reads.ReadPlan;
 import java.util.Map;
-import java.time.Duration;
-import dev.quorate.jdbc.internal.reads.ReadKeys;
-import dev.quorate.jdbc.internal.session.SessionSupplier;
-import dev.quorate.jdbc.internal.session.Parameters;
-import java.util.Collection;
-
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** A plain query whose values a later local transaction may store. Thread-safe. */
 final class EarlierQuery {
@@ -41,7 +41,7 @@ final class EarlierQuery {
   static final int MAX_KEY_COUNT = 4_096;
 
   private record Execution(
-      ReadPlan plan, Parameters parameters, SoftReference<RecordedRead> read) {}
+      ReadPlan plan, WriteStep.Command command, SoftReference<RecordedRead> read) {}
 
   /** Null if the query is merged from others. */
   private final @Nullable Execution execution;
@@ -51,7 +51,7 @@ final class EarlierQuery {
   private final Snapshot snapshot;
   private final AtomicReference<TransactionState> state;
 
-  /** The rows that the thread has written or locked since, in committed local transactions. */
+  /** The rows that the thread has overwritten since, or has read again after a rejection. */
   private final Set<LockKey> supersededRows = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable ReadKeys coveringKeys;
@@ -63,10 +63,10 @@ final class EarlierQuery {
 
   EarlierQuery(
       ReadPlan plan,
-      Parameters parameters,
+      WriteStep.Command command,
       RecordedRead read,
       AtomicReference<TransactionState> state) {
-    execution = new Execution(plan, parameters, new SoftReference<>(read));
+    execution = new Execution(plan, command, new SoftReference<>(read));
     tables.addAll(plan.getReadTables());
     snapshot = read.getSnapshot();
     this.state = state;
@@ -76,7 +76,10 @@ final class EarlierQuery {
     execution = null;
     state = queries.get(0).state;
     snapshot =
-        queries.stream().map(EarlierQuery::getSnapshot).reduce(Snapshot::selectEarlier).orElseThrow();
+        queries.stream()
+            .map(EarlierQuery::getSnapshot)
+            .reduce(Snapshot::selectEarlier)
+            .orElseThrow();
     for (EarlierQuery query : queries) {
       tables.addAll(query.tables);
       mergedKeys.addAll(
@@ -113,6 +116,10 @@ final class EarlierQuery {
     return supersededRows;
   }
 
+  boolean sharesTableWith(EarlierQuery other) {
+    return readsAnyTable(other.tables);
+  }
+
   boolean readsAnyTable(Collection<TableName> names) {
     return !Collections.disjoint(tables, names);
   }
@@ -123,8 +130,10 @@ final class EarlierQuery {
       return this;
     }
     List<@Nullable Object> signature = new ArrayList<>();
-    signature.add(execution.plan);
-    for (Parameters.Argument argument : execution.parameters.arguments()) {
+    // Plans are replaced with each generation of the catalog.
+    signature.add(execution.command.sql());
+    signature.add(tables);
+    for (Parameters.Argument argument : execution.command.parameters().arguments()) {
       signature.add(argument == null ? null : argument.value());
     }
     return signature.contains(Parameters.UNKNOWN_VALUE) ? this : signature;
@@ -162,10 +171,16 @@ final class EarlierQuery {
     return keys;
   }
 
+  /** Returns the keys for a write of {@code rows}. */
+  ReadKeys computeRowKeys(SessionSupplier sessions, Collection<LockKey> rows) throws SQLException {
+    ReadKeys keys = getQueryKeys(sessions).limitToRows(rows);
+    return execution == null ? keys : execution.plan.includeUsedDebits(keys);
+  }
+
   private ReadKeys computeKeys(@Nullable SessionSupplier sessions) throws SQLException {
     return execution == null
         ? mergedKeys
-        : execution.plan.computeQueryKeys(sessions, execution.parameters);
+        : execution.plan.computeQueryKeys(sessions, execution.command.parameters());
   }
 
   int countKeys() throws SQLException {

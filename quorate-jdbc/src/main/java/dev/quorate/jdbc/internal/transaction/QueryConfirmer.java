@@ -1,25 +1,25 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import dev.quorate.client.ReadKey;
+import dev.quorate.client.ReadSet;
+import dev.quorate.client.ReadStatus;
+import dev.quorate.client.Resource;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
+import java.lang.ref.WeakReference;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.sql.SQLException;
-import java.util.concurrent.Semaphore;
 import java.util.Set;
-import dev.quorate.client.ReadKey;
 import java.util.concurrent.CompletableFuture;
-import dev.quorate.jdbc.internal.reads.ReadKeys;
-import java.time.Duration;
-import dev.quorate.client.ReadStatus;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import dev.quorate.client.ReadSet;
-
-import dev.quorate.client.Resource;
-import java.lang.ref.WeakReference;
 
 /**
  * Validates local queries in batches, in the background. A confirmed query takes no memory, and no
- * later undo makes it stale. Safety does not depend on it: a write validates any other. Thread-safe.
+ * later undo makes it stale. Safety does not depend on it: a write validates any other.
+ * Thread-safe.
  */
 final class QueryConfirmer {
   private static final long BATCH_DELAY_MS = 1_000;

@@ -1,13 +1,13 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.util.Map;
 import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.jdbc.internal.session.SessionSupplier;
 import dev.quorate.jdbc.internal.reads.ReadKeys;
-import java.util.Collection;
-import java.util.List;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The local queries of one connection, or of one request in one database. Any later write of that

@@ -1,10 +1,7 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.quorate.client.QuorateException;
-import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
-
 import dev.quorate.client.BranchVote;
+import dev.quorate.client.QuorateException;
 import dev.quorate.client.ReadKey;
 import dev.quorate.client.ReadStatus;
 import dev.quorate.client.TransactionContext;
@@ -13,6 +10,7 @@ import dev.quorate.jdbc.internal.reads.ReadKeys;
 import dev.quorate.jdbc.internal.reads.ReadPlan;
 import dev.quorate.jdbc.internal.session.TableNameCheck;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,7 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +33,12 @@ public final class ReadTracker {
   private final Participant participant;
   private final SessionHolder holder;
   private final PendingReads ownReads = new PendingReads();
-  private final AtomicReference<TransactionState> state = new AtomicReference<>(TransactionState.OPEN);
+  private final AtomicReference<TransactionState> state =
+      new AtomicReference<>(TransactionState.OPEN);
   private final PendingReads threadReads = new PendingReads();
   private final Map<EarlierQuery, Set<LockKey>> threadReadRows = new HashMap<>();
   private final Map<EarlierQuery, ScopeRead> scopeReads = new HashMap<>();
+  private final Map<RecordedRead, Runnable> rejectionActions = new HashMap<>();
   private List<ReadScope> scopes = List.of();
   private boolean needsScopeReads;
   private boolean hasRollbackError;
@@ -121,17 +121,23 @@ public final class ReadTracker {
   }
 
   /** Adds the part of an earlier query of the thread that has read the overwritten {@code rows}. */
-  void addEarlierRead(EarlierQuery query, ReadKeys keys, Set<LockKey> rows) {
+  void addEarlierRead(EarlierQuery query, Set<LockKey> rows, Runnable rejectionAction)
+      throws SQLException {
     // A replay writes the rows again.
     Set<LockKey> addedRows = threadReadRows.computeIfAbsent(query, absent -> new HashSet<>());
     List<LockKey> unlockedRows =
         rows.stream()
             .filter(row -> !rereadKeys.contains(ReadKey.ofLock(row)) && !addedRows.contains(row))
             .toList();
-    if (!scopeReads.containsKey(query) && !unlockedRows.isEmpty()) {
+    if (!unlockedRows.isEmpty()) {
       addedRows.addAll(unlockedRows);
-      threadReads.addRead(
-          RecordedRead.createForKeys(query.getSnapshot(), keys.limitToRows(unlockedRows), query::hasSameResult));
+      RecordedRead read =
+          RecordedRead.createForKeys(
+              query.getSnapshot(),
+              query.computeRowKeys(holder, unlockedRows),
+              query::hasSameResult);
+      threadReads.addRead(read);
+      rejectionActions.put(read, rejectionAction);
     }
   }
 
@@ -153,9 +159,11 @@ public final class ReadTracker {
 
   void addScopeRead(EarlierQuery query, ReadKeys keys) {
     if (!scopeReads.containsKey(query)) {
-      RecordedRead read = RecordedRead.createForKeys(query.getSnapshot(), keys, query::hasSameResult);
+      RecordedRead read =
+          RecordedRead.createForKeys(query.getSnapshot(), keys, query::hasSameResult);
       scopeReads.put(query, new ScopeRead(keys, read));
       threadReads.addRead(read);
+      rejectionActions.put(read, query::markRejected);
     }
   }
 
@@ -347,7 +355,8 @@ public final class ReadTracker {
     for (RecordedRead read : reads) {
       if (!read.repeatIfStale(holder)) {
         throw SqlErrors.createSerializationFailure(
-            "an earlier local transaction may have read a write that was undone; repeat that query", null);
+            "an earlier local transaction may have read a write that was undone; repeat that query",
+            null);
       }
     }
     holder.rollBackForRetry();
@@ -360,13 +369,15 @@ public final class ReadTracker {
     if (hasRollbackError) {
       state.set(TransactionState.EXEMPT);
     } else {
-      state.compareAndSet(TransactionState.OPEN, hasWrite || hasFailure ? TransactionState.FAILED : TransactionState.READ_ONLY);
+      state.compareAndSet(
+          TransactionState.OPEN,
+          hasWrite || hasFailure ? TransactionState.FAILED : TransactionState.READ_ONLY);
     }
     if (hasRollbackError) {
-      scopeReads.forEach(
-          (query, scopeRead) -> {
-            if (!scopeRead.read.isValid()) {
-              query.markRejected();
+      rejectionActions.forEach(
+          (read, action) -> {
+            if (!read.isValid()) {
+              action.run();
             }
           });
     }
@@ -374,6 +385,7 @@ public final class ReadTracker {
       scopes.forEach(ReadScope::recordFailure);
     }
     // An ended transaction stays reachable from its queries.
+    rejectionActions.clear();
     scopeReads.clear();
     threadReadRows.clear();
     threadReads.clearReads();

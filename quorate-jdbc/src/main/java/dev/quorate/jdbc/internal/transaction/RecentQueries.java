@@ -1,21 +1,19 @@
 package dev.quorate.jdbc.internal.transaction;
-import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.quorate.jdbc.internal.dialect.TableName;
-import dev.quorate.client.TransactionContext;
-import java.util.List;
-import dev.quorate.jdbc.internal.catalog.LockSet;
-import java.sql.SQLException;
 import com.github.benmanes.caffeine.cache.Cache;
-import java.util.Set;
-import dev.quorate.jdbc.internal.reads.ReadPlan;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.quorate.jdbc.internal.session.SessionSupplier;
-import dev.quorate.jdbc.internal.session.Parameters;
-
 import dev.quorate.client.Resource;
+import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.reads.ReadPlan;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plain queries of one database whose values a later local transaction may store, by
@@ -39,22 +37,22 @@ public final class RecentQueries {
       SessionHolder holder,
       @Nullable ReadTracker tracker,
       ReadPlan plan,
-      Parameters parameters,
+      WriteStep.Command command,
       RecordedRead read)
       throws SQLException {
     AtomicReference<TransactionState> state =
         tracker == null ? new AtomicReference<>(TransactionState.READ_ONLY) : tracker.getState();
-    recordQuery(holder, plan, new EarlierQuery(plan, parameters, read, state));
+    recordQuery(holder, plan, new EarlierQuery(plan, command, read, state));
   }
 
   /** Follows a locking read, which is already validated, and may be the new read of a retry. */
   public void addLockingRead(
-      SessionHolder holder, ReadPlan plan, Parameters parameters, RecordedRead read)
+      SessionHolder holder, ReadPlan plan, WriteStep.Command command, RecordedRead read)
       throws SQLException {
     recordQuery(
         holder,
         plan,
-        new EarlierQuery(plan, parameters, read, new AtomicReference<>(TransactionState.EXEMPT)));
+        new EarlierQuery(plan, command, read, new AtomicReference<>(TransactionState.EXEMPT)));
   }
 
   private void recordQuery(SessionHolder holder, ReadPlan plan, EarlierQuery query)
@@ -96,8 +94,8 @@ public final class RecentQueries {
       boolean assignsValues)
       throws SQLException {
     ThreadQueries queries = queriesByThread.getIfPresent(Thread.currentThread());
-    if (queries != null) {
-      queries.recordWrite(tracker, sessions, tables, locks, assignsValues);
+    if (queries != null && assignsValues) {
+      queries.recordWrite(tracker, sessions, tables, locks);
     }
   }
 }

@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +90,8 @@ public final class RecordedRead {
   }
 
   /** See {@link StatementRead#computeQueryKeys}. Returns null while further rows may add keys. */
-  synchronized @Nullable ReadKeys computeEndedQueryKeys(SessionSupplier sessions) throws SQLException {
+  synchronized @Nullable ReadKeys computeEndedQueryKeys(SessionSupplier sessions)
+      throws SQLException {
     return openResult == null && executions.size() == 1
         ? executions.get(0).read.computeQueryKeys(sessions)
         : null;

@@ -1,8 +1,8 @@
 package dev.quorate.jdbc.internal.transaction;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 
 /** Makes the connections that a thread uses for one request share a {@link ReadScope}. */
 public final class RequestReads implements AutoCloseable {

@@ -231,7 +231,10 @@ final class StepRunner {
     return true;
   }
 
-  /** Returns whether {@code missing} may wait for the request before the commit. Earlier branches must hold it, or the step's count could depend on an undecided write. */
+  /**
+   * Returns whether {@code missing} may wait for the request before the commit. Earlier branches
+   * must hold it, or the step's count could depend on an undecided write.
+   */
   private boolean mayDeferLocks(LockSet missing) {
     // A rollback to a savepoint frees the row locks that keep an undo from completing unnoticed.
     return isOptimistic

@@ -1,24 +1,24 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import java.util.HashMap;
+import dev.quorate.client.ReadKey;
+import dev.quorate.jdbc.internal.catalog.LockSet;
+import dev.quorate.jdbc.internal.dialect.TableName;
+import dev.quorate.jdbc.internal.reads.ReadKeys;
+import dev.quorate.jdbc.internal.session.SessionSupplier;
+import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
+import dev.quorate.protocol.LockKey;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import dev.quorate.protocol.LockKey;
-import dev.quorate.jdbc.internal.dialect.TableName;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import dev.quorate.jdbc.internal.catalog.LockSet;
-import java.sql.SQLException;
 import java.util.LinkedHashMap;
-import java.util.Set;
+import java.util.List;
 import java.util.Map;
-import java.util.ArrayDeque;
-import dev.quorate.client.ReadKey;
-import java.time.Duration;
-import dev.quorate.jdbc.internal.session.SessionSupplier;
-import dev.quorate.jdbc.internal.reads.ReadKeys;
-
-import dev.quorate.jdbc.internal.transaction.EarlierQuery.TransactionState;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One thread's plain queries in one database. They may belong to other requests, so a write
@@ -40,22 +40,28 @@ final class ThreadQueries {
 
   private final List<EarlierQuery> mergedQueries = new ArrayList<>(0);
 
+  /** The rows that keep failing until the next query of their table. Any thread may add one. */
+  private final Map<LockKey, EarlierQuery> rejectedQueriesByRow = new ConcurrentHashMap<>();
+
   ThreadQueries(QueryConfirmer confirmer) {
     this.confirmer = confirmer;
   }
 
   void addQuery(EarlierQuery query) throws SQLException {
+    rejectedQueriesByRow.forEach(
+        (row, rejected) -> {
+          if (rejected.isObsolete() || rejected.sharesTableWith(query)) {
+            rejected.getSupersededRows().add(row);
+            rejectedQueriesByRow.remove(row);
+          }
+        });
     latestQueries.addFirst(query);
     evictQueries();
   }
 
   /** See {@link RecentQueries#recordWrite}. */
   void recordWrite(
-      ReadTracker tracker,
-      SessionSupplier sessions,
-      Set<TableName> tables,
-      LockSet locks,
-      boolean assignsValues)
+      ReadTracker tracker, SessionSupplier sessions, Set<TableName> tables, LockSet locks)
       throws SQLException {
     evictQueries();
     Set<LockKey> remainingRows = new HashSet<>(locks.getWriteKeys());
@@ -68,14 +74,11 @@ final class ThreadQueries {
       ReadKeys keys = query.getQueryKeys(sessions);
       Set<LockKey> namedRows = new HashSet<>(keys.listRows());
       namedRows.retainAll(remainingRows);
-      boolean matchesMark =
-          !query.isRejected()
-              && keys.getKeys().stream()
-                  .anyMatch(key -> key instanceof ReadKey.MarkPattern && locks.matchesRead(key));
       // A query that does not name a row may not have returned it, and hides only its own earlier
       // runs.
       if (laterSignatures.add(query.createSignature())) {
-        rowsByQuery.put(query, matchesMark ? new HashSet<>(remainingRows) : namedRows);
+        rowsByQuery.put(
+            query, keys.mayReadUnnamedRows() ? new HashSet<>(remainingRows) : namedRows);
       }
       remainingRows.removeAll(namedRows);
     }
@@ -93,9 +96,22 @@ final class ThreadQueries {
       rows.removeIf(query.getSupersededRows()::contains);
       if (!rows.isEmpty() && isRetained(query)) {
         tracker.addCommitAction(() -> query.getSupersededRows().addAll(rows));
-        if (assignsValues && query.getState() == TransactionState.READ_ONLY) {
-          tracker.addEarlierRead(query, query.getQueryKeys(sessions), rows);
+        if (query.getState() == TransactionState.READ_ONLY) {
+          ReadKeys keys = query.getQueryKeys(sessions);
+          tracker.addEarlierRead(query, rows, () -> rejectRows(query, keys, rows));
         }
+      }
+    }
+  }
+
+  /** A row that {@code keys} do not name may never have been returned, and so fails only once. */
+  private void rejectRows(EarlierQuery query, ReadKeys keys, Set<LockKey> rows) {
+    query.markRejected();
+    for (LockKey row : rows) {
+      if (keys.getKeys().contains(ReadKey.ofLock(row))) {
+        rejectedQueriesByRow.put(row, query);
+      } else {
+        query.getSupersededRows().add(row);
       }
     }
   }

@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.transaction;
 
-import dev.quorate.jdbc.internal.transaction.Step.Access;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.quorate.client.ReadKey;
@@ -27,6 +25,7 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.Insert;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Modification;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.WaitPolicy;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.jdbc.internal.transaction.Step.Access;
 import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
@@ -182,7 +181,13 @@ public final class WriteStep implements Step {
     boolean isOverwrite = false;
     for (Group group : groups) {
       PlannedStatement planned = planGroup(capture, group);
-      for (Parameters parameters : group.entries) {
+      // A reservation would have to become a write lock, and two such upgrades deadlock.
+      boolean mayReturnCounter =
+          keyRequest.isRequested()
+              && addsToColumn(planned)
+              && !getPlan(capture, planned).getTable().getPolicy().lowerBounds().isEmpty()
+              && participant.sessions().getDialect().returnsAllColumnsAsGeneratedKeys();
+      for (Parameters parameters : mayReturnCounter ? List.<Parameters>of() : group.entries) {
         getPlan(capture, planned).predictLocks(capture, parameters, mayRead);
       }
       tracker.recordCounterAssignment(planReads(capture, group).getAssignedCounterTables());
@@ -271,6 +276,11 @@ public final class WriteStep implements Step {
         group.entries.forEach(entry -> statementReads.add(read.addStatement(readPlan, entry)));
         tracker.recordCounterAssignment(readPlan.getAssignedCounterTables());
         isOverwrite |= isOverwrite(planned);
+        for (Parameters entry : group.entries) {
+          if (plan.dependsOnDebits(entry)) {
+            tracker.recordCounterAssignment(Set.of(plan.getTable().getName()));
+          }
+        }
         assignsValues |= assignsValues(planned);
         writtenTables.add(plan.getTable().getName());
         readsOtherRows |= !readPlan.readsOnlyLockedRows();

@@ -1,18 +1,18 @@
 package dev.quorate.spring.internal.context;
 
-import java.util.function.Supplier;
-import java.util.List;
-import org.springframework.transaction.support.TransactionSynchronizationManager;
-import dev.quorate.spring.LocalSynchronization;
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.IdentityHashMap;
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
-import java.util.stream.Stream;
 
+import dev.quorate.spring.LocalSynchronization;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.springframework.transaction.support.ResourceHolder;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
  * The {@link UnmanagedEntities} of a request's ended global transactions. With open-in-view, the
@@ -53,7 +53,8 @@ public final class RequestEntities implements LocalSynchronization {
       if (!isReadOnly && requireNonNull(dirtyChecks.get(entity)).getAsBoolean()) {
         dirtyChecks.remove(entity);
         // After a TransactionException, Spring would not roll back.
-throw new IllegalStateException(UnmanagedEntities.describeLoss(entity, "an earlier global transaction"));
+        throw new IllegalStateException(
+            UnmanagedEntities.describeLoss(entity, "an earlier global transaction"));
       }
     }
   }

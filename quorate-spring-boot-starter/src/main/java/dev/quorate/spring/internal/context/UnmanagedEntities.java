@@ -1,13 +1,11 @@
 package dev.quorate.spring.internal.context;
 
-import java.util.Set;
-import java.util.HashSet;
-
 import dev.quorate.client.TransactionContext;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,9 +109,8 @@ public final class UnmanagedEntities {
   }
 
   static String describeLoss(Object entity, String transaction) {
-    return 
-        "A change of a %s would be lost: the entity was passed to or from code outside %s (NOT_SUPPORTED, REQUIRES_NEW or a try), which has its own persistence context. Call save or merge after the change, or load the entity where it is changed"
-            .formatted(entity.getClass().getName(), transaction);
+    return "A change of a %s would be lost: the entity was passed to or from code outside %s (NOT_SUPPORTED, REQUIRES_NEW or a try), which has its own persistence context. Call save or merge after the change, or load the entity where it is changed"
+        .formatted(entity.getClass().getName(), transaction);
   }
 
   private synchronized void replaceCheck(Object entity, Supplier<BooleanSupplier> checkFactory) {

@@ -1,8 +1,8 @@
 package dev.quorate.spring.internal.local;
-import dev.quorate.spring.internal.context.RequestEntities;
 
 import dev.quorate.client.TransactionContext;
 import dev.quorate.spring.internal.context.Invocation;
+import dev.quorate.spring.internal.context.RequestEntities;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import java.lang.reflect.Method;
 import java.util.Map;
@@ -45,8 +45,8 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
     if (method.getName().equals("doBegin")) {
       TransactionDefinition definition = (TransactionDefinition) arguments[1];
       if (!definition.isReadOnly()) {
- PersistenceContexts.checkSuspendedChanges();
-}
+        PersistenceContexts.checkSuspendedChanges();
+      }
       beginTransaction(arguments[0], definition, original);
       if (!definition.isReadOnly()) {
         UnmanagedEntities.recordWriteTransaction();
@@ -79,7 +79,8 @@ final class LocalTransactionInterceptor implements MethodInterceptor {
 
   private void registerObserver(DefaultTransactionStatus status) {
     if (status.isNewSynchronization() && status.hasTransaction()) {
-      RequestEntities.listBound().forEach(TransactionSynchronizationManager::registerSynchronization);
+      RequestEntities.listBound()
+          .forEach(TransactionSynchronizationManager::registerSynchronization);
     }
     TransactionContext context = TransactionContext.getCurrent();
     if (context != null && status.isNewSynchronization()) {

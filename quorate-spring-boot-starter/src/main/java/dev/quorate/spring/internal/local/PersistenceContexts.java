@@ -1,20 +1,19 @@
 package dev.quorate.spring.internal.local;
 
 import dev.quorate.client.TransactionContext;
-import org.springframework.transaction.IllegalTransactionStateException;
-import java.util.Collections;
-import java.util.List;
-import java.util.Objects;
-import java.util.WeakHashMap;
-
 import dev.quorate.spring.internal.hibernate.ManagedEntities;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.orm.jpa.EntityManagerFactoryUtils;
 import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.transaction.IllegalTransactionStateException;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.util.ClassUtils;
 
@@ -28,7 +27,8 @@ public final class PersistenceContexts {
       ClassUtils.isPresent("org.hibernate.Session", PersistenceContexts.class.getClassLoader());
 
   /** Maps the holder of each replacement to the id of the transaction that it is separated from. */
-  private static final Map<Object, Long> SUSPENDED_IDS = Collections.synchronizedMap(new WeakHashMap<>());
+  private static final Map<Object, Long> SUSPENDED_IDS =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private PersistenceContexts() {}
 
@@ -78,7 +78,8 @@ public final class PersistenceContexts {
     for (Object resource : TransactionSynchronizationManager.getResourceMap().values()) {
       if (isPersistenceContext(resource)
           && !Objects.equals(SUSPENDED_IDS.get(resource), owner.getTransactionId())
-          && createDirtyChecks(resource).values().stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+          && createDirtyChecks(resource).values().stream()
+              .anyMatch(BooleanSupplier::getAsBoolean)) {
         throw new IllegalTransactionStateException(
             "A local transaction would flush a change of the suspended transaction %s. Suspend it with @GlobalTransactional(propagation = NOT_SUPPORTED) instead"
                 .formatted(owner));

@@ -27,7 +27,8 @@ final class Drivers {
     Connection driverConnection = connection.unwrap(Connection.class);
     return switch (driverConnection.getClass().getName()) {
       case "org.mariadb.jdbc.Connection" -> true;
-      case "com.mysql.cj.jdbc.ConnectionImpl" -> !mayEnableAny(driverConnection, RECONNECT_PROPERTIES);
+      case "com.mysql.cj.jdbc.ConnectionImpl" ->
+          !mayEnableAny(driverConnection, RECONNECT_PROPERTIES);
       default -> false;
     };
   }

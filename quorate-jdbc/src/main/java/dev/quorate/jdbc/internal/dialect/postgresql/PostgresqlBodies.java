@@ -10,14 +10,18 @@ import java.util.List;
 
 /** Reads the SQL that runs for a routine, and for a read or a write of a relation. */
 final class PostgresqlBodies {
-  /** The body of {@code pg_proc routine}: empty for C, which is trusted, and NULL if unreadable. */
+  /**
+   * The body of {@code pg_proc routine}: empty for C, which is trusted, and NULL if unreadable. The
+   * calls in its default arguments follow.
+   */
   static final String ROUTINE_TEXT_SQL =
       """
       CASE WHEN prosqlbody IS NOT NULL THEN %s
         ELSE (SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN prosrc
-          WHEN lanname IN ('c', 'internal') THEN '' END FROM pg_language WHERE oid = prolang) END\
+          WHEN lanname IN ('c', 'internal') THEN '' END FROM pg_language WHERE oid = prolang) END
+        || CASE WHEN CAST(proargdefaults AS text) ~ 'funcid [0-9]{5,}' THEN chr(10) || '; ' || %s ELSE '' END\
       """
-          .formatted(formatCommand("prosqlbody"));
+          .formatted(formatCommand("prosqlbody"), ParseTrees.formatUsedNames("proargdefaults"));
 
   /** The columns of {@code pg_proc routine} that {@link #mapBody} reads. */
   static final String ROUTINE_BODY_SQL =

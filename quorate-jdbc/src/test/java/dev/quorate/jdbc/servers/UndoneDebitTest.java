@@ -1,0 +1,117 @@
+package dev.quorate.jdbc.servers;
+
+import static dev.quorate.jdbc.internal.dialect.support.Queries.executeSql;
+import static dev.quorate.jdbc.internal.dialect.support.Queries.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.quorate.client.GlobalTransaction;
+import dev.quorate.jdbc.DataSourceOptions;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Only the minimum guard of a debit may use a value that an undecided debit has changed. */
+@MethodSource("dev.quorate.jdbc.servers.Engine#listProducts")
+final class UndoneDebitTest extends UndecidedWriteTest {
+  private static final String DEBIT = "UPDATE stock SET quantity = quantity - 6 WHERE id = 1";
+  private static final String SALE =
+      "UPDATE stock SET quantity = quantity - 3, depot = depot + 5 WHERE id = 1";
+
+  @Override
+  DataSourceOptions.Builder createOptions() {
+    return super.createOptions().addReservableColumn("stock", "quantity", 0);
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    createStock();
+  }
+
+  @Test
+  void creditWithMinimumGuardWaitsForRowThatDebitHides() throws Exception {
+    for (Scope scope : Scope.values()) {
+      runAfterUndo(
+          DEBIT,
+          scope,
+          connection ->
+              executeSql(
+                  connection, "UPDATE stock SET quantity = quantity + 1 WHERE quantity >= 10"));
+    }
+    assertThat(readQuantities()).containsExactly("12", "22", "32");
+  }
+
+  @Test
+  void debitIsNotAcceptedBecauseOfUndoneDebit() throws Exception {
+    for (String sql :
+        List.of(
+            DEBIT + " AND depot >= 5",
+            SALE + " AND depot >= 5",
+            DEBIT + " AND 10 - quantity >= 3")) {
+      runAfterUndo(
+          SALE,
+          Scope.GLOBAL,
+          connection -> assertThat(executeUpdate(connection, sql)).as(sql).isZero());
+    }
+  }
+
+  @Test
+  void debitReturnsNoUndoneAmount() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "It returns whole rows, also as generated keys");
+    for (Map.Entry<String, String> expected :
+        List.of(
+            Map.entry("depot", "1"), Map.entry("row_to_json(stock) ->> ('quan' || 'tity')", "8"))) {
+      String sql = DEBIT.replace("6", "1") + " RETURNING " + expected.getKey();
+      runAfterUndo(
+          SALE,
+          Scope.GLOBAL,
+          connection -> assertThat(queryString(connection, sql)).isEqualTo(expected.getValue()));
+    }
+    runAfterUndo(
+        DEBIT,
+        Scope.GLOBAL,
+        connection -> {
+          try (Statement debit = connection.createStatement()) {
+            debit.executeUpdate(DEBIT.replace("6", "1"), Statement.RETURN_GENERATED_KEYS);
+            ResultSet row = debit.getGeneratedKeys();
+            row.next();
+            assertThat(row.getInt("quantity")).isEqualTo(7);
+          }
+        });
+  }
+
+  @Test
+  void earlierReadOfUndoneDebitIsNotSavedInTextColumn() throws Exception {
+    database.execute("ALTER TABLE stock ADD label VARCHAR(9)");
+    GlobalTransaction writer = beginWriter(DEBIT);
+    try (Connection connection = wrapped.getInstance().getDataSource().getConnection()) {
+      assertThat(queryString(connection, "SELECT quantity FROM stock WHERE id = 1")).isEqualTo("4");
+      wrapped.rollBack(writer);
+      assertSerializationFailure(
+          () -> executeSql(connection, "UPDATE stock SET label = '4' WHERE id = 1"));
+    }
+  }
+
+  @Test
+  void computedFieldAndDefaultArgumentAreValidated() throws Exception {
+    assumeTrue(engine == Engine.POSTGRESQL, "No other database has them");
+    database.execute(
+        "CREATE TABLE report (id serial PRIMARY KEY, amount INT)",
+        "CREATE FUNCTION available(entry stock) RETURNS int STABLE LANGUAGE sql AS 'SELECT entry.quantity'",
+        "CREATE FUNCTION get_first() RETURNS int STABLE LANGUAGE sql AS 'SELECT quantity FROM stock WHERE id = 1'",
+        "CREATE FUNCTION echo(amount int DEFAULT get_first()) RETURNS int STABLE LANGUAGE sql AS 'SELECT amount -- end'");
+    for (String query : List.of("SELECT s.available FROM stock s WHERE id = 1", "SELECT echo()")) {
+      runAfterUndo(
+          DEBIT,
+          Scope.LOCAL,
+          connection -> executeSql(connection, "INSERT INTO report (amount) " + query));
+    }
+    assertThat(database.queryRows("SELECT amount FROM report")).containsExactly("10", "10");
+  }
+}

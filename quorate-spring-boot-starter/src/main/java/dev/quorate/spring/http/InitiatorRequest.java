@@ -1,0 +1,53 @@
+package dev.quorate.spring.http;
+
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
+import java.lang.reflect.Proxy;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.util.ReflectionUtils;
+
+/** A request without a transaction. Its asynchronous end waits for one that the service began. */
+final class InitiatorRequest extends HttpServletRequestWrapper {
+  private final InitiatorResponse response;
+
+  InitiatorRequest(HttpServletRequest request, InitiatorResponse response) {
+    super(request);
+    this.response = response;
+  }
+
+  @Override
+  public AsyncContext startAsync() {
+    return startAsync(this, response);
+  }
+
+  @Override
+  public AsyncContext startAsync(ServletRequest asyncRequest, ServletResponse asyncResponse) {
+    return wrapContext(super.startAsync(asyncRequest, asyncResponse));
+  }
+
+  @Override
+  public AsyncContext getAsyncContext() {
+    return wrapContext(super.getAsyncContext());
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private AsyncContext wrapContext(AsyncContext context) {
+    return (AsyncContext)
+        Proxy.newProxyInstance(
+            AsyncContext.class.getClassLoader(),
+            new Class<?>[] {AsyncContext.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("complete") || method.getName().equals("dispatch")) {
+                response.endAfterDecision(
+                    context, () -> ReflectionUtils.invokeMethod(method, context, arguments));
+                return null;
+              } else if (ReflectionUtils.isEqualsMethod(method)) {
+                return proxy == arguments[0] || context.equals(arguments[0]);
+              }
+              return AopUtils.invokeJoinpointUsingReflection(context, method, arguments);
+            });
+  }
+}
