@@ -2,7 +2,7 @@
 
 **Found by** a model, testing the real system.
 
-**Symptom.** Generated keys, `RETURNING sold`, `sold >= 50` and `100 - quantity >= 50` used undone amounts.
+**Symptom.** Generated keys, `RETURNING sold`, `sold >= 50`, `version = 1` (core3/10) and `100 - quantity >= 50` used undone amounts.
 
 **Cause.** The test for a reservation missed these uses.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only the body of a function was scanned, and `alias.function` did not count as a use of the row.
 
-**Fix.** Both now count.
+**Fix.** Both now count, and so does SQLite's `value IN table`.
 
 **Test.** `UndoneDebitTest.computedFieldAndDefaultArgumentAreValidated`.

@@ -28,6 +28,8 @@ public record SqlSyntax(Set<Feature> features) {
     ESCAPED_QUESTION_MARKS,
     /** {@code ?1}, {@code :name}, {@code @name} and {@code $name} are parameters. */
     NAMED_PARAMETERS,
+    /** The right operand of IN can be the name of a table. */
+    TABLE_AFTER_IN,
     /** {@code ||} means OR, so it binds less tightly than AND. */
     PIPES_AS_OR,
     /** An auto-increment column generates a value when it is given 0. */

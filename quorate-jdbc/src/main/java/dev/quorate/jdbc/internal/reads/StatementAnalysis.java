@@ -127,6 +127,9 @@ final class StatementAnalysis {
             statement instanceof Direct || statement instanceof LockingRead);
     isCacheable = !binder.hasMissingTable();
     indirectAccess.addCalls(sql, effects, List.of(), true);
+    for (RelationName name : SqlEffects.listInOperands(sql, syntax)) {
+      indirectAccess.addRead(name, List.of());
+    }
     boolean isUnsupported = statement instanceof Unsupported;
     if (effects.isDynamic() || (isUnsupported && !SqlEffects.hasOnlyKnownVerbs(sql, syntax))) {
       indirectAccess.addUnknownAccess("the statement", isUnsupported);

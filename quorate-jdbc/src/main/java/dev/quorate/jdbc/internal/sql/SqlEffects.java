@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.sql;
 
+import java.util.stream.Stream;
+
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
@@ -71,12 +73,26 @@ public record SqlEffects(
       }
     }
     return new SqlEffects(
-        scanner.getReadNames(),
+        Stream.concat(scanner.getReadNames().stream(), listInOperands(sql, syntax).stream()).toList(),
         scanner.getWrittenNames(),
         FunctionCalls.findCalls(sql, syntax).calls(),
         procedureNames,
         tokens.containsMatch(index -> runsDynamicSql(tokens, index)),
         tokens.containsMatch(index -> hasOtherEffect(tokens, index)));
+  }
+
+  /** Returns the relations of SQLite's {@code value IN name}, which has no FROM clause. */
+  public static List<RelationName> listInOperands(String sql, SqlSyntax syntax) throws SQLException {
+    List<RelationName> names = new ArrayList<>(0);
+    if (syntax.hasFeature(SqlSyntax.Feature.TABLE_AFTER_IN)) {
+      Tokens tokens = Lexer.tokenize(sql, syntax);
+      for (int index = 1; index < tokens.size(); index++) {
+        if (tokens.isKeyword(index - 1, "IN") && tokens.isIdentifier(index)) {
+          names.add(RelationScanner.parseName(tokens, index));
+        }
+      }
+    }
+    return names;
   }
 
   /** Returns the PL/pgSQL or SQL {@code body} without its comments and the messages of RAISE. */
