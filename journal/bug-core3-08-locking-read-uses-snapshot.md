@@ -6,6 +6,6 @@
 
 **Cause.** Tables outside `OF`, and `FOR KEY SHARE`, counted as locked.
 
-**Fix.** They keep their read keys.
+**Fix.** They keep their read keys, and a stale `SKIP LOCKED` query runs again before it returns.
 
 **Test.** `UndoneReadTest.lockingReadValidatesWhatItTakesFromItsSnapshot`.

@@ -26,26 +26,37 @@ final class UndoneDebitTest extends UndecidedWriteTest {
 
   @Override
   DataSourceOptions.Builder createOptions() {
-    return super.createOptions().addReservableColumn("stock", "quantity", 0).addReservableColumn("wallet", "cents", 0).addVersionColumn("wallet", "version");
+    return super.createOptions()
+        .addReservableColumn("stock", "quantity", 0)
+        .addReservableColumn("wallet", "cents", 0)
+        .addVersionColumn("wallet", "version");
   }
 
   @BeforeEach
   void createTables() throws SQLException {
     createStock();
-    database.execute("CREATE TABLE wallet (id INT PRIMARY KEY, cents INT, version INT)", "INSERT INTO wallet VALUES (1, 100, 0)");
+    database.execute(
+        "CREATE TABLE wallet (id INT PRIMARY KEY, cents INT, version INT)",
+        "INSERT INTO wallet VALUES (1, 100, 0)");
   }
 
   @Test
   void versionOfUndoneDebitMatchesNoDebit() throws Exception {
     String debit = "UPDATE wallet SET cents = cents - 40, version = version + 1 WHERE id = 1";
-    runAfterUndo(debit, Scope.GLOBAL, connection -> assertThat(executeUpdate(connection, debit + " AND version = 1")).isZero());
+    runAfterUndo(
+        debit,
+        Scope.GLOBAL,
+        connection -> assertThat(executeUpdate(connection, debit + " AND version = 1")).isZero());
   }
 
   @Test
   void tableAsOperandOfInIsValidated() throws Exception {
     assumeTrue(engine == Engine.SQLITE, "No other database has this syntax");
     database.execute("CREATE TABLE member (id INTEGER PRIMARY KEY)");
-    runAfterUndo("INSERT INTO member VALUES (7)", Scope.LOCAL, connection -> executeSql(connection, "INSERT INTO stock VALUES (4, 7 IN member, 0)"));
+    runAfterUndo(
+        "INSERT INTO member VALUES (7)",
+        Scope.LOCAL,
+        connection -> executeSql(connection, "INSERT INTO stock VALUES (4, 7 IN member, 0)"));
     assertThat(readQuantities()).containsExactly("10", "20", "30", "0");
   }
 

@@ -57,12 +57,8 @@ final class UndoneReadTest extends UndecidedWriteTest {
       queryString(connection, "SELECT amount FROM payout WHERE id = 1");
       CompletableFuture.runAsync(writer::rollback).join();
       wrapped.waitUntilSettled();
-      try {
-        executeSql(connection, "UPDATE payout SET amount = " + queryString(connection, query));
-        connection.commit();
-      } catch (SQLException failure) {
-        assertThat(failure.getSQLState()).isEqualTo("40001");
-      }
+      executeSql(connection, "UPDATE payout SET amount = " + queryString(connection, query));
+      connection.commit();
     }
     assertThat(database.queryRows("SELECT amount FROM payout")).containsExactly("0");
   }

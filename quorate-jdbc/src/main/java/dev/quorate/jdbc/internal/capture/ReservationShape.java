@@ -168,7 +168,12 @@ final class ReservationShape {
     }
     return statement.selection().predicateNames().stream()
         .map(table::findColumn)
-        .noneMatch(index -> index >= 0 && !table.getPolicy().lowerBounds().containsKey(index) && !table.getColumn(index).hasTrait(Trait.GENERATED) && (mayChangeColumn(index) || index == Versions.findOwnColumn(table)));
+        .noneMatch(
+            index ->
+                index >= 0
+                    && !table.getPolicy().lowerBounds().containsKey(index)
+                    && !table.getColumn(index).hasTrait(Trait.GENERATED)
+                    && (mayChangeColumn(index) || index == Versions.findOwnColumn(table)));
   }
 
   /** Returns the amount of each counter, or null if the execution needs the write lock. */

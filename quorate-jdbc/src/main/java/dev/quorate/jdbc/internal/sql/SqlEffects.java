@@ -1,7 +1,5 @@
 package dev.quorate.jdbc.internal.sql;
 
-import java.util.stream.Stream;
-
 import dev.quorate.jdbc.internal.dialect.Identifier;
 import dev.quorate.jdbc.internal.dialect.SqlBody;
 import dev.quorate.jdbc.internal.dialect.SqlSyntax;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,8 @@ public record SqlEffects(
       }
     }
     return new SqlEffects(
-        Stream.concat(scanner.getReadNames().stream(), listInOperands(sql, syntax).stream()).toList(),
+        Stream.concat(scanner.getReadNames().stream(), listInOperands(sql, syntax).stream())
+            .toList(),
         scanner.getWrittenNames(),
         FunctionCalls.findCalls(sql, syntax).calls(),
         procedureNames,
@@ -82,7 +82,8 @@ public record SqlEffects(
   }
 
   /** Returns the relations of SQLite's {@code value IN name}, which has no FROM clause. */
-  public static List<RelationName> listInOperands(String sql, SqlSyntax syntax) throws SQLException {
+  public static List<RelationName> listInOperands(String sql, SqlSyntax syntax)
+      throws SQLException {
     List<RelationName> names = new ArrayList<>(0);
     if (syntax.hasFeature(SqlSyntax.Feature.TABLE_AFTER_IN)) {
       Tokens tokens = Lexer.tokenize(sql, syntax);

@@ -43,6 +43,7 @@ final class StepRunner {
   private boolean isOptimistic;
 
   private int failedAttemptCount;
+  private boolean hasRepeatedSkippingRead;
 
   /** The step's previous attempt, if that failed. */
   private @Nullable FailedStep failedAttempt;
@@ -217,6 +218,11 @@ final class StepRunner {
     }
     failedAttempt = null;
     reads.addRead(step);
+    if (!hasRepeatedSkippingRead && isSkippingReadStale()) {
+      hasRepeatedSkippingRead = true;
+      rollBackForReplay(null);
+      return false;
+    }
     conditions.addLocks(capture.getLocks());
     LockSet missing = conditions.getUnconfirmedLocks(precedesCommit);
     if (precedesCommit || !(missing.isEmpty() || mayDeferLocks(missing)) || needsValidation()) {
@@ -310,6 +316,17 @@ final class StepRunner {
     reads.addRead(step);
     LockSet missing = conditions.getUnconfirmedLocks(false);
     return (missing.isEmpty() && !needsValidation()) || confirmOrWait(missing);
+  }
+
+  /** SKIP LOCKED must not wait for the writers of its unlocked rows, but can run again at once. */
+  private boolean isSkippingReadStale() throws SQLException {
+    RecordedRead read = step.getRead();
+    return read != null
+        && step.getWaitLimit().policy() == WaitPolicy.SKIP_LOCKED
+        && log.isRecording()
+        && conditions.needsValidation(read)
+        && !conditions.tryConfirm(new LockSet(), List.of(read))
+        && read.isStale();
   }
 
   private boolean needsValidation() throws SQLException {

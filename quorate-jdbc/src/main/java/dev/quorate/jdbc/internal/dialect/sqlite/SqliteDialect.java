@@ -33,7 +33,10 @@ final class SqliteDialect implements Dialect {
   static final String MAIN_SCHEMA = "main";
   static final SqlSyntax SYNTAX =
       SqlSyntax.of(
-          Feature.BACKTICK_IDENTIFIERS, Feature.BRACKET_IDENTIFIERS, Feature.NAMED_PARAMETERS, Feature.TABLE_AFTER_IN);
+          Feature.BACKTICK_IDENTIFIERS,
+          Feature.BRACKET_IDENTIFIERS,
+          Feature.NAMED_PARAMETERS,
+          Feature.TABLE_AFTER_IN);
 
   private static final int MAX_PARAMETER_COUNT = 250_000;
 
