@@ -4,6 +4,7 @@ import dev.quorate.client.TransactionContext;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.FailureKind;
 import dev.quorate.jdbc.internal.session.Session;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
 import java.sql.BatchUpdateException;
@@ -12,6 +13,8 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,8 +27,9 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
   SQLException applyKeptEntries(SQLException failure) throws SQLException {
     LogicalConnection connection = router.connection();
     Dialect dialect = connection.getParticipant().sessions().getDialect();
-    if (!mayKeepEntries(failure)
-        || commands.stream()
+    if (!mayKeepEntries(failure)) {
+      return connection.isAutoCommit() ? discardCounts(failure) : failure;
+    } else if (commands.stream()
             .map(Command::sql)
             .distinct()
             .anyMatch(sql -> TransactionControl.mayCommit(sql, dialect.getSyntax()))
@@ -39,16 +43,24 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
     }
     try {
       runAndRollBack(connection.getHolder().getSession());
-      return failure;
+      return discardCounts(failure);
     } catch (BatchUpdateException driverFailure) {
       int[] counts = driverFailure.getUpdateCounts();
+      if (dialect.hasDiagnosticsArea()) {
+        applySeparately(findEntryCounts(driverFailure));
+        return driverFailure;
+      }
       List<Command> kept =
           IntStream.range(0, counts.length)
               .filter(index -> counts[index] != Statement.EXECUTE_FAILED)
               .mapToObj(commands::get)
               .toList();
       if (!kept.isEmpty() && kept.size() < commands.size()) {
-        applyEntries(kept);
+        try {
+          applyEntries(kept);
+        } catch (SQLException keptFailure) {
+          return discardCounts(keptFailure);
+        }
       }
       return driverFailure;
     }
@@ -95,6 +107,51 @@ record FailedBatch(StatementRouter router, List<Command> commands) {
   private static boolean isCancellation(SQLException failure) {
     return "70100".equals(failure.getSQLState())
         || String.valueOf(failure.getMessage()).startsWith("[SQLITE_INTERRUPT]");
+  }
+
+  /** Returns an error that confirms no entry of a batch that was rolled back. */
+  private static SQLException discardCounts(SQLException failure) {
+    return failure instanceof BatchUpdateException
+        ? StatementRouter.createBatchFailure(SqlErrors.unwrapBatchFailure(failure), List.of())
+        : failure;
+  }
+
+  /** With server-side statements, MariaDB's driver has the entries' counts only in the cause. */
+  private int[] findEntryCounts(BatchUpdateException failure) {
+    if (failure.getCause() instanceof BatchUpdateException cause) {
+      // A PREPARE and a bulk command have no count.
+      int[] counts =
+          Arrays.stream(cause.getUpdateCounts())
+              .filter(count -> count != Statement.SUCCESS_NO_INFO)
+              .toArray();
+      if (counts.length == commands.size()) {
+        return counts;
+      }
+    }
+    return failure.getUpdateCounts();
+  }
+
+  /**
+   * Commits each entry that {@code driverCounts} confirm. Connector/J reports -1 for the first
+   * entry of a failed multi-statement query, whose entries stay applied up to the failed one.
+   */
+  private void applySeparately(int[] driverCounts) throws SQLException {
+    List<Long> counts = new ArrayList<>();
+    boolean precedesFailure = false;
+    for (int count : driverCounts) {
+      precedesFailure = count == -1 || (precedesFailure && count == Statement.EXECUTE_FAILED);
+      try {
+        if (precedesFailure || count != Statement.EXECUTE_FAILED) {
+          applyEntries(List.of(commands.get(counts.size())));
+        }
+      } catch (SQLException failure) {
+        if (!precedesFailure || !mayKeepEntries(failure)) {
+          throw StatementRouter.createBatchFailure(SqlErrors.unwrapBatchFailure(failure), counts);
+        }
+        precedesFailure = false;
+      }
+      counts.add((long) count);
+    }
   }
 
   private void applyEntries(List<Command> entries) throws SQLException {

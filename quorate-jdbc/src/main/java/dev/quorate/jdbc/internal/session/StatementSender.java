@@ -1,6 +1,6 @@
 package dev.quorate.jdbc.internal.session;
 
-import java.sql.BatchUpdateException;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -175,11 +175,7 @@ final class StatementSender {
       return result;
     } catch (SQLException failure) {
       idleTimeout.recordPartialRollback();
-      // Callers classify a failure by its type, and a batch's message may contain bound values.
-      throw failure instanceof BatchUpdateException
-              && failure.getCause() instanceof SQLException cause
-          ? cause
-          : failure;
+      throw SqlErrors.unwrapBatchFailure(failure);
     } finally {
       activeStatement = null;
     }

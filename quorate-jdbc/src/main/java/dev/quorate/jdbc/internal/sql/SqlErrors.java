@@ -1,5 +1,7 @@
 package dev.quorate.jdbc.internal.sql;
 
+import java.sql.BatchUpdateException;
+import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTransactionRollbackException;
 import org.jspecify.annotations.Nullable;
@@ -18,5 +20,22 @@ public final class SqlErrors {
       String reason, @Nullable Throwable cause) {
     return new SQLTransactionRollbackException(
         "The transaction was rolled back and may be retried: " + reason, "40001", cause);
+  }
+
+  /**
+   * Returns the error of the failed entry, without the counts that a rollback invalidates. Callers
+   * classify a failure by its type, and a batch's message may contain bound values.
+   */
+  public static SQLException unwrapBatchFailure(SQLException failure) {
+    if (!(failure instanceof BatchUpdateException)) {
+      return failure;
+    }
+    return failure.getCause() instanceof SQLException cause
+        ? unwrapBatchFailure(cause)
+        : new SQLException(
+            failure.getMessage(),
+            failure.getSQLState(),
+            failure.getErrorCode(),
+            failure.getCause());
   }
 }
