@@ -154,4 +154,13 @@ final class SqliteUndoTest extends EngineTest {
 
     assertThat(database.queryRows("SELECT id FROM stock")).containsExactly("2", "3", "4");
   }
+
+  @Test
+  void replaceOfSeveralRowsWithNullKeyIsRefused() throws SQLException {
+    database.execute(
+        "CREATE TABLE coupon (code TEXT PRIMARY KEY, amount INT UNIQUE)",
+        "INSERT INTO coupon VALUES ('b', 1)");
+    wrapped.assertRefused("coupon", "REPLACE INTO coupon VALUES ('a', 5), (NULL, 9)", "NULL");
+    wrapped.assertRefused("coupon", "REPLACE INTO coupon VALUES ('a', 5), (NULL, 1)", "NULL");
+  }
 }

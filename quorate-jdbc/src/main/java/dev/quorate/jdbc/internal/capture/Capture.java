@@ -240,9 +240,13 @@ public final class Capture implements SessionSupplier {
             before == null ? null : columns.selectValues(before),
             after == null ? null : columns.selectValues(after));
     if (branch != null && change.getKey().containsNull()) {
-      throw SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
+      throw createNullKeyRefusal(table);
     }
     addChange(change);
+  }
+
+  static SQLException createNullKeyRefusal(Table table) {
+    return SqlErrors.createRefusal("a write to a row of " + table + " with NULL in its key");
   }
 
   /**

@@ -77,6 +77,10 @@ final class Replacement {
   List<Tuple> findRemainingRows(InsertedRowFinder finder, List<Tuple> returned)
       throws SQLException {
     Session session = capture.getSession();
+    // SQLite permits such a key, and the lookup would take its row for a replaced one.
+    if (returned.size() > 1 && table.selectKeys(returned).stream().anyMatch(Tuple::containsNull)) {
+      throw Capture.createNullKeyRefusal(table);
+    }
     List<Tuple> written =
         returned.size() == 1
             ? returned
