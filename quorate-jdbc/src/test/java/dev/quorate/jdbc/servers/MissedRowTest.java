@@ -153,6 +153,21 @@ final class MissedRowTest extends UndecidedWriteTest {
     }
   }
 
+  @Test
+  void upsertWaitsForUndecidedDeletionOfItsFirstConflict() throws Exception {
+    String update = " DO UPDATE SET quantity = 7";
+    assertResultAfterUndo(
+        "DELETE FROM stock WHERE id = 1",
+        "INSERT INTO stock VALUES (1, 'b', 0) "
+            + chooseSql(
+                "ON CONFLICT (id)" + update + " ON CONFLICT (sku)" + update,
+                "ON CONFLICT (id)" + update,
+                "ON DUPLICATE KEY UPDATE quantity = 7"),
+        engine.isMysqlFamily() ? 2 : 1,
+        "7",
+        "20");
+  }
+
   private void assertResultAfterUndo(
       String undoneSql, String sql, int expectedCount, String... expectedQuantities)
       throws SQLException {

@@ -36,6 +36,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the reads of one statement. What it does not understand may read any table. */
@@ -272,6 +274,12 @@ final class StatementAnalysis {
     }
     ConstraintReads constraintReads = new ConstraintReads(resolver, table, constraints);
     constraintReads.addInsert(insert);
+    if (insert.conflictAction() == ConflictAction.UPDATE && hasSeveralArbiters(table, insert)) {
+      // It locks only the row of the first conflict, and an undo may restore an earlier one.
+      constraints.getReads().stream()
+          .filter(read -> read.table().equals(table))
+          .forEach(others::addRead);
+    }
     // The condition of DO UPDATE skips a row too.
     if (insert.conflictAction() == ConflictAction.SKIP
         || findColumnUses(insert.conflictClause().text()).containsName("WHERE")) {
@@ -285,6 +293,25 @@ final class StatementAnalysis {
       findDeletedCounters(table, new HashSet<>());
     }
     finishWrite(table);
+  }
+
+  /** Returns whether conflicts on more than one unique key can select the row that is updated. */
+  private boolean hasSeveralArbiters(Table table, Insert insert) {
+    List<Integer> givenColumns = insert.columns().stream().map(table::findColumn).toList();
+    IntPredicate isGenerated =
+        index ->
+            table.getColumn(index).hasTrait(Column.Trait.AUTO_INCREMENT)
+                && !givenColumns.isEmpty()
+                && !givenColumns.contains(index);
+    return resolver.dialect().canUpsertRowTwice()
+        && Stream.concat(
+                    Stream.of(table.getMetadata().primaryKey()),
+                    table.getMetadata().uniqueKeys().stream())
+                .filter(key -> !key.isEmpty())
+                .distinct()
+                .filter(key -> table.createColumnList(key).streamIndexes().noneMatch(isGenerated))
+                .count()
+            > 1;
   }
 
   /** Returns the sources whose matching rows get global locks. */
