@@ -9,6 +9,9 @@ import dev.quorate.client.GlobalTransaction;
 import dev.quorate.jdbc.DataSourceOptions;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,5 +167,26 @@ final class SqliteTest {
                     DataSourceOptions.DEFAULTS))
         .hasMessageContaining("synchronous is below FULL")
         .hasMessageContaining("skipDurabilityCheck");
+  }
+
+  @Test
+  void uncapturedWriteWithReturningCommits() throws SQLException {
+    database.execute(
+        "CREATE TABLE purchase (id INTEGER PRIMARY KEY, amount INT)",
+        "CREATE TABLE audit (id INT)",
+        "CREATE TRIGGER audit_purchase AFTER INSERT ON purchase BEGIN INSERT INTO audit VALUES (NEW.id); END");
+    for (int id = 1; id <= 2; id++) {
+      try (Connection connection = wrapped.getInstance().getDataSource().getConnection();
+          Statement statement = connection.createStatement()) {
+        connection.setAutoCommit(id == 1);
+        try (ResultSet rows =
+            statement.executeQuery("INSERT INTO purchase (amount) VALUES (5) RETURNING id")) {
+          assertThat(rows.next()).isTrue();
+          assertThat(rows.getInt("id")).isEqualTo(id);
+        }
+        connection.setAutoCommit(true);
+      }
+    }
+    assertThat(database.queryRows("SELECT id FROM audit ORDER BY id")).containsExactly("1", "2");
   }
 }

@@ -383,7 +383,7 @@ record DirectRunner(
   static Execution createExecution(DirectStep step) {
     return new Execution(
         Arrays.stream(step.getUpdateCounts()).boxed().toList(),
-        null,
+        step.getReturnedRows(),
         step.getGeneratedKeys(),
         step);
   }

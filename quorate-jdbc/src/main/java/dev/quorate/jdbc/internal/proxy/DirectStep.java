@@ -55,6 +55,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
   private @Nullable Long foundRowCount;
   private long[] updateCounts = {};
   private @Nullable BufferedRows generatedKeys;
+  private @Nullable BufferedRows returnedRows;
 
   DirectStep(
       SessionHolder holder,
@@ -120,6 +121,11 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     return generatedKeys;
   }
 
+  /** Returns the result of a write on SQLite, which cannot commit while that result is open. */
+  @Nullable BufferedRows getReturnedRows() {
+    return returnedRows;
+  }
+
   /** Notes that the driver's statement may hold more than its first result. */
   void expectFurtherResults() {
     mayHaveFurtherResults = true;
@@ -163,6 +169,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
     long[] expectedCounts = updateCounts;
     Long expectedFoundRowCount = foundRowCount;
     WriteResult expectedKeys = new WriteResult(0, generatedKeys);
+    WriteResult expectedRows = new WriteResult(0, returnedRows);
     runStatement();
     // For a statement that writes nothing, SQLite reports the count of the connection's last write.
     boolean hasStaleCount =
@@ -171,6 +178,7 @@ final class DirectStep implements Step, SessionHolder.Cursor {
         (hasStaleCount || Arrays.equals(expectedCounts, updateCounts))
             && Objects.equals(expectedFoundRowCount, foundRowCount)
             && expectedKeys.hasSameValues(new WriteResult(0, generatedKeys))
+            && expectedRows.hasSameValues(new WriteResult(0, returnedRows))
             && results.replayCalls();
     if (results.isClosed() || (!results.hasRows() && !mayHaveFurtherResults)) {
       closeCursor();
@@ -241,7 +249,15 @@ final class DirectStep implements Step, SessionHolder.Cursor {
         session.getDiagnostics().recordStatement(opened, request.sql, rows != null);
         foundRowCount = rows == null ? null : session.getDiagnostics().getFoundRowCount();
       }
-      results.attachDelegate(rows);
+      returnedRows = null;
+      if (rows != null
+          && access == Access.WRITE
+          && session.getDialect().getSingleWriter().isPresent()) {
+        try (rows) {
+          returnedRows = BufferedRows.readAll(rows);
+        }
+      }
+      results.attachDelegate(returnedRows == null ? rows : null);
     } catch (SQLException | RuntimeException failure) {
       try (opened) {
         if (failure instanceof SQLException rejection) {
