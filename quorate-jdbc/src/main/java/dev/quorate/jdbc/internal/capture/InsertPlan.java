@@ -6,8 +6,6 @@ import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.Dialect;
 import dev.quorate.jdbc.internal.dialect.WriteKind;
 import dev.quorate.jdbc.internal.session.BufferedRows;
-import dev.quorate.jdbc.internal.session.BufferedRows.Cell;
-import dev.quorate.jdbc.internal.session.BufferedRows.ColumnDescription;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.session.SqlBuilder;
@@ -19,7 +17,6 @@ import dev.quorate.jdbc.internal.sql.ParsedStatement.InsertRow;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import java.sql.SQLException;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -243,15 +240,11 @@ final class InsertPlan implements Plan.Write {
     if (columnIndex < 0) {
       return outcome.result();
     }
-    List<List<Cell>> keys = new ArrayList<>();
-    for (Tuple image : outcome.images()) {
-      Object value = image.getValue(columnIndex);
-      keys.add(List.of(new Cell(value, String.valueOf(value))));
-    }
-    String label = dialect.getGeneratedKeyLabel(table.getColumn(columnIndex));
-    ColumnDescription description = new ColumnDescription(label, Types.BIGINT, "BIGINT", 20, 0);
     return new WriteResult(
-        outcome.result().updateCount(), new BufferedRows(List.of(description), keys));
+        outcome.result().updateCount(),
+        BufferedRows.createKeys(
+            dialect.getGeneratedKeyLabel(table.getColumn(columnIndex)),
+            outcome.images().stream().map(image -> image.getValue(columnIndex)).toList()));
   }
 
   /** Fails unless the queries after the write have found exactly the rows that it inserted. */

@@ -44,6 +44,14 @@ final class BufferedResultSet extends JdbcProxy {
         rowIndex = Math.min(rowIndex + 1, rowCount);
         yield rowIndex < rowCount;
       }
+      case "first", "last" -> { // The generated keys of MariaDB and MySQL are scrollable.
+        rowIndex = method.getName().equals("first") ? 0 : rowCount - 1;
+        yield rowCount > 0;
+      }
+      case "beforeFirst" -> {
+        rowIndex = -1;
+        yield null;
+      }
       case "close" -> {
         isClosed = true;
         yield null;

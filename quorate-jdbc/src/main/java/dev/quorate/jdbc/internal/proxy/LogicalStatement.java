@@ -114,10 +114,10 @@ final class LogicalStatement extends JdbcProxy {
         preparedSql == null ? StatementOptions.parseKeyRequest(arguments) : preparedKeyRequest;
     Command command = createCommand(arguments);
     if (methodName.equals("execute")) {
-      createRunner(proxy, keyRequest).recordReadOnlyCheck(command);
+      createRunner(proxy, keyRequest, methodName).recordReadOnlyCheck(command);
     }
     try {
-      execute(proxy, List.of(command), false, keyRequest);
+      execute(proxy, List.of(command), methodName, keyRequest);
     } catch (SQLException failure) {
       throw methodName.equals("executeQuery") ? translateBorrowFailure(failure) : failure;
     }
@@ -157,7 +157,7 @@ final class LogicalStatement extends JdbcProxy {
     try {
       return commands.isEmpty()
           ? List.of()
-          : execute(proxy, commands, true, preparedKeyRequest).updateCounts();
+          : execute(proxy, commands, "executeBatch", preparedKeyRequest).updateCounts();
     } catch (SQLException failure) {
       // No entry counts as applied: a batch that fails midway aborts its transaction.
       throw StatementRouter.createBatchFailure(failure, List.of());
@@ -165,13 +165,13 @@ final class LogicalStatement extends JdbcProxy {
   }
 
   private Execution execute(
-      Statement proxy, List<Command> commands, boolean isBatch, KeyRequest keyRequest)
+      Statement proxy, List<Command> commands, String methodName, KeyRequest keyRequest)
       throws SQLException {
     closeExecution();
     isExecuting = true;
     try {
-      CallRunner runner = createRunner(proxy, keyRequest);
-      if (isBatch) {
+      CallRunner runner = createRunner(proxy, keyRequest, methodName);
+      if (methodName.equals("executeBatch")) {
         results.add(runner.runBatch(commands));
       } else {
         runner.runCommand(commands.get(0), results);
@@ -184,9 +184,10 @@ final class LogicalStatement extends JdbcProxy {
     }
   }
 
-  private CallRunner createRunner(Statement proxy, KeyRequest keyRequest) {
+  private CallRunner createRunner(Statement proxy, KeyRequest keyRequest, String methodName) {
     return new CallRunner(
-        new StatementRouter(connection, proxy, preparedSql != null, options, keyRequest));
+        new StatementRouter(
+            connection, proxy, preparedSql != null, options, keyRequest, methodName));
   }
 
   /** Makes the result at {@link #resultIndex} the current one, and returns its count. */
@@ -196,7 +197,8 @@ final class LogicalStatement extends JdbcProxy {
     long count = current.updateCounts().get(0);
     DirectStep direct = current.directStep();
     if (current.returnedRows() != null) {
-      resultSet = openBuffer(current.returnedRows(), proxy, new ReceivedColumns());
+      resultSet =
+          openBuffer(options.limitRows(current.returnedRows()), proxy, new ReceivedColumns());
     } else if (direct != null && direct.getResults().hasRows()) {
       resultSet = direct.getResults().createProxy(ResultSet.class);
     }

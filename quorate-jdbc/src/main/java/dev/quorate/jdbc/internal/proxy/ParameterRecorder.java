@@ -99,17 +99,28 @@ final class ParameterRecorder {
   private static Supplier<Object> bufferStream(Object stream, Method setter, Arguments call)
       throws SQLException {
     // The third argument of setObject is a type.
-    boolean hasLength = call.size() == 3 && !setter.getName().equals("setObject");
+    int maxLength =
+        call.size() == 3
+                && !setter.getName().equals("setObject")
+                && call.getValue(2) instanceof Number length
+                && length.longValue() >= 0
+            ? (int) Math.min(length.longValue(), Integer.MAX_VALUE)
+            : Integer.MAX_VALUE;
     try {
       if (stream instanceof InputStream input) {
-        byte[] bytes =
-            hasLength && call.getValue(2) instanceof Number length && length.longValue() >= 0
-                ? input.readNBytes((int) Math.min(length.longValue(), Integer.MAX_VALUE))
-                : input.readAllBytes();
+        byte[] bytes = input.readNBytes(maxLength);
         return () -> new ByteArrayInputStream(bytes);
       }
       StringWriter text = new StringWriter();
-      ((Reader) stream).transferTo(text);
+      char[] buffer = new char[4096];
+      for (int remaining = maxLength; remaining > 0; ) {
+        int count = ((Reader) stream).read(buffer, 0, Math.min(remaining, buffer.length));
+        if (count < 0) {
+          break;
+        }
+        text.write(buffer, 0, count);
+        remaining -= count;
+      }
       return () -> new StringReader(text.toString());
     } catch (IOException failure) {
       throw new SQLException(

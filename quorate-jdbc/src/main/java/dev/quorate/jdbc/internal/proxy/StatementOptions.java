@@ -2,6 +2,7 @@ package dev.quorate.jdbc.internal.proxy;
 
 import dev.quorate.jdbc.internal.capture.KeyRequest;
 import dev.quorate.jdbc.internal.proxy.JdbcProxy.Arguments;
+import dev.quorate.jdbc.internal.session.BufferedRows;
 import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Parameters.Argument;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
@@ -102,6 +103,10 @@ record StatementOptions(
 
   boolean limitsRows() {
     return getNumber("MaxRows").longValue() > 0;
+  }
+
+  BufferedRows limitRows(BufferedRows rows) {
+    return limitsRows() ? rows.selectRows(0, getNumber("MaxRows").longValue()) : rows;
   }
 
   PreparedStatement prepareStatement(Connection connection, String sql, KeyRequest keyRequest)

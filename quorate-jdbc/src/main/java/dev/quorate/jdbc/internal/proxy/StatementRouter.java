@@ -38,7 +38,8 @@ record StatementRouter(
     Statement statement,
     boolean isPrepared,
     StatementOptions options,
-    KeyRequest keyRequest) {
+    KeyRequest keyRequest,
+    String methodName) {
 
   /**
    * What a call produced.
@@ -134,7 +135,7 @@ record StatementRouter(
     try {
       execution =
           areAllCaptured
-              ? executeWrites(commands, usedNames, isBatch)
+              ? executeWrites(statements, commands, usedNames, isBatch)
               : createDirectRunner(commands, usedNames, isBatch).runStatement(first);
     } catch (SQLException failure) {
       throw holder.getLastKey().translateFailure(failure);
@@ -142,7 +143,9 @@ record StatementRouter(
     for (PlannedStatement planned : statements) {
       holder.recordStatementUse(
           planned.calls().sessionEffects(),
-          isQuery || execution.generatedKeys != null || execution.returnedRows != null);
+          isQuery
+              || (keyRequest.isRequested() && execution.generatedKeys != null)
+              || execution.returnedRows != null);
     }
     return execution;
   }
@@ -207,7 +210,11 @@ record StatementRouter(
   }
 
   private Execution executeWrites(
-      List<Command> commands, List<UsedNames> usedNames, boolean isBatch) throws SQLException {
+      List<PlannedStatement> statements,
+      List<Command> commands,
+      List<UsedNames> usedNames,
+      boolean isBatch)
+      throws SQLException {
     WriteStep step =
         new WriteStep(
             connection.getParticipant(),
@@ -242,10 +249,14 @@ record StatementRouter(
     }
     List<Long> updateCounts = new ArrayList<>(commands.size());
     step.getResults().forEach(result -> updateCounts.add(result.updateCount()));
-    BufferedRows rows = WriteResult.combineResults(step.getResults()).rows();
-    return keyRequest.isRequested()
-        ? new Execution(updateCounts, null, rows, null, step.getReceivedKeys())
-        : new Execution(updateCounts, isBatch ? null : rows, null, null);
+    DriverKeys keys =
+        new DriverKeys(this, connection.getParticipant().sessions().getDialect(), statements);
+    return new Execution(
+        updateCounts,
+        isBatch || keys.areRowsKeys() ? null : WriteResult.combineResults(step.getResults()).rows(),
+        keys.selectKeys(step.getResults(), isBatch),
+        null,
+        keys.areRowsKeys() ? step.getReceivedKeys() : new ReceivedColumns());
   }
 
   /** In autocommit mode, also commits a debit that it has postponed. */

@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Timestamp;
+import java.sql.Types;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,17 @@ public record BufferedRows(List<ColumnDescription> columns, List<List<Cell>> row
       rows.addAll(part.rows);
     }
     return new BufferedRows(columns, rows);
+  }
+
+  /** Returns one row for each of the generated {@code values}. */
+  public static BufferedRows createKeys(String label, List<?> values) {
+    return new BufferedRows(
+        List.of(new ColumnDescription(label, Types.BIGINT, "BIGINT", 20, 0)),
+        values.stream().map(value -> List.of(new Cell(value, String.valueOf(value)))).toList());
+  }
+
+  public BufferedRows selectRows(int firstIndex, long maxRowCount) {
+    return new BufferedRows(columns, rows.stream().skip(firstIndex).limit(maxRowCount).toList());
   }
 
   public void addCurrentRow(ResultSet source, int firstIndex) throws SQLException {
