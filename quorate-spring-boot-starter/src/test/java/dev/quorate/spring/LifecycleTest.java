@@ -12,9 +12,11 @@ import dev.quorate.spring.internal.jdbc.DataSourcePostProcessor;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +31,7 @@ import org.springframework.context.annotation.Import;
 import org.springframework.context.event.EventListener;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
@@ -181,6 +184,50 @@ class LifecycleTest {
                   .hasStackTraceContaining("cannot be undone"));
       assertThatThrownBy(() -> postProcessor.postProcessAfterInitialization(router, "router"))
           .hasMessageContaining("declare each target as a bean");
+    }
+  }
+
+  @Test
+  void connectionOfRouterWithOwnLookupIsVerified() throws Exception {
+    try (var service = Applications.startWithEntryTable(Service.class, directory, "lookup")) {
+      Transactions transactions = service.getBean(Transactions.class);
+      DataSource wrapped = service.getBean(DataSource.class);
+      DataSource unwrapped =
+          new DriverManagerDataSource(Applications.formatUrl(directory.resolve("lookup.db")));
+      AtomicReference<DataSource> target = new AtomicReference<>();
+      Router router =
+          new Router() {
+            @Override
+            protected DataSource determineTargetDataSource() {
+              return target.get();
+            }
+          };
+      router.setTargetDataSources(Map.of());
+      router.afterPropertiesSet();
+      DataSource bean =
+          (DataSource)
+              service
+                  .getBean(DataSourcePostProcessor.class)
+                  .postProcessAfterInitialization(router, "router");
+
+      target.set(new LazyConnectionDataSourceProxy(wrapped));
+      transactions.runGlobal(() -> insertEntry(bean, "lazy"));
+      for (DataSource source : List.of(unwrapped, new LazyConnectionDataSourceProxy(unwrapped))) {
+        target.set(source);
+        transactions.assertRollback(
+            () ->
+                assertThatThrownBy(() -> insertEntry(bean, "unwrapped"))
+                    .hasStackTraceContaining("cannot be undone"));
+        try (Connection earlier = bean.getConnection()) {
+          transactions.assertRollback(
+              () ->
+                  assertThatThrownBy(earlier::createStatement)
+                      .hasMessageContaining("cannot be undone"));
+        }
+      }
+      insertEntry(bean, "local");
+
+      assertThat(Applications.readSettledEntries(wrapped)).containsExactly("lazy", "local");
     }
   }
 }

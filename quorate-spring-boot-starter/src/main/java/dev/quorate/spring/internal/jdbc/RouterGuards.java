@@ -1,12 +1,16 @@
 package dev.quorate.spring.internal.jdbc;
 
 import dev.quorate.client.TransactionContext;
+import dev.quorate.jdbc.QuorateConnection;
 import java.lang.reflect.Modifier;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.support.AopUtils;
+import org.springframework.jdbc.datasource.ConnectionProxy;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
 import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 
@@ -34,17 +38,48 @@ final class RouterGuards {
     factory.addAdvice(
         (MethodInterceptor)
             call -> {
+              if (!call.getMethod().getName().equals("getConnection")) {
+                return call.proceed();
+              }
+              TransactionContext context = TransactionContext.getCurrent();
+              if (context != null && !DataSourcePostProcessor.isWrapped(router)) {
+                throw recordRefusal(context, beanName);
+              }
+              Object result = call.proceed();
+              return result instanceof Connection connection
+                      && !(result instanceof QuorateConnection)
+                  ? guardConnection(connection, beanName)
+                  : result;
+            });
+    return (DataSource) factory.getProxy(router.getClass().getClassLoader());
+  }
+
+  /**
+   * A router may select a target that it has not registered, and a connection may be older than the
+   * global transaction. A lazy connection has no target before its first statement.
+   */
+  private static Connection guardConnection(Connection connection, String beanName) {
+    ProxyFactory factory = new ProxyFactory(connection);
+    factory.setInterfaces(
+        connection instanceof ConnectionProxy ? ConnectionProxy.class : Connection.class);
+    factory.addAdvice(
+        (MethodInterceptor)
+            call -> {
               TransactionContext context = TransactionContext.getCurrent();
               if (context != null
-                  && call.getMethod().getName().equals("getConnection")
-                  && !DataSourcePostProcessor.isWrapped(router)) {
-                context.markRollbackOnly("a routing data source has an unwrapped target");
-                throw new SQLException(
-                    "Routing data source bean '%s' has a target whose writes cannot be undone. Declare each target as a bean, or wrap it with QuorateDataSource.wrap"
-                        .formatted(beanName));
+                  && Statement.class.isAssignableFrom(call.getMethod().getReturnType())
+                  && !connection.isWrapperFor(QuorateConnection.class)) {
+                throw recordRefusal(context, beanName);
               }
               return call.proceed();
             });
-    return (DataSource) factory.getProxy(router.getClass().getClassLoader());
+    return (Connection) factory.getProxy(RouterGuards.class.getClassLoader());
+  }
+
+  private static SQLException recordRefusal(TransactionContext context, String beanName) {
+    context.markRollbackOnly("a routing data source has an unwrapped target");
+    return new SQLException(
+        "Routing data source bean '%s' has a target whose writes cannot be undone. Declare each target as a bean, or wrap it with QuorateDataSource.wrap"
+            .formatted(beanName));
   }
 }
