@@ -412,6 +412,31 @@ class LocalTransactionTest {
     assertThat(CALLS).containsExactly("afterCommit", "committed");
   }
 
+  @Test
+  void synchronizationInScopeOfCallerFollowsTheOutcome() throws Exception {
+    JpaTransactionManager manager = application.getBean(JpaTransactionManager.class);
+    TransactionTemplate definition = new TransactionTemplate(manager);
+    definition.setPropagationBehavior(TransactionDefinition.PROPAGATION_SUPPORTS);
+    Transactions.Work work =
+        () -> {
+          application.getBean(EntityManager.class).find(Purchase.class, "absent");
+          insertEntry(database, "purchase");
+          registerSynchronization(new RecordingSynchronization());
+        };
+
+    var callerScope = manager.getTransaction(definition);
+    try {
+      application.getBean(EntityManager.class).find(Purchase.class, "absent");
+      transactions.runAndRollBack(work);
+      transactions.runGlobal(work);
+    } finally {
+      manager.commit(callerScope);
+    }
+
+    assertThat(CALLS).containsExactly("rolled back", "afterCommit", "committed");
+    assertThat(TransactionSynchronizationManager.getResourceMap()).isEmpty();
+  }
+
   /** Collects the messages of a local transaction in a resource, as many libraries do. */
   @SuppressWarnings("unchecked")
   private static void bufferMessage(String message) {

@@ -31,7 +31,7 @@ public final class LocalSuspension implements AutoCloseable {
     unmanagedEntities = UnmanagedEntities.forContext(context);
     try {
       if (TransactionSynchronizationManager.isSynchronizationActive()) {
-        suspendSynchronizations();
+        suspendSynchronizations(resumeActions);
       }
       Map.copyOf(TransactionSynchronizationManager.getResourceMap())
           .forEach((key, resource) -> suspendResource(key, resource, replacesEntityManagers));
@@ -75,7 +75,7 @@ public final class LocalSuspension implements AutoCloseable {
     }
   }
 
-  private void suspendSynchronizations() {
+  static void suspendSynchronizations(Deque<Runnable> resumeActions) {
     List<TransactionSynchronization> synchronizations =
         TransactionSynchronizationManager.getSynchronizations();
     for (TransactionSynchronization synchronization : synchronizations) {

@@ -15,6 +15,7 @@ import dev.quorate.spring.internal.context.TransactionScope;
 import dev.quorate.spring.internal.context.UnmanagedEntities;
 import dev.quorate.spring.internal.local.OutcomeCallbacks;
 import dev.quorate.spring.internal.local.PersistenceContexts;
+import dev.quorate.spring.internal.local.SynchronizationScope;
 import dev.quorate.spring.internal.observation.Observations;
 import dev.quorate.spring.internal.remote.ParticipantHosts;
 import io.micrometer.common.KeyValue;
@@ -151,7 +152,8 @@ public final class Initiator {
 
     private @Nullable Object invokeMethod(ProxyMethodInvocation call) throws Throwable {
       try {
-        return call.proceed();
+        return SynchronizationScope.runSeparately(
+            transaction.getContext(), callbacks, call::proceed);
       } catch (Throwable failure) {
         transaction.getContext().markRollbackOnly(failure.getClass().getName());
         if (failure instanceof OutcomeUnknownException unknown
