@@ -1,6 +1,5 @@
 package dev.quorate.cli;
 
-import dev.quorate.coordinator.CoordinatorSettings;
 import dev.quorate.server.admin.AdminClient;
 import dev.quorate.server.admin.ClusterDescription;
 import dev.quorate.server.admin.MembershipAdmin;
@@ -68,16 +67,10 @@ final class NodeCommand {
         throw new IOException(file + " already exists");
       }
       AdminClient client = cluster.createAdminClient();
-      ClusterDescription current =
-          new MembershipAdmin(client, LEADER_TIMEOUT, change -> {}).describeCluster();
-      ClusterConfig clusterConfig = addNode(current, node);
-      NodeConfig config =
-          NodeConfig.create(nodeId, Path.of("node-" + nodeId), clusterConfig)
-              .withCoordinator(
-                  new CoordinatorSettings(
-                      Duration.ofMillis(current.outcomeRetentionMs()),
-                      CoordinatorSettings.DEFAULTS.maxBacklogCount(),
-                      CoordinatorSettings.DEFAULTS.maxOpenTransactionCount()));
+      ClusterConfig clusterConfig =
+          addNode(
+              new MembershipAdmin(client, LEADER_TIMEOUT, change -> {}).describeCluster(), node);
+      NodeConfig config = NodeConfig.create(nodeId, Path.of("node-" + nodeId), clusterConfig);
       Files.createDirectories(directory);
       NodeConfigFile.write(
           client.usesTls() ? config.withTls(prepareTls(files, node)) : config, file);

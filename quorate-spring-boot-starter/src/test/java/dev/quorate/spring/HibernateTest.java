@@ -219,6 +219,17 @@ class HibernateTest {
     assertThat(entities.getEntityManagerFactory().getCache().contains(Country.class, 0)).isTrue();
   }
 
+  @Test
+  void bulkWriteOfJoinedSubclassIsRefused() {
+    for (String query : List.of("UPDATE coupon SET remaining = 0", "DELETE FROM coupon")) {
+      assertThatThrownBy(
+              () ->
+                  transactions.runGlobalAndLocal(
+                      () -> entities.createQuery(query + " WHERE remaining = 7").executeUpdate()))
+          .hasMessageContaining("Quorate refuses");
+    }
+  }
+
   /** Reads through the entity cache, the collection cache and the query cache. */
   private static String describePrice() {
     Price price = entities.find(Price.class, 0);

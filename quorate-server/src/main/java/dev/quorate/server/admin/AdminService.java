@@ -117,8 +117,7 @@ public final class AdminService {
         cluster.replicasPerGroup(),
         core.listNodes(),
         core.listGroupLoads(),
-        core.listGroupTerms(),
-        config.coordinator().outcomeRetention().toMillis());
+        core.listGroupTerms());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.

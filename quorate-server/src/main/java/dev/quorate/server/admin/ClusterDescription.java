@@ -14,8 +14,7 @@ public record ClusterDescription(
     int replicasPerGroup,
     List<NodeEndpoint> nodes,
     List<Long> groupLoads,
-    List<Long> groupTerms,
-    long outcomeRetentionMs) {
+    List<Long> groupTerms) {
   public List<Integer> listNodeIds() {
     return nodes.stream().map(NodeEndpoint::id).toList();
   }

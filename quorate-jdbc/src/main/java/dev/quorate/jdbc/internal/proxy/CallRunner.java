@@ -137,6 +137,11 @@ record CallRunner(StatementRouter router) {
     } catch (SQLException failure) {
       if (!router.connection().isAutoCommit()) {
         router.connection().getTransaction().abortIfRolledBack(failure);
+        throw router
+            .connection()
+            .getTransaction()
+            .getAdmittedStatements()
+            .translateFailure(failure);
       }
       throw failure;
     }

@@ -38,6 +38,9 @@ final class StatementAdmission {
   private static final Pattern PARSABLE_STATEMENT =
       Pattern.compile("(?i)(?!\\s*PRAGMA)[^{;]*+[;\\s]*");
 
+  private static final Pattern TEMPORARY_TABLE_CREATION =
+      Pattern.compile("(?i)\\s*CREATE\\s+TEMPORARY\\s+TABLE\\b");
+
   private StatementAdmission() {}
 
   /** Plans {@code sql}, or refuses it and accounts for that in the connection's transaction. */
@@ -56,6 +59,9 @@ final class StatementAdmission {
       if (planned.statement() instanceof Direct direct
           && direct.kind() != Direct.Kind.READ
           && direct.kind() != Direct.Kind.SESSION) {
+        if (TEMPORARY_TABLE_CREATION.matcher(sql).lookingAt()) {
+          connection.getTransaction().getAdmittedStatements().recordRefusedCreation();
+        }
         throw SqlErrors.createRefusal(direct.construct() + " in a global transaction");
       } else if (planned.findTableRefusal() != null) {
         // The reason for the refusal, such as a trigger, may have been removed.

@@ -17,6 +17,7 @@ public final class AdmittedStatements {
   private static final int MAX_STATEMENT_COUNT = 100;
 
   private final Set<String> statements = new LinkedHashSet<>();
+  private boolean hasRefusedCreation;
 
   public void addStatement(String sql) {
     if (statements.size() < MAX_STATEMENT_COUNT) {
@@ -51,5 +52,22 @@ public final class AdmittedStatements {
       failure.addSuppressed(lookupFailure);
     }
     return failure;
+  }
+
+  /** Notes that a statement that creates a temporary table was refused. */
+  public void recordRefusedCreation() {
+    hasRefusedCreation = true;
+  }
+
+  /** Names the cause of a missing table, because Hibernate ignores the error of its creation. */
+  public SQLException translateFailure(SQLException failure) {
+    if (!hasRefusedCreation || !"42S02".equals(failure.getSQLState())) {
+      return failure;
+    }
+    SQLException refusal =
+        SqlErrors.createRefusal(
+            "a temporary table in a global transaction. Hibernate needs one for a bulk update or delete of an entity with several tables; write each entity, or use native SQL");
+    refusal.addSuppressed(failure);
+    return refusal;
   }
 }
