@@ -8,7 +8,8 @@
 
 **Fix.** The limit of 16 times the free memory applies to a resource's total size, including the request. Only resources below 2% of the budget use the reserve above 90%.
 
-**Cost.** If a few resources fill the budget, their acquires are refused before begins are. A second such database leaves 0.3%, and further ones next to nothing; only a fixed share per resource would avoid that,
+**Cost.** If a few resources fill the budget, their acquires are refused before begins are. A model then showed that three backlogs passed 90% and stopped all begins (fixes4/01). A group with few transactions may now begin above 90%, and a backlog there gets an eighth of the rest.
+The open bulk transactions of about seven unreachable databases can still fill the budget; only a fixed share per resource would avoid that,
 and with 120 resources it would not hold the backlog of a ten-minute outage.
 
-**Test.** `MemoryBudgetTest.openTransactionsOfOneUnreachableDatabaseLeaveMemoryForTheOthers`.
+**Test.** `MemoryBudgetTest.openTransactionsOfOneUnreachableDatabaseLeaveMemoryForTheOthers` and `backlogsOfManyDatabasesLeaveMemoryForTheOthers`.

@@ -7,10 +7,10 @@
 **Cause.** The repeated request took its dependencies from the holders at its second arrival.
 
 **Fix.** The leader reports the index of the first arrival, and the client repeats it. The report follows a quorum round: a replaced leader's index could precede a grant that the read has seen.
-Every replica records the index of each open grant. A repeated wait still registers for all holders, so every undo reaches it. Its probes skip the later ones, and a scan every 50 ms ends it once only those remain.
+Every replica records the index of each open grant. A repeated wait still registers for all holders. It ignores the undos of later ones, which a model showed to fail the read (fixes4/03). Its probes skip them, and a scan every 50 ms ends it once only those remain.
 
 **Cost.** 32 bytes per open participation and 40 per grant, one quorum round per waiting read, and up to 50 ms per repeated one.
 
-**Limit.** The wait covers all holders, as before, if the leader fails before its report arrives, or its successor knows the grants only from a snapshot. Without the report, no process knows the order.
+**Limit.** The wait covers all holders, as before, if the leader fails before its report arrives, or its successor knows the grants only from a snapshot. An undo that ends before the repetition arrives makes the read stale. Without the report, no process knows the order.
 
 **Tests.** `RepeatedRequestTest.waitingReadIgnoresHoldersAfterItsFirstArrival`, `waitingCheckIgnoresOnlyHoldersThatAreKnownToBeLater` and `BranchTest.repeatedAcquireNamesItsFirstArrival`.

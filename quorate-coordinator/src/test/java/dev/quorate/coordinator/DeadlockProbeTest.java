@@ -108,6 +108,26 @@ class DeadlockProbeTest {
         .containsExactly(Status.DEADLOCK_VICTIM);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"stock", "other"})
+  void waitingReadsDoNotDelayTheProbesOfALock(String resourcePrefix) {
+    TestReads reads = new TestReads(new TestInstance(cluster, 1, resourcePrefix));
+    IntStream.range(0, 200).forEach(_ -> reads.prepareMarks(MARK));
+    for (int count = 0; count < 50; count++) {
+      reads.instance().acquire(reads.createAcquire(cluster.begin()).addReads(reads.createRead(MARK)));
+    }
+    cluster.runFor(100);
+    List<Long> reserverIds = IntStream.range(0, 200).mapToObj(_ -> cluster.begin()).toList();
+    reserverIds.forEach(id -> stock.reserve(id, 1));
+    long writerId = cluster.begin();
+    stock.lock(writerId, 2);
+
+    List<Call> waits = List.of(stock.lock(writerId, 1), stock.lock(reserverIds.getLast(), 2));
+    cluster.runFor(500);
+
+    assertThat(waits).filteredOn(Call::isAnswered).map(Call::getStatus).containsExactly(Status.DEADLOCK_VICTIM);
+  }
+
   @Test
   void probesThatMeasureDifferentAgesSelectOneVictim() {
     List<Long> ids =

@@ -112,6 +112,21 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void backlogsOfManyDatabasesLeaveMemoryForTheOthers() {
+    for (int index = 0; index < 5; index++) {
+      TestInstance instance = new TestInstance(cluster, 1, "down" + index + "-");
+      for (Status status = Status.OK; status == Status.OK; ) {
+        long transactionId = cluster.begin();
+        status = lockNewRows(instance, transactionId).getStatus();
+        cluster.rollBack(transactionId);
+      }
+    }
+
+    assertThat(requestBegin().getStatus()).isEqualTo(Status.OK);
+    assertThat(cluster.commit(wallet.prepare(1)).getStatus()).isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
   void burstOfBeginsStaysWithinTheBudget() {
     cluster
         .connectToHome()

@@ -122,6 +122,29 @@ class RepeatedRequestTest {
         .isEqualTo(isSnapshotLoaded ? ReadResult.READ_UNDECIDED : ReadResult.READ_VALID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheUndoOfAnEarlierHolderMakesAWaitingReadStale(boolean isEarlierHolderUndone) {
+    long earlierId = reads.prepareMarks(MARK);
+    CheckLocksRequest.Builder check =
+        CheckLocksRequest.newBuilder().addReads(reads.createRead(MARK)).setWaitMs(3_000);
+    reads.sendCheck(check);
+    check.setFirstArrivalIndex(getLastArrivalIndex());
+    long laterId = reads.prepareMarks(MARK);
+
+    reconnect(/* isFailover= */ true);
+    Call call = reads.sendCheck(check);
+    reads.undoTransaction(laterId);
+    assertThat(call.isAnswered()).isFalse();
+    if (isEarlierHolderUndone) {
+      reads.undoTransaction(earlierId);
+    } else {
+      cluster.commit(earlierId);
+    }
+
+    assertThat(TestReads.getReadResult(call)).isEqualTo(isEarlierHolderUndone ? ReadResult.READ_STALE : ReadResult.READ_VALID);
+  }
+
   @Test
   void leaderWithoutAQuorumReportsNoArrivalIndex() {
     reads.prepareMarks(MARK);

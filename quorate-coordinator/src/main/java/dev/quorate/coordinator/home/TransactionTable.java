@@ -367,6 +367,10 @@ public final class TransactionTable {
     return transactionBytes + outcomes.estimateSizeBytes();
   }
 
+  public long getTransactionBytes() {
+    return transactionBytes;
+  }
+
   public int getUndecidedCount() {
     return undecidedCount;
   }

@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log index of each grant of the open participations (V6). Snapshots omit it, so it decides no
+ * The log index of each grant of the participations (V6). Snapshots omit it, so it decides no
  * applied result, and a key without a recorded grant counts as older than every index.
  */
 final class GrantHistory {
@@ -41,7 +41,7 @@ final class GrantHistory {
     }
   }
 
-  LongList listKeysGrantedAfter(Open holder, KeyMode mode, long index) {
+  LongList listKeysGrantedAfter(Participation holder, KeyMode mode, long index) {
     long[] keys =
         switch (mode) {
           case WRITE -> holder.writeKeys();

@@ -43,6 +43,9 @@ public final class Resource {
   /** From this format version on, an order names its branches, and a commit is verified. */
   private static final int BRANCH_IDS_FORMAT_VERSION = 3;
 
+  /** The rest of a longer backlog has no {@link GrantHistory}, which saves memory. */
+  private static final int MAX_PENDING_HISTORY_COUNT = 4_096;
+
   private final ResourceName name;
   private final long id;
   private final EntryClock clock;
@@ -202,6 +205,9 @@ public final class Resource {
               preparedIds.length,
               namesBranches ? preparedIds : LongArraySets.EMPTY,
               unvotedIds));
+      if (pending.size() > MAX_PENDING_HISTORY_COUNT) {
+        grantHistory.removeHolder(closed.transactionId());
+      }
       observer.onOrderPending(this, closed.transactionId());
     }
     advanceQueues();
@@ -296,10 +302,8 @@ public final class Resource {
   /**
    * Returns the keys of a transaction that are known to be granted after the entry {@code index}.
    */
-  public LongList listKeysGrantedAfter(long transactionId, KeyMode mode, long index) {
-    return open.get(transactionId) instanceof Open holder
-        ? grantHistory.listKeysGrantedAfter(holder, mode, index)
-        : LongList.of();
+  public LongList listKeysGrantedAfter(Participation holder, KeyMode mode, long index) {
+ return grantHistory.listKeysGrantedAfter(holder, mode, index);
   }
 
   public long getNextWaiterId() {
@@ -433,7 +437,6 @@ public final class Resource {
       }
     }
     observer.onParticipationClosed(this, transactionId);
-    grantHistory.removeHolder(transactionId);
     return open.remove(transactionId);
   }
 
@@ -446,6 +449,7 @@ public final class Resource {
       undoHistory.recordConfirm(holder, clock.getIndex());
     }
     observer.onKeysReleased(this, holder, isUndone);
+    grantHistory.removeHolder(holder.transactionId());
     markChanged(holder.writeKeys());
     markChanged(holder.reservationKeys());
     for (long branchId : holder.endedBranchIds()) {

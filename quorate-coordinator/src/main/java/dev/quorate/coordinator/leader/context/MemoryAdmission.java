@@ -17,11 +17,13 @@ public final class MemoryAdmission {
   /** The rest of the budget lets the open transactions finish. */
   private static final double BEGIN_SHARE = 0.9;
 
-  /** A backlog stops growing before begins are refused, however many databases are down. */
+  /** A backlog stops growing before the begin share is full. */
   private static final int MAX_BACKLOG_PER_FREE_BYTE = 16;
 
   /** Only a resource of at most this size may use the reserve for open transactions. */
   private static final double SMALL_RESOURCE_SHARE = 0.02;
+
+  private static final int FREE_BYTES_PER_MIN_SHARE_BYTE = 8;
 
   /** A key is 8 bytes in the log, and its request stays in memory until it is answered. */
   private static final int HEAP_BYTES_PER_LOG_BYTE = 24;
@@ -54,8 +56,10 @@ public final class MemoryAdmission {
    * ones.
    */
   public boolean checkBegin(Request begin, int waitingCount) {
+    // Backlogs can hold the begin share for long, so a group with few transactions may exceed it.
+    boolean isGroupSmall = context.state.getTransactions().getTransactionBytes() * context.groupCount < computeMinShareBytes();
     return checkShare(
-        begin, BEGIN_SHARE, (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
+        begin, isGroupSmall ? 1 : BEGIN_SHARE, (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
   }
 
   /**
@@ -65,9 +69,7 @@ public final class MemoryAdmission {
       Request acquire, Resource resource, long transactionId, long addedBytes) {
     long freeBytes = computeFreeBytes(BEGIN_SHARE);
     long maxBacklogBytes =
-        freeBytes > 0
-            ? MAX_BACKLOG_PER_FREE_BYTE * freeBytes
-            : (long) ((1 - BEGIN_SHARE) * budget.getLimitBytes());
+Math.max(MAX_BACKLOG_PER_FREE_BYTE * freeBytes, computeMinShareBytes());
     // Any lock can become backlog, which stays for as long as its database is unreachable.
     long sizeBytes = resource.estimateSizeBytes() + addedBytes;
     boolean isTooLarge =
@@ -131,6 +133,11 @@ public final class MemoryAdmission {
 
   public void releaseLeaderBytes() {
     addLeaderBytes(-leaderBytes);
+  }
+
+  /** Returns what any one backlog may use, or the transactions of all groups together. */
+  private long computeMinShareBytes() {
+    return Math.max(0, computeFreeBytes(1) / FREE_BYTES_PER_MIN_SHARE_BYTE);
   }
 
   private boolean checkShare(Request request, double share, long reservedBytes) {

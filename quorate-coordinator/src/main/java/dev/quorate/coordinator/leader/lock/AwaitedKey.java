@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.leader.lock;
 
+import java.util.function.Predicate;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.Dependency;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -67,10 +68,10 @@ final class AwaitedKey {
   }
 
   /** Returns the dependencies that include the holder. An undo is reported to each only once. */
-  List<Dependency> listObservers(long holderId, boolean isUndone) {
+  List<Dependency> listObservers(long holderId, boolean isUndone, Predicate<Dependency> isExcluded) {
     List<Dependency> observers =
         undoObservers.tailMap(grantSequences.get(holderId), false).values().stream()
-            .filter(dependency -> dependency.readerId != holderId)
+            .filter(dependency -> dependency.readerId != holderId && !isExcluded.test(dependency))
             .toList();
     if (isUndone) {
       observers.forEach(dependency -> undoObservers.remove(dependency.sequence));

@@ -1,5 +1,6 @@
 package dev.quorate.coordinator.leader.lock;
 
+import static java.util.Objects.requireNonNull;
 import dev.quorate.coordinator.leader.context.MemoryAdmission;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.KeyMode;
@@ -64,6 +65,9 @@ public final class DependencyWaits {
     private final Listener listener;
     long sequence;
 
+    /** 0 unless the request is repeated. */
+    long firstArrivalIndex;
+
     Dependency(HeldKey key, long readerId, Listener listener) {
       this.key = key;
       this.readerId = readerId;
@@ -124,10 +128,10 @@ public final class DependencyWaits {
   }
 
   /**
-   * Like {@link #addHolders}, without those that got the key after the entry {@code index}. Returns
+   * Like {@link #addHolders}, without those that got the key after the first arrival. Returns
    * false if the result is incomplete because this interval has no scan steps left.
    */
-  boolean addEarlierHolders(Dependency dependency, long index, LongSet holders, int maxCount) {
+  boolean addEarlierHolders(Dependency dependency, LongSet holders, int maxCount) {
     remainingScanSteps--;
     for (LongIterator each = getHolders(dependency).iterator();
         each.hasNext() && holders.size() < maxCount; ) {
@@ -135,13 +139,21 @@ public final class DependencyWaits {
         return false;
       }
       long holderId = each.nextLong();
-      LongList laterKeys = resource.listKeysGrantedAfter(holderId, dependency.key.mode(), index);
-      remainingScanSteps -= 1 + laterKeys.size() / KEYS_PER_SCAN_STEP;
-      if (holderId != dependency.readerId && !laterKeys.contains(dependency.key.hash())) {
+      if (!isLaterHolder(requireNonNull(resource.find(holderId)), dependency) && holderId != dependency.readerId) {
         holders.add(holderId);
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code holder} is known to have got the key after the first arrival. */
+  private boolean isLaterHolder(Participation holder, Dependency dependency) {
+    if (dependency.firstArrivalIndex == 0 || remainingScanSteps <= 0) {
+      return false;
+    }
+    LongList laterKeys = resource.listKeysGrantedAfter(holder, dependency.key.mode(), dependency.firstArrivalIndex);
+    remainingScanSteps -= 1 + laterKeys.size() / KEYS_PER_SCAN_STEP;
+    return laterKeys.contains(dependency.key.hash());
   }
 
   public void flush(long nowMs) {
@@ -189,7 +201,7 @@ public final class DependencyWaits {
       if (awaitedKeys.get(key) instanceof AwaitedKey awaited) {
         if (isUndone || (mayConfirmCounters && MarkHashes.isCounter(key.hash()))) {
           awaited
-              .listObservers(holder.transactionId(), isUndone)
+              .listObservers(holder.transactionId(), isUndone, each -> isUndone && isLaterHolder(holder, each))
               .forEach(dependency -> dependency.listener.onRowsChanged(isUndone));
         }
         awaited

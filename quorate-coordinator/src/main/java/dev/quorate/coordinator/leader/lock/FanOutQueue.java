@@ -24,11 +24,19 @@ final class FanOutQueue {
 
   private record Key(PendingAcquire waiter, long originId) {}
 
-  private final Sender sender;
-  private final LinkedHashMap<Key, Probe.Builder> probes = new LinkedHashMap<>();
+  private record QueueKey(long resourceId, boolean isLockWait) {}
 
-  /** Those of the first probe, once it has started. */
-  private @Nullable LongIterator remainingBlockers;
+  private static final class ProbeQueue {
+    final LinkedHashMap<Key, Probe.Builder> probes = new LinkedHashMap<>();
+
+    /** Those of the first probe, once it has started. */
+    @Nullable LongIterator remainingBlockers;
+  }
+
+  private final Sender sender;
+
+  /** These get a slice each in turn, so that no resource's reads or locks delay the others. */
+  private final LinkedHashMap<QueueKey, ProbeQueue> queues = new LinkedHashMap<>();
 
   private long nextSliceMs;
 
@@ -38,26 +46,39 @@ final class FanOutQueue {
 
   void addProbe(PendingAcquire waiter, Probe.Builder probe, long nowMs) {
     int maxCount = probe.getPathCount() == 0 ? MAX_PROBE_COUNT : MAX_PROBE_COUNT / 2;
-    if (nowMs - waiter.arrivalMs >= MIN_WAIT_MS && probes.size() < maxCount) {
-      probes.putIfAbsent(new Key(waiter, probe.getOriginTransactionId()), probe);
+    if (nowMs - waiter.arrivalMs >= MIN_WAIT_MS) {
+      ProbeQueue queue = queues.computeIfAbsent(new QueueKey(waiter.resource.id, waiter.waiter != null), _ -> new ProbeQueue());
+      if (queue.probes.size() < maxCount) {
+        queue.probes.putIfAbsent(new Key(waiter, probe.getOriginTransactionId()), probe);
+      }
     }
   }
 
   void flush(long nowMs) {
-    for (int count = 0; nowMs >= nextSliceMs && !probes.isEmpty(); count++) {
-      Map.Entry<Key, Probe.Builder> first = probes.firstEntry();
+    if (nowMs >= nextSliceMs && !queues.isEmpty()) {
+      Map.Entry<QueueKey, ProbeQueue> first = queues.pollFirstEntry();
+      sendSlice(first.getValue(), nowMs);
+      if (!first.getValue().probes.isEmpty()) {
+        queues.put(first.getKey(), first.getValue());
+      }
+    }
+  }
+
+  private void sendSlice(ProbeQueue queue, long nowMs) {
+    for (int count = 0; nowMs >= nextSliceMs && !queue.probes.isEmpty(); count++) {
+      Map.Entry<Key, Probe.Builder> first = queue.probes.firstEntry();
       PendingAcquire waiter = first.getKey().waiter();
       if (count == PROBES_PER_SLICE) {
         nextSliceMs = nowMs + SLICE_INTERVAL_MS;
       } else if (!waiter.isWaiting()
-          || (remainingBlockers != null && !remainingBlockers.hasNext())) {
-        probes.remove(first.getKey());
-        remainingBlockers = null;
-      } else if (remainingBlockers == null) {
-        remainingBlockers = waiter.findBlockers(MAX_BLOCKER_COUNT).iterator();
+          || (queue.remainingBlockers != null && !queue.remainingBlockers.hasNext())) {
+        queue.probes.remove(first.getKey());
+        queue.remainingBlockers = null;
+      } else if (queue.remainingBlockers == null) {
+        queue.remainingBlockers = waiter.findBlockers(MAX_BLOCKER_COUNT).iterator();
         nextSliceMs = nowMs + waiter.computeScanIntervalMs();
       } else {
-        sender.sendProbe(waiter, first.getValue(), remainingBlockers.nextLong());
+        sender.sendProbe(waiter, first.getValue(), queue.remainingBlockers.nextLong());
       }
     }
   }

@@ -113,6 +113,7 @@ final class ReadValidation {
     isWaiting = true;
     if (firstArrivalIndex != 0) {
       resource.dependencies.repeatedWaits.add(this);
+      listDependencies().forEach(each -> each.firstArrivalIndex = firstArrivalIndex);
     }
     resource.dependencies.startWait(listDependencies(), estimateWaitBytes());
   }
@@ -145,7 +146,7 @@ final class ReadValidation {
         .allMatch(
             each ->
                 resource.dependencies.addEarlierHolders(
-                    each, firstArrivalIndex, holders, maxCount));
+                    each, holders, maxCount));
   }
 
   /** Stops following the dependencies, if a wait is in progress. */

@@ -38,7 +38,7 @@ class AwaitedKeyTest {
         List<Dependency> affected =
             model.keySet().stream().filter(each -> model.get(each).remove(id)).toList();
         if (random.nextBoolean()) {
-          assertThat(key.listObservers(id, true))
+          assertThat(key.listObservers(id, true, _ -> false))
               .isEqualTo(affected.stream().filter(notified::add).toList());
         }
         assertThat(key.removeHolder(id))
