@@ -11,6 +11,6 @@ Every replica records the index of each open grant. A repeated wait still regist
 
 **Cost.** 32 bytes per open participation and 40 per grant, one quorum round per waiting read, and up to 50 ms per repeated one.
 
-**Limit.** The wait covers all holders, as before, if the leader fails before its report arrives, or its successor knows the grants only from a snapshot. An undo that ends before the repetition arrives makes the read stale. Without the report, no process knows the order.
+**Limit.** The wait covers all holders, as before, if the leader fails before its report arrives, or its successor knows the grants only from a snapshot. An undo that ends before the repetition arrives makes the read stale, because the undo history has no grant indexes; adding them was not tried (`KnownIssueTest`). Without the report, no process knows the order.
 
 **Tests.** `RepeatedRequestTest.waitingReadIgnoresHoldersAfterItsFirstArrival`, `waitingCheckIgnoresOnlyHoldersThatAreKnownToBeLater` and `BranchTest.repeatedAcquireNamesItsFirstArrival`.

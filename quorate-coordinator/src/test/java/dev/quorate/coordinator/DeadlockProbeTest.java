@@ -114,7 +114,9 @@ class DeadlockProbeTest {
     TestReads reads = new TestReads(new TestInstance(cluster, 1, resourcePrefix));
     IntStream.range(0, 200).forEach(_ -> reads.prepareMarks(MARK));
     for (int count = 0; count < 50; count++) {
-      reads.instance().acquire(reads.createAcquire(cluster.begin()).addReads(reads.createRead(MARK)));
+      reads
+          .instance()
+          .acquire(reads.createAcquire(cluster.begin()).addReads(reads.createRead(MARK)));
     }
     cluster.runFor(100);
     List<Long> reserverIds = IntStream.range(0, 200).mapToObj(_ -> cluster.begin()).toList();
@@ -125,7 +127,10 @@ class DeadlockProbeTest {
     List<Call> waits = List.of(stock.lock(writerId, 1), stock.lock(reserverIds.getLast(), 2));
     cluster.runFor(500);
 
-    assertThat(waits).filteredOn(Call::isAnswered).map(Call::getStatus).containsExactly(Status.DEADLOCK_VICTIM);
+    assertThat(waits)
+        .filteredOn(Call::isAnswered)
+        .map(Call::getStatus)
+        .containsExactly(Status.DEADLOCK_VICTIM);
   }
 
   @Test

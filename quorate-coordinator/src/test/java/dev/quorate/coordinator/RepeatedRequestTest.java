@@ -142,7 +142,8 @@ class RepeatedRequestTest {
       cluster.commit(earlierId);
     }
 
-    assertThat(TestReads.getReadResult(call)).isEqualTo(isEarlierHolderUndone ? ReadResult.READ_STALE : ReadResult.READ_VALID);
+    assertThat(TestReads.getReadResult(call))
+        .isEqualTo(isEarlierHolderUndone ? ReadResult.READ_STALE : ReadResult.READ_VALID);
   }
 
   @Test

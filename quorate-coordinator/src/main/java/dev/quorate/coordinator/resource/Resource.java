@@ -303,7 +303,7 @@ public final class Resource {
    * Returns the keys of a transaction that are known to be granted after the entry {@code index}.
    */
   public LongList listKeysGrantedAfter(Participation holder, KeyMode mode, long index) {
- return grantHistory.listKeysGrantedAfter(holder, mode, index);
+    return grantHistory.listKeysGrantedAfter(holder, mode, index);
   }
 
   public long getNextWaiterId() {

@@ -57,9 +57,13 @@ public final class MemoryAdmission {
    */
   public boolean checkBegin(Request begin, int waitingCount) {
     // Backlogs can hold the begin share for long, so a group with few transactions may exceed it.
-    boolean isGroupSmall = context.state.getTransactions().getTransactionBytes() * context.groupCount < computeMinShareBytes();
+    boolean isGroupSmall =
+        context.state.getTransactions().getTransactionBytes() * context.groupCount
+            < computeMinShareBytes();
     return checkShare(
-        begin, isGroupSmall ? 1 : BEGIN_SHARE, (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
+        begin,
+        isGroupSmall ? 1 : BEGIN_SHARE,
+        (long) HEAP_BYTES_PER_LOG_BYTE * BEGIN_LOG_BYTES * waitingCount);
   }
 
   /**
@@ -68,8 +72,7 @@ public final class MemoryAdmission {
   public boolean checkAcquire(
       Request acquire, Resource resource, long transactionId, long addedBytes) {
     long freeBytes = computeFreeBytes(BEGIN_SHARE);
-    long maxBacklogBytes =
-Math.max(MAX_BACKLOG_PER_FREE_BYTE * freeBytes, computeMinShareBytes());
+    long maxBacklogBytes = Math.max(MAX_BACKLOG_PER_FREE_BYTE * freeBytes, computeMinShareBytes());
     // Any lock can become backlog, which stays for as long as its database is unreachable.
     long sizeBytes = resource.estimateSizeBytes() + addedBytes;
     boolean isTooLarge =

@@ -1,6 +1,5 @@
 package dev.quorate.coordinator.leader.lock;
 
-import java.util.function.Predicate;
 import dev.quorate.coordinator.leader.lock.DependencyWaits.Dependency;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The dependencies on one key. A dependency includes the holders whose grant sequence is below its
@@ -68,7 +68,8 @@ final class AwaitedKey {
   }
 
   /** Returns the dependencies that include the holder. An undo is reported to each only once. */
-  List<Dependency> listObservers(long holderId, boolean isUndone, Predicate<Dependency> isExcluded) {
+  List<Dependency> listObservers(
+      long holderId, boolean isUndone, Predicate<Dependency> isExcluded) {
     List<Dependency> observers =
         undoObservers.tailMap(grantSequences.get(holderId), false).values().stream()
             .filter(dependency -> dependency.readerId != holderId && !isExcluded.test(dependency))

@@ -1,6 +1,7 @@
 package dev.quorate.coordinator.leader.lock;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.quorate.coordinator.leader.context.MemoryAdmission;
 import dev.quorate.coordinator.leader.session.Request;
 import dev.quorate.coordinator.resource.KeyMode;
@@ -128,8 +129,8 @@ public final class DependencyWaits {
   }
 
   /**
-   * Like {@link #addHolders}, without those that got the key after the first arrival. Returns
-   * false if the result is incomplete because this interval has no scan steps left.
+   * Like {@link #addHolders}, without those that got the key after the first arrival. Returns false
+   * if the result is incomplete because this interval has no scan steps left.
    */
   boolean addEarlierHolders(Dependency dependency, LongSet holders, int maxCount) {
     remainingScanSteps--;
@@ -139,7 +140,8 @@ public final class DependencyWaits {
         return false;
       }
       long holderId = each.nextLong();
-      if (!isLaterHolder(requireNonNull(resource.find(holderId)), dependency) && holderId != dependency.readerId) {
+      if (!isLaterHolder(requireNonNull(resource.find(holderId)), dependency)
+          && holderId != dependency.readerId) {
         holders.add(holderId);
       }
     }
@@ -151,7 +153,8 @@ public final class DependencyWaits {
     if (dependency.firstArrivalIndex == 0 || remainingScanSteps <= 0) {
       return false;
     }
-    LongList laterKeys = resource.listKeysGrantedAfter(holder, dependency.key.mode(), dependency.firstArrivalIndex);
+    LongList laterKeys =
+        resource.listKeysGrantedAfter(holder, dependency.key.mode(), dependency.firstArrivalIndex);
     remainingScanSteps -= 1 + laterKeys.size() / KEYS_PER_SCAN_STEP;
     return laterKeys.contains(dependency.key.hash());
   }
@@ -201,7 +204,8 @@ public final class DependencyWaits {
       if (awaitedKeys.get(key) instanceof AwaitedKey awaited) {
         if (isUndone || (mayConfirmCounters && MarkHashes.isCounter(key.hash()))) {
           awaited
-              .listObservers(holder.transactionId(), isUndone, each -> isUndone && isLaterHolder(holder, each))
+              .listObservers(
+                  holder.transactionId(), isUndone, each -> isUndone && isLaterHolder(holder, each))
               .forEach(dependency -> dependency.listener.onRowsChanged(isUndone));
         }
         awaited

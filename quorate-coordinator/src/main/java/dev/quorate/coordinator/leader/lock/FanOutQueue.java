@@ -47,7 +47,9 @@ final class FanOutQueue {
   void addProbe(PendingAcquire waiter, Probe.Builder probe, long nowMs) {
     int maxCount = probe.getPathCount() == 0 ? MAX_PROBE_COUNT : MAX_PROBE_COUNT / 2;
     if (nowMs - waiter.arrivalMs >= MIN_WAIT_MS) {
-      ProbeQueue queue = queues.computeIfAbsent(new QueueKey(waiter.resource.id, waiter.waiter != null), _ -> new ProbeQueue());
+      ProbeQueue queue =
+          queues.computeIfAbsent(
+              new QueueKey(waiter.resource.id, waiter.waiter != null), _ -> new ProbeQueue());
       if (queue.probes.size() < maxCount) {
         queue.probes.putIfAbsent(new Key(waiter, probe.getOriginTransactionId()), probe);
       }

@@ -143,10 +143,7 @@ final class ReadValidation {
 
   private boolean addEarlierHolders(LongSet holders, int maxCount) {
     return listDependencies().stream()
-        .allMatch(
-            each ->
-                resource.dependencies.addEarlierHolders(
-                    each, holders, maxCount));
+        .allMatch(each -> resource.dependencies.addEarlierHolders(each, holders, maxCount));
   }
 
   /** Stops following the dependencies, if a wait is in progress. */
