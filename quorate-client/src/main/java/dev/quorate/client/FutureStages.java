@@ -1,27 +1,38 @@
 package dev.quorate.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Detects the dependent stages of a {@link CompletableFuture}. The thread that completes a future
- * runs or submits them, whichever thread has registered them.
+ * runs or submits them, whichever thread has registered them. So does a thread that emits from one
+ * of Reactor's shared publishers with the operators of all subscribers.
  */
 final class FutureStages {
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  private static final String REACTOR_PACKAGE = "reactor.core.publisher.";
+  private static final Pattern SHARED_EMITTER =
+      Pattern.compile(
+          Pattern.quote(REACTOR_PACKAGE)
+              + "(MonoCache\\w+\\$CoordinatorSubscriber#on(Next|Complete|Error)"
+              + "|FluxReplay\\$ReplaySubscriber#on(Next|Complete|Error)"
+              + "|FluxPublish\\$PublishSubscriber#drain"
+              + "|(Sink\\w+|NextProcessor)#tryEmit\\w+)");
+
   private FutureStages() {}
 
   /** Returns how many futures are running their dependent stages on the calling thread. */
   static int countEnclosingStages() {
-    return WALKER.walk(
-        frames ->
-            (int)
-                frames
-                    .filter(
-                        frame ->
-                            frame.getDeclaringClass() == CompletableFuture.class
-                                && frame.getMethodName().equals("postComplete"))
-                    .count());
+    return WALKER.walk(frames -> (int) frames.filter(FutureStages::runsStages).count());
+  }
+
+  private static boolean runsStages(StackWalker.StackFrame frame) {
+    String className = frame.getDeclaringClass().getName();
+    return className.startsWith(REACTOR_PACKAGE)
+        ? SHARED_EMITTER.matcher(className + '#' + frame.getMethodName()).matches()
+        : frame.getDeclaringClass() == CompletableFuture.class
+            && frame.getMethodName().equals("postComplete");
   }
 }

@@ -204,7 +204,7 @@ public final class TransactionContext {
       markRollbackOnly("a write or call in a dependent stage of a CompletableFuture");
       throw new QuorateException(
           ErrorCode.INVALID_REQUEST,
-          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor)"
+          "A dependent stage of a CompletableFuture cannot use transaction %s of the thread that completed the future, because another request may have registered the stage. Use the stage's Async form with TransactionContext.getCurrent().bindExecutor(executor). After a shared Reactor publisher, block for its value first"
               .formatted(this));
     }
   }

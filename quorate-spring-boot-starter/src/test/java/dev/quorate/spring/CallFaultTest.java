@@ -19,6 +19,7 @@ import jakarta.servlet.AsyncContext;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,11 +29,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterAll;
@@ -73,6 +77,7 @@ import org.springframework.web.servlet.function.RouterFunctions;
 import org.springframework.web.servlet.function.ServerResponse;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 import reactor.core.publisher.Mono;
+import reactor.core.publisher.MonoSink;
 import reactor.core.publisher.Sinks;
 
 /** A transaction commits only if each of its calls took effect exactly once. */
@@ -100,6 +105,8 @@ class CallFaultTest {
   @Import(ParticipantService.class)
   @RestController
   static class Wallet {
+    private final Set<String> cachedOrderIds = ConcurrentHashMap.newKeySet();
+
     @Autowired private RestClient.Builder clientBuilder;
 
     /** With this bean, Spring MVC runs a Callable on an executor that is no bean. */
@@ -205,6 +212,14 @@ class CallFaultTest {
     @RequestMapping("/moved/{orderId}")
     ResponseEntity<Void> redirectToDebit(@PathVariable String orderId) {
       return ResponseEntity.status(302).location(URI.create("/debit/" + orderId)).build();
+    }
+
+    @RequestMapping("/caching-relay/{orderId}")
+    String fillCacheAndRelayDebit(@PathVariable String orderId) {
+      if (cachedOrderIds.add(orderId)) {
+        clientBuilder.build().get().uri(baseUrl + "/context").retrieve().toBodilessEntity();
+      }
+      return relayDebit(orderId);
     }
 
     @RequestMapping("/large-body")
@@ -420,6 +435,52 @@ class CallFaultTest {
       withExceptions = AssertionError.class)
   void droppedRequestWithoutReceiptRollsBack() {
     transactions.assertRollback(() -> sendWithoutReceipt(Fault.DROP_REQUEST, "/debit/"));
+  }
+
+  @Test
+  void bodyThatEndsEarlyWithoutAnExceptionRollsBack() {
+    feign.Client transport = new feign.Client.Default(null, null);
+    DebitClient client =
+        Feign.builder()
+            .client(
+                (request, options) -> {
+                  try (feign.Response response = transport.execute(request, options)) {
+                    return response.toBuilder()
+                        .body(InputStream.nullInputStream(), response.body().length())
+                        .build();
+                  }
+                })
+            .addCapability(new TransactionCapability())
+            .target(DebitClient.class, baseUrl);
+
+    transactions.assertRollback(
+        () -> {
+          var unused = catchThrowable(client::sendDebit);
+        });
+  }
+
+  @Test
+  void operatorOfASharedPublisherDoesNotWriteInTheEmittersTransaction() {
+    AtomicReference<MonoSink<String>> source = new AtomicReference<>();
+    Sinks.One<String> sink = Sinks.one();
+    var results =
+        Stream.of(Mono.<String>create(source::set).cache(), sink.asMono())
+            .map(token -> token.map(Wallet::insertDebit).toFuture())
+            .toList();
+
+    transactions.assertRollback(() -> source.get().success(orderId));
+    transactions.assertRollback(() -> sink.tryEmitValue(orderId).orThrow());
+
+    assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertDebitCount(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Calls are identified by their order",
+      withExceptions = AssertionError.class)
+  void repeatedRelayWithoutReceiptWhoseCallsDifferRollsBack() {
+    transactions.assertRollback(() -> sendWithoutReceipt(Fault.REPEAT, "/caching-relay/"));
   }
 
   @Test

@@ -1,22 +1,54 @@
 package dev.quorate.spring.http;
 
 import dev.quorate.spring.internal.remote.RemoteCall;
+import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the failure of a response's body to its call, before the application sees it. */
 final class ObservedBodies {
   private ObservedBodies() {}
 
-  static InputStream observeStream(InputStream body, RemoteCall call) {
+  /** Returns how many bytes the body's stream must have at least. */
+  static long computeMinByteCount(
+      String method, int httpStatus, Function<String, @Nullable String> headers) {
+    String length = headers.apply("Content-Length");
+    boolean hasBody =
+        !method.equals("HEAD")
+            && httpStatus != HttpURLConnection.HTTP_NO_CONTENT
+            && httpStatus != HttpURLConnection.HTTP_NOT_MODIFIED;
+    return hasBody && length != null && headers.apply("Content-Encoding") == null
+        ? Long.parseLong(length)
+        : 0;
+  }
+
+  /** Java 17's HttpURLConnection ends a body before {@code minByteCount} without an exception. */
+  static InputStream observeStream(InputStream body, long minByteCount, RemoteCall call) {
     return new FilterInputStream(body) {
+      private long byteCount;
+
+      @Override
+      public long skip(long count) throws IOException {
+        long skippedCount = in.skip(count);
+        byteCount += skippedCount;
+        return skippedCount;
+      }
+
+      @Override
+      public boolean markSupported() {
+        return false;
+      }
+
       @Override
       public int read() throws IOException {
         byte[] value = new byte[1];
@@ -26,7 +58,13 @@ final class ObservedBodies {
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
         try {
-          return in.read(bytes, offset, length);
+          int readCount = in.read(bytes, offset, length);
+          if (readCount < 0 && byteCount < minByteCount) {
+            throw new EOFException(
+                "The response body ended after %d of %d bytes".formatted(byteCount, minByteCount));
+          }
+          byteCount += Math.max(0, readCount);
+          return readCount;
         } catch (IOException | RuntimeException failure) {
           call.recordBodyFailure();
           throw failure;

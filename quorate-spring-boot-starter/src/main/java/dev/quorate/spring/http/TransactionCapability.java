@@ -55,7 +55,7 @@ public final class TransactionCapability implements Capability {
         }
         Response response = client.execute(addHeader(request, call), options);
         recordResponse(call, response);
-        return observeBody(response, call);
+        return observeBody(request, response, call);
       }
     };
   }
@@ -71,7 +71,7 @@ public final class TransactionCapability implements Capability {
               () -> client.execute(addHeader(request, call), options, requestContext),
               response -> {
                 recordResponse(call, response);
-                return observeBody(response, call);
+                return observeBody(request, response, call);
               });
     };
   }
@@ -151,13 +151,18 @@ public final class TransactionCapability implements Capability {
         request.requestTemplate());
   }
 
-  private static Response observeBody(Response response, RemoteCall call) {
+  private static Response observeBody(Request request, Response response, RemoteCall call) {
+    long minByteCount =
+        ObservedBodies.computeMinByteCount(
+            request.httpMethod().name(), response.status(), name -> findHeader(response, name));
     Response.Body body = response.body();
     try {
       return body == null || body.isRepeatable()
           ? response
           : response.toBuilder()
-              .body(ObservedBodies.observeStream(body.asInputStream(), call), body.length())
+              .body(
+                  ObservedBodies.observeStream(body.asInputStream(), minByteCount, call),
+                  body.length())
               .build();
     } catch (IOException failure) {
       call.recordBodyFailure();
@@ -166,9 +171,11 @@ public final class TransactionCapability implements Capability {
   }
 
   private static void recordResponse(RemoteCall call, Response response) {
-    call.recordHttpResponse(
-        response.status(),
-        name -> response.headers().getOrDefault(name, List.of()).stream().findFirst().orElse(null));
+    call.recordHttpResponse(response.status(), name -> findHeader(response, name));
+  }
+
+  private static @Nullable String findHeader(Response response, String name) {
+    return response.headers().getOrDefault(name, List.of()).stream().findFirst().orElse(null);
   }
 
   /** Runs one method call in its caller's transaction, on any thread. */

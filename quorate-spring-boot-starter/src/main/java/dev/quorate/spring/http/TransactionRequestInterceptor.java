@@ -83,7 +83,9 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
       request.getAttributes().put(RemoteCall.class.getName(), call);
       ClientHttpResponse response = execution.execute(request, body);
       call.recordHttpResponse(response.getStatusCode().value(), response.getHeaders()::getFirst);
-      return observeBody(response, call);
+      return request.getAttributes().containsKey(ObservedBodies.class.getName())
+          ? response
+          : observeBody(request, response, call);
     }
   }
 
@@ -91,7 +93,15 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     call.addHttpHeaders(request.getMethod().name(), request.getURI(), request.getHeaders()::set);
   }
 
-  private static ClientHttpResponse observeBody(ClientHttpResponse response, RemoteCall call) {
+  private static ClientHttpResponse observeBody(
+      HttpRequest request, ClientHttpResponse response, RemoteCall call) throws IOException {
+    // Only the innermost layer observes, because an interceptor may replace the body.
+    request.getAttributes().put(ObservedBodies.class.getName(), true);
+    long minByteCount =
+        ObservedBodies.computeMinByteCount(
+            request.getMethod().name(),
+            response.getStatusCode().value(),
+            response.getHeaders()::getFirst);
     return InterfaceProxies.createProxy(
         ClientHttpResponse.class,
         response,
@@ -99,7 +109,7 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
           try {
             Object result = target.proceed();
             return result instanceof InputStream body
-                ? ObservedBodies.observeStream(body, call)
+                ? ObservedBodies.observeStream(body, minByteCount, call)
                 : result;
           } catch (IOException failure) {
             call.recordBodyFailure();
@@ -117,7 +127,7 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
     addHeaders(request, call);
     ClientHttpResponse response = execution.execute(request, body);
     call.observeHttpResponse(response.getStatusCode().value(), response.getHeaders()::getFirst);
-    return response;
+    return observeBody(request, response, call);
   }
 
   /** A RestTemplate sorts its interceptors. */
