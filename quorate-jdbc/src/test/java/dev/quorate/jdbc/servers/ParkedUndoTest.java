@@ -61,6 +61,19 @@ final class ParkedUndoTest extends EngineTest {
   }
 
   @Test
+  void exchangeOfReferencedKeysBesideUniqueValuesIsRefused() throws SQLException {
+    database.execute(
+        "CREATE TABLE shelf (id INT PRIMARY KEY, label TEXT UNIQUE)",
+        "CREATE TABLE item (id INT PRIMARY KEY, shelf_id INT REFERENCES shelf ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED)",
+        "INSERT INTO shelf VALUES (1, 'a'), (2, 'b')",
+        "INSERT INTO item VALUES (1, 1), (2, 2)");
+
+    assertThat(tryCommitBranch(wrapped.beginTransaction(),
+        "UPDATE shelf SET id = 9 WHERE id = 1; UPDATE shelf SET id = 1 WHERE id = 2; UPDATE shelf SET id = 2 WHERE id = 9")).isFalse();
+    assertThat(database.queryRows("SELECT label FROM shelf ORDER BY id")).containsExactly("a", "b");
+  }
+
+  @Test
   void renumberingOfTreeIsUndone() throws SQLException {
     database.execute(
         "CREATE TABLE category (id INT PRIMARY KEY, parent_id INT REFERENCES category ON DELETE CASCADE)",

@@ -1,5 +1,9 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column;
@@ -91,16 +95,29 @@ public final class UndoTrial {
 
   private static boolean needsTrial(Session session, Schema schema, UndoRecord record)
       throws SQLException {
-    for (Change.RowChange change : record.listChanges(Change.RowChange.class)) {
-      Table table =
-          change.before() == null
-              ? null
-              : schema.findTable(() -> session, change.layout().table()).orElse(null);
-      if (table != null && (mayTriggerChangeData(table) || changesGeneratedNumber(table, change))) {
+    List<Change.RowChange> changes = record.listChanges(Change.RowChange.class);
+    Set<List<Object>> insertedRows =
+        changes.stream().filter(change -> change.before() == null).map(UndoTrial::getRowIdentity).collect(Collectors.toSet());
+    for (Change.RowChange change : changes) {
+      Table table = change.before() == null ? null : schema.findTable(() -> session, change.layout().table()).orElse(null);
+      boolean isKeyReused = change.after() == null && insertedRows.contains(getRowIdentity(change));
+      if (table != null && (mayTriggerChangeData(table) || changesGeneratedNumber(table, change) || (isKeyReused && mayNeedCyclicUpdate(table)))) {
         return true;
       }
     }
     return false;
+  }
+
+  private static List<Object> getRowIdentity(Change.RowChange change) {
+    return List.of(change.layout().table(), change.getKey());
+  }
+
+  /**
+   * If a delete would cascade or is restricted, the undo of exchanged keys exchanges the other values instead, which
+   * a unique key or an identity can forbid.
+   */
+  private static boolean mayNeedCyclicUpdate(Table table) {
+    return !table.getChildKeys().isEmpty();
   }
 
   private static boolean mayTriggerChangeData(Table table) {
