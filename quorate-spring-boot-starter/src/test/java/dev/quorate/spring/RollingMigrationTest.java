@@ -1,5 +1,7 @@
 package dev.quorate.spring;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +91,13 @@ class RollingMigrationTest {
       assertThat(template.queryForList("SELECT name FROM entry", String.class))
           .containsExactly("own URL");
     }
+  }
+
+  /** Spring Boot cannot derive a data source from the starter's. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void migrationUserNeedsNoUrl(@TempDir Path directory) {
+    assertThatCode(() -> Applications.startWithEntryTable(Service.class, directory, "migration-user", "spring.flyway.user=owner").close()).doesNotThrowAnyException();
   }
 
   private static ConfigurableApplicationContext startService(
