@@ -1,9 +1,9 @@
 package dev.quorate.spring;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.quorate.client.GlobalTransaction;
 import dev.quorate.client.QuorateClient;
@@ -14,6 +14,8 @@ import java.time.Duration;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.boot.SpringBootVersion;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -22,6 +24,7 @@ import org.springframework.util.StringUtils;
 
 /** An instance starts while another has an undecided transaction. */
 class RollingMigrationTest {
+  private static final boolean IS_BOOT_3 = SpringBootVersion.getVersion().startsWith("3.");
   private static final String BACKFILL = "INSERT INTO entry SELECT quantity FROM counter";
 
   @EnableAutoConfiguration
@@ -78,6 +81,19 @@ class RollingMigrationTest {
                       .close())
           .hasStackTraceContaining("strict mode");
 
+      assertThatThrownBy(
+              () ->
+                  startService(
+                          Service.class,
+                          directory,
+                          "spring.sql.init.mode=always",
+                          "spring.sql.init.data-locations=file:" + script,
+                          "spring.sql.init.username=owner",
+                          "spring.sql.init.password=secret")
+                      .close())
+          .hasStackTraceContaining(
+              IS_BOOT_3 ? "Unable to find suitable method" : "could invalidate the undo");
+
       transaction.rollback();
       assertThat(template.queryForObject("SELECT quantity FROM counter", Integer.class))
           .isEqualTo(10);
@@ -93,11 +109,17 @@ class RollingMigrationTest {
     }
   }
 
-  /** Spring Boot cannot derive a data source from the starter's. */
+  /** Spring Boot 3 cannot derive a data source from the starter's. */
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void migrationUserNeedsNoUrl(@TempDir Path directory) {
-    assertThatCode(() -> Applications.startWithEntryTable(Service.class, directory, "migration-user", "spring.flyway.user=owner").close()).doesNotThrowAnyException();
+    assumeTrue(IS_BOOT_3, "Spring Boot 4 derives it");
+    assertThatCode(
+            () ->
+                Applications.startWithEntryTable(
+                        Service.class, directory, "migration-user", "spring.flyway.user=owner")
+                    .close())
+        .doesNotThrowAnyException();
   }
 
   private static ConfigurableApplicationContext startService(

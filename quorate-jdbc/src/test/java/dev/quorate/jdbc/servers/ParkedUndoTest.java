@@ -68,8 +68,11 @@ final class ParkedUndoTest extends EngineTest {
         "INSERT INTO shelf VALUES (1, 'a'), (2, 'b')",
         "INSERT INTO item VALUES (1, 1), (2, 2)");
 
-    assertThat(tryCommitBranch(wrapped.beginTransaction(),
-        "UPDATE shelf SET id = 9 WHERE id = 1; UPDATE shelf SET id = 1 WHERE id = 2; UPDATE shelf SET id = 2 WHERE id = 9")).isFalse();
+    assertThat(
+            tryCommitBranch(
+                wrapped.beginTransaction(),
+                "UPDATE shelf SET id = 9 WHERE id = 1; UPDATE shelf SET id = 1 WHERE id = 2; UPDATE shelf SET id = 2 WHERE id = 9"))
+        .isFalse();
     assertThat(database.queryRows("SELECT label FROM shelf ORDER BY id")).containsExactly("a", "b");
   }
 

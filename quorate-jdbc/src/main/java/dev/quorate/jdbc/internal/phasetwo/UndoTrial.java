@@ -1,9 +1,5 @@
 package dev.quorate.jdbc.internal.phasetwo;
 
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.catalog.Schema;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.dialect.Column;
@@ -19,6 +15,9 @@ import dev.quorate.jdbc.internal.undo.Change;
 import dev.quorate.jdbc.internal.undo.UndoRecord;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Runs a branch's undo inside a savepoint before the branch commits, if the definitions of its
@@ -97,11 +96,20 @@ public final class UndoTrial {
       throws SQLException {
     List<Change.RowChange> changes = record.listChanges(Change.RowChange.class);
     Set<List<Object>> insertedRows =
-        changes.stream().filter(change -> change.before() == null).map(UndoTrial::getRowIdentity).collect(Collectors.toSet());
+        changes.stream()
+            .filter(change -> change.before() == null)
+            .map(UndoTrial::getRowIdentity)
+            .collect(Collectors.toSet());
     for (Change.RowChange change : changes) {
-      Table table = change.before() == null ? null : schema.findTable(() -> session, change.layout().table()).orElse(null);
+      Table table =
+          change.before() == null
+              ? null
+              : schema.findTable(() -> session, change.layout().table()).orElse(null);
       boolean isKeyReused = change.after() == null && insertedRows.contains(getRowIdentity(change));
-      if (table != null && (mayTriggerChangeData(table) || changesGeneratedNumber(table, change) || (isKeyReused && mayNeedCyclicUpdate(table)))) {
+      if (table != null
+          && (mayTriggerChangeData(table)
+              || changesGeneratedNumber(table, change)
+              || (isKeyReused && mayNeedCyclicUpdate(table)))) {
         return true;
       }
     }
@@ -113,8 +121,8 @@ public final class UndoTrial {
   }
 
   /**
-   * If a delete would cascade or is restricted, the undo of exchanged keys exchanges the other values instead, which
-   * a unique key or an identity can forbid.
+   * If a delete would cascade or is restricted, the undo of exchanged keys exchanges the other
+   * values instead, which a unique key or an identity can forbid.
    */
   private static boolean mayNeedCyclicUpdate(Table table) {
     return !table.getChildKeys().isEmpty();

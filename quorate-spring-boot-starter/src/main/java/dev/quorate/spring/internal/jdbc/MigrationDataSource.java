@@ -11,6 +11,7 @@ import java.sql.SQLFeatureNotSupportedException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,10 @@ import org.springframework.util.MethodInvoker;
 
 /** Guards a migration tool that has its own URL or user, if its database has Quorate's tables. */
 final class MigrationDataSource extends DelegatingDataSource {
-  private static final String LIQUIBASE_CLASS = "liquibase.integration.spring.SpringLiquibase";
+  private static final Set<String> CLASSES_WITH_SOURCE_FIELD =
+      Set.of(
+          "liquibase.integration.spring.SpringLiquibase",
+          "org.springframework.boot.jdbc.init.DataSourceScriptDatabaseInitializer");
 
   private final Supplier<Collection<ManagedDataSource>> managedSources;
 
@@ -44,7 +48,7 @@ final class MigrationDataSource extends DelegatingDataSource {
       }
     }
     for (Class<?> type = bean.getClass(); type != null; type = type.getSuperclass()) {
-      if (type.getName().equals(LIQUIBASE_CLASS)) {
+      if (CLASSES_WITH_SOURCE_FIELD.contains(type.getName())) {
         DirectFieldAccessor fields = new DirectFieldAccessor(bean);
         if (fields.getPropertyValue("dataSource") instanceof DataSource source
             && !isGuarded(source)) {
