@@ -1,4 +1,6 @@
 package dev.quorate.raft.simulation;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +77,20 @@ class ElectionTest {
             });
 
     assertThat(failoverMs).isLessThan(2_000);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void entryCommitsWithin2SecondsOfAFailureWhenEveryFsyncTakes500Ms() {
+    SimulatedCluster cluster = startLoadedGroup(1);
+    cluster.getNodes().forEach(node -> node.setFsyncDelayMs(500, 500));
+    cluster.runFor(2_000);
+    cluster.getNode(1).losePower();
+    long startMs = cluster.getScheduler().getNowMs();
+
+    cluster.commitEntries(1);
+
+    assertThat(cluster.getScheduler().getNowMs() - startMs).isLessThan(2_000);
   }
 
   @Property(seed = "7")

@@ -97,7 +97,6 @@ final class HomeGroupSelector {
       moveToGroup(preferredGroupId, nowNanos);
       outageEndNanos = nowNanos + ELECTION_WAIT_NANOS;
     } else if (nowNanos >= outageEndNanos
-        && !sessions.apply(groupId).getTracker().isRecovering(nowNanos)
         && (best.rank() != Rank.UNKNOWN || nowNanos - lastMoveNanos >= ELECTION_WAIT_NANOS)) {
       moveToGroup(best.groupId(), nowNanos);
     }

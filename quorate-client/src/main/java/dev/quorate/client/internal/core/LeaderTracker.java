@@ -79,8 +79,6 @@ final class LeaderTracker {
   private long searchStartNanos;
   private long nextRoundNanos;
   private long nextStandbyRoundNanos;
-  private long reconnectionEndNanos;
-  private int reconnectionCount;
   private boolean hasProbeFailed;
   private String lastFailure = "no reply";
 
@@ -110,11 +108,6 @@ final class LeaderTracker {
     return leader != null
         ? !isAvailable()
         : hasProbeFailed || (roundCount > 0 && nowNanos - searchStartNanos >= SILENCE_NANOS);
-  }
-
-  /** Returns whether a replica answers although all were unreachable within the last second. */
-  boolean isRecovering(long nowNanos) {
-    return nowNanos < reconnectionEndNanos && !areAllReplicasUnreachable();
   }
 
   /** Returns the last node that led or was named as leader, or {@link ClusterView#NO_NODE}. */
@@ -192,17 +185,9 @@ final class LeaderTracker {
       startProbe(presumedLeader, nowNanos);
       return;
     }
-    List<ServerAddress> replicas = view.listReplicaAddresses(groupId);
-    if (nowNanos < reconnectionEndNanos && !replicas.isEmpty()) {
-      probeOneReplica(replicas, nowNanos);
-    } else {
-      replicas.forEach(address -> startProbe(address, nowNanos));
-    }
+    view.listReplicaAddresses(groupId).forEach(address -> startProbe(address, nowNanos));
     if (nowNanos - searchStartNanos >= SILENCE_NANOS) {
-      ServerAddress anyAddress = view.getAnyAddress(environment.nextRandomLong());
-      if (!replicas.contains(anyAddress)) {
-        startProbe(anyAddress, nowNanos);
-      }
+      startProbe(view.getAnyAddress(environment.nextRandomLong()), nowNanos);
     }
   }
 
@@ -232,28 +217,6 @@ final class LeaderTracker {
       }
     }
     followers.forEach(address -> probes.add(new Link(address, nowNanos)));
-  }
-
-  /**
-   * When an outage ends, all clients need handshakes at once, and one replica can name the leader.
-   */
-  private void probeOneReplica(List<ServerAddress> replicas, long nowNanos) {
-    nextRoundNanos = nowNanos + addJitter(MILLISECONDS.toNanos(Timeouts.PROBE_MS));
-    probes.stream()
-        .filter(probe -> probe.isRedirected)
-        .forEach(probe -> probe.repeatPing(nowNanos));
-    if (probes.stream()
-        .noneMatch(
-            probe ->
-                replicas.contains(probe.address)
-                    && nowNanos - probe.activeNanos < FAILOVER_NANOS)) {
-      startProbe(
-          replicas.get(Math.floorMod(groupId + reconnectionCount++, replicas.size())), nowNanos);
-    }
-  }
-
-  private boolean areAllReplicasUnreachable() {
-    return failureTimesNanos.keySet().containsAll(view.listReplicaAddresses(groupId));
   }
 
   private boolean isAwaitingPresumedLeader(long nowNanos) {
@@ -511,9 +474,6 @@ final class LeaderTracker {
       if (nodeId == ClusterView.NO_NODE) {
         view.suspectAddress(address, environment.getTimeNanos());
         failureTimesNanos.put(address, environment.getTimeNanos());
-        if (!isAvailable() && areAllReplicasUnreachable()) {
-          reconnectionEndNanos = environment.getTimeNanos() + OUTAGE_NANOS;
-        }
       }
       if (equals(leader)) {
         closeLeader();

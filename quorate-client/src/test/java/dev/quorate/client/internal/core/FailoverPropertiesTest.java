@@ -1,4 +1,7 @@
 package dev.quorate.client.internal.core;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 
 import static dev.quorate.client.internal.core.ClientFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -174,7 +177,7 @@ class FailoverPropertiesTest {
   }
 
   @Property(tries = 100, seed = "13")
-  void restartOfAllNodesCostsAtMostTwoHandshakes(@ForAll long seed) {
+  void restartOfAllNodesOpensNoTunnel(@ForAll long seed) {
     beginAndFailLeader(seed, true);
     cluster.crashNode(2);
     cluster.crashNode(3);
@@ -183,31 +186,29 @@ class FailoverPropertiesTest {
     cluster.handshakeNanos = TimeUnit.MILLISECONDS.toNanos(400);
     List.of(1, 2, 3).forEach(cluster::restartNode);
 
-    assertThat(cluster.measureMs(this::beginWithRetries)).isLessThan(1_000);
-    assertThat(
-            cluster.connections.stream()
-                .map(link -> link.hello.getGroupId() + " at " + link.nodeId))
-        .hasSizeLessThanOrEqualTo(2);
+    assertThat(cluster.measureMs(() -> beginWithRetries(client))).isLessThan(1_000);
+    assertThat(cluster.connections).allMatch(link -> link.relayNodeId == 0);
   }
 
-  @Property(tries = 100, seed = "14")
-  void silentNodeDoesNotHideARestartedMajority(@ForAll long seed, @ForAll boolean isPaused) {
-    beginAndFailLeader(seed, true);
-    cluster.crashNode(2);
-    cluster.crashNode(3);
-    listGroupsOfRepeatedBegins();
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void manyClientsWithLittleCpuBeginWithinTwoSecondsOfARestartOfAllNodes() {
+    cluster = new MockCluster(1);
+    List<ClientCore> clients =
+        IntStream.range(0, 200).mapToObj(index -> cluster.connectClient(MockCluster.createConfig(), index)).toList();
+    List.of(1, 2, 3).forEach(cluster::crashNode);
+    CompletableFuture<Void> begins =
+        CompletableFuture.allOf(clients.stream().map(FailoverPropertiesTest::beginWithRetries).toArray(CompletableFuture<?>[]::new));
+    cluster.runFor(3_000);
+    cluster.handshakeCpuNanos = TimeUnit.MILLISECONDS.toNanos(4);
     List.of(1, 2, 3).forEach(cluster::restartNode);
-    if (isPaused) {
-      cluster.pauseNode(2);
-    } else {
-      cluster.unreachableNodeIds.add(2);
-    }
 
-    assertThat(cluster.measureMs(this::beginWithRetries)).isLessThan(1_300);
+    long beginMs = cluster.measureMs(() -> begins);
+    assertThat(beginMs).isLessThan(2_000);
   }
 
-  private CompletableFuture<GlobalTransaction> beginWithRetries() {
-    return client.beginAsync(TIMEOUT).exceptionallyCompose(failure -> beginWithRetries());
+  private static CompletableFuture<GlobalTransaction> beginWithRetries(ClientCore caller) {
+    return caller.beginAsync(TIMEOUT).exceptionallyCompose(failure -> beginWithRetries(caller));
   }
 
   private void assertAnsweredWithin(long transactionId, long timeoutMs) {

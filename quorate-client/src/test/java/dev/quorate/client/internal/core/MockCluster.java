@@ -42,6 +42,10 @@ final class MockCluster implements ClientEnvironment {
   final Set<Integer> unreachableNodeIds = new HashSet<>();
   long oneWayDelayNanos = 200_000;
   long handshakeNanos;
+
+  /** The part of a handshake for which all connections share one processor. */
+  long handshakeCpuNanos;
+
   Welcome.Builder welcome = Welcome.newBuilder().setClusterId("cluster");
 
   private final int[] leaderNodeIds = {1, 2, 3, 1, 2, 3};
@@ -53,6 +57,7 @@ final class MockCluster implements ClientEnvironment {
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
   private final SplittableRandom random;
+  private long handshakeQueueEndNanos;
   private long nowNanos;
   private long lastSequence;
 
@@ -199,7 +204,8 @@ final class MockCluster implements ClientEnvironment {
     connection.runOnNode(
         () -> {
           Welcome reply = welcome.setNodeId(address.port()).setTopology(createTopology()).build();
-          schedule(handshakeNanos, () -> connection.respond(() -> listener.handleWelcome(reply)));
+          handshakeQueueEndNanos = Math.max(handshakeQueueEndNanos, nowNanos) + handshakeCpuNanos;
+          schedule(handshakeQueueEndNanos - nowNanos + handshakeNanos, () -> connection.respond(() -> listener.handleWelcome(reply)));
         });
     return connection;
   }
