@@ -1,6 +1,4 @@
 package dev.quorate.raft.simulation;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failover times and stability, in simulated time with the production timeouts. */
 @PropertyDefaults(tries = 30, shrinking = ShrinkingMode.OFF)

@@ -1,7 +1,4 @@
 package dev.quorate.client.internal.core;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
 
 import static dev.quorate.client.internal.core.ClientFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,9 +8,12 @@ import dev.quorate.protocol.TransactionIds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The client's share of the failover time, for any jitter and any moment of the failure. */
 class FailoverPropertiesTest {
@@ -195,10 +195,15 @@ class FailoverPropertiesTest {
   void manyClientsWithLittleCpuBeginWithinTwoSecondsOfARestartOfAllNodes() {
     cluster = new MockCluster(1);
     List<ClientCore> clients =
-        IntStream.range(0, 200).mapToObj(index -> cluster.connectClient(MockCluster.createConfig(), index)).toList();
+        IntStream.range(0, 200)
+            .mapToObj(index -> cluster.connectClient(MockCluster.createConfig(), index))
+            .toList();
     List.of(1, 2, 3).forEach(cluster::crashNode);
     CompletableFuture<Void> begins =
-        CompletableFuture.allOf(clients.stream().map(FailoverPropertiesTest::beginWithRetries).toArray(CompletableFuture<?>[]::new));
+        CompletableFuture.allOf(
+            clients.stream()
+                .map(FailoverPropertiesTest::beginWithRetries)
+                .toArray(CompletableFuture<?>[]::new));
     cluster.runFor(3_000);
     cluster.handshakeCpuNanos = TimeUnit.MILLISECONDS.toNanos(4);
     List.of(1, 2, 3).forEach(cluster::restartNode);

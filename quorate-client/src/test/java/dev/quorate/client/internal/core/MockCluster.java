@@ -205,7 +205,9 @@ final class MockCluster implements ClientEnvironment {
         () -> {
           Welcome reply = welcome.setNodeId(address.port()).setTopology(createTopology()).build();
           handshakeQueueEndNanos = Math.max(handshakeQueueEndNanos, nowNanos) + handshakeCpuNanos;
-          schedule(handshakeQueueEndNanos - nowNanos + handshakeNanos, () -> connection.respond(() -> listener.handleWelcome(reply)));
+          schedule(
+              handshakeQueueEndNanos - nowNanos + handshakeNanos,
+              () -> connection.respond(() -> listener.handleWelcome(reply)));
         });
     return connection;
   }
