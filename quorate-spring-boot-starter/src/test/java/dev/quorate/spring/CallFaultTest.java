@@ -484,6 +484,23 @@ class CallFaultTest {
   }
 
   @Test
+  void bodyThatAStatusHandlerHasReadCommits() throws Exception {
+    transactions.runGlobal(
+        () ->
+            caller
+                .getBean(RestClient.Builder.class)
+                .requestFactory(new JdkClientHttpRequestFactory())
+                .build()
+                .get()
+                .uri(baseUrl + "/debit/" + orderId)
+                .retrieve()
+                .onStatus(status -> true, (request, response) -> response.getBody().readAllBytes())
+                .body(String.class));
+
+    assertDebitCount(1);
+  }
+
+  @Test
   void getThatParticipantRedirectsCommits() throws Exception {
     transactions.runGlobal(() -> sendRequest("GET", baseUrl + "/moved/" + orderId));
 

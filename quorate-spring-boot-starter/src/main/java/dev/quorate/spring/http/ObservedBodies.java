@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,15 +33,16 @@ final class ObservedBodies {
         : 0;
   }
 
-  /** Java 17's HttpURLConnection ends a body before {@code minByteCount} without an exception. */
-  static InputStream observeStream(InputStream body, long minByteCount, RemoteCall call) {
+  /**
+   * Java 17's HttpURLConnection ends a body early without an exception. All streams of one response
+   * share {@code missingBytes}.
+   */
+  static InputStream observeStream(InputStream body, AtomicLong missingBytes, RemoteCall call) {
     return new FilterInputStream(body) {
-      private long byteCount;
-
       @Override
       public long skip(long count) throws IOException {
         long skippedCount = in.skip(count);
-        byteCount += skippedCount;
+        missingBytes.addAndGet(-skippedCount);
         return skippedCount;
       }
 
@@ -59,11 +61,11 @@ final class ObservedBodies {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         try {
           int readCount = in.read(bytes, offset, length);
-          if (readCount < 0 && byteCount < minByteCount) {
+          if (readCount < 0 && missingBytes.get() > 0) {
             throw new EOFException(
-                "The response body ended after %d of %d bytes".formatted(byteCount, minByteCount));
+                "The response body ended %d bytes early".formatted(missingBytes.get()));
           }
-          byteCount += Math.max(0, readCount);
+          missingBytes.addAndGet(-Math.max(0, readCount));
           return readCount;
         } catch (IOException | RuntimeException failure) {
           call.recordBodyFailure();

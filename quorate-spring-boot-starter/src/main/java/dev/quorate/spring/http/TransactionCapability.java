@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.Ordered;
@@ -161,7 +162,8 @@ public final class TransactionCapability implements Capability {
           ? response
           : response.toBuilder()
               .body(
-                  ObservedBodies.observeStream(body.asInputStream(), minByteCount, call),
+                  ObservedBodies.observeStream(
+                      body.asInputStream(), new AtomicLong(minByteCount), call),
                   body.length())
               .build();
     } catch (IOException failure) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.springframework.core.Ordered;
 import org.springframework.http.HttpRequest;
 import org.springframework.http.client.ClientHttpRequestExecution;
@@ -102,6 +103,7 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
             request.getMethod().name(),
             response.getStatusCode().value(),
             response.getHeaders()::getFirst);
+    AtomicLong missingBytes = new AtomicLong(minByteCount);
     return InterfaceProxies.createProxy(
         ClientHttpResponse.class,
         response,
@@ -109,7 +111,7 @@ public final class TransactionRequestInterceptor implements ClientHttpRequestInt
           try {
             Object result = target.proceed();
             return result instanceof InputStream body
-                ? ObservedBodies.observeStream(body, minByteCount, call)
+                ? ObservedBodies.observeStream(body, missingBytes, call)
                 : result;
           } catch (IOException failure) {
             call.recordBodyFailure();
