@@ -6,6 +6,8 @@
 
 **Fix.** Each follows the driver. Unrequested keys come from the counter values that a replay repeats, so there are none if an insert of the call gives its own id or meets a conflict.
 
-Unchanged: `executeQuery` of a write runs it and then throws, as pgJDBC does, and a surplus parameter is ignored. Two leads were not wrong values: MySQL itself stores NULL for an expression `DEFAULT` in some plans of a multi-table update, where the wrapper stored the default, and an update with `LIMIT` ordered by a column with ties.
+`executeQuery` of a write committed it and then threw. Except on PostgreSQL, whose driver does the same, a statement that starts with a write's verb is now refused first.
+
+A surplus parameter is still ignored. A batch whose parameter type changes stored the driver's values in 24 comparisons. Two leads were not wrong values: MySQL itself stores NULL for an expression `DEFAULT` in some plans of a multi-table update, where the wrapper stored the default, and an update with `LIMIT` ordered by a column with ties.
 
 **Test.** `WriteApiTest`, `GeneratedKeyEquivalenceTest`

@@ -60,6 +60,21 @@ class ParameterEquivalenceTest extends EngineTest {
     compareSetters("text", "content", setters);
   }
 
+  @Test
+  void bytesThatTheDriverSerializesAreUndone() throws Exception {
+    assumeTrue(engine.usesConnectorJ(), "Only Connector/J serializes a value of Types.OTHER");
+    database.execute("CREATE TABLE document (id INT PRIMARY KEY, content VARBINARY(200))");
+    wrapped.assertUndone(
+        List.of("document"),
+        connection -> {
+          try (PreparedStatement insert =
+              connection.prepareStatement("INSERT INTO document VALUES (1, ?)")) {
+            insert.setObject(1, new byte[] {1, 2}, Types.OTHER);
+            insert.executeUpdate();
+          }
+        });
+  }
+
   private void compareSetters(String type, String expression, List<Setter> setters)
       throws Exception {
     database.execute("CREATE TABLE document (id INT PRIMARY KEY, content " + type + ")");

@@ -2,6 +2,7 @@ package dev.quorate.jdbc.servers;
 
 import static java.sql.Statement.RETURN_GENERATED_KEYS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.Reader;
 import java.io.StringReader;
@@ -69,6 +70,12 @@ final class WriteApiTest extends EngineTest {
       insert.executeUpdate();
     }
     assertThat(database.queryRows("SELECT body FROM note ORDER BY id")).containsExactly("aa", "bb");
+  }
+
+  @Test
+  void failedExecuteQueryWritesNothing() throws SQLException {
+    assertThatThrownBy(() -> statement.executeQuery(INSERT)).isInstanceOf(SQLException.class);
+    assertThat(database.queryRows("SELECT body FROM note")).isEmpty();
   }
 
   private static List<String> readRows(ResultSet result) throws SQLException {

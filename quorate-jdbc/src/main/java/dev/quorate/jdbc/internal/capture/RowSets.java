@@ -1,16 +1,21 @@
 package dev.quorate.jdbc.internal.capture;
 
 import dev.quorate.jdbc.internal.catalog.ColumnList;
+import dev.quorate.jdbc.internal.catalog.LockSet;
 import dev.quorate.jdbc.internal.catalog.Table;
 import dev.quorate.jdbc.internal.catalog.Tuple;
 import dev.quorate.jdbc.internal.dialect.ForeignKey;
 import dev.quorate.jdbc.internal.sql.ParsedStatement.Assignment;
 import dev.quorate.jdbc.internal.sql.SqlErrors;
+import dev.quorate.protocol.LockKey;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Set operations on the row images of one table. */
 final class RowSets {
@@ -70,6 +75,41 @@ final class RowSets {
     }
     if (!table.hasKey()) {
       throw SqlErrors.createRefusal(construct + " with " + table + ", which has no primary key");
+    }
+  }
+
+  /** Fails if rows pass on unique values in a cycle, which no order of updates can undo. */
+  static void checkNoExchange(Table table, List<Tuple> images, Map<Tuple, Tuple> afterImages)
+      throws SQLException {
+    record Transfer(Set<LockKey> freedKeys, Set<LockKey> takenKeys) {}
+    List<Transfer> transfers = new ArrayList<>();
+    Set<LockKey> heldKeys = new HashSet<>();
+    for (Tuple before : images) {
+      LockSet oldLocks = new LockSet();
+      LockSet newLocks = new LockSet();
+      table.getLockKeyFormat().addLocks(null, before, oldLocks);
+      table
+          .getLockKeyFormat()
+          .addLocks(null, afterImages.get(table.getKey().selectValues(before)), newLocks);
+      Set<LockKey> freedKeys = oldLocks.subtractLocks(newLocks).getWriteKeys();
+      transfers.add(new Transfer(freedKeys, newLocks.subtractLocks(oldLocks).getWriteKeys()));
+      heldKeys.addAll(freedKeys);
+    }
+    while (!transfers.isEmpty()) {
+      List<Transfer> blocked = new ArrayList<>();
+      for (Transfer transfer : transfers) {
+        if (transfer.takenKeys().stream().anyMatch(heldKeys::contains)) {
+          blocked.add(transfer);
+        } else {
+          heldKeys.removeAll(transfer.freedKeys());
+        }
+      }
+      if (blocked.size() == transfers.size()) {
+        throw SqlErrors.createRefusal(
+            "an upsert that exchanges unique values between rows of " + table);
+      }
+      Collections.reverse(blocked); // A chain in either direction then takes at most two passes.
+      transfers = blocked;
     }
   }
 }

@@ -360,6 +360,9 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
       Map<Tuple, Tuple> returned = new LinkedHashMap<>();
       outcome.images().forEach(image -> returned.put(table.getKey().selectValues(image), image));
       inserted = RowSets.subtractRows(table, List.copyOf(returned.values()), before);
+      if (outcome.images().size() > 1 && !inserted.isEmpty() && mayChangeKeyOfReturnedRow()) {
+        checkKeysAreUnchanged(inserted, readAgain(session, inserted));
+      }
       // A new key is that of an inserted row only if no old one has vanished.
       boolean mayHaveChangedKey =
           !inserted.isEmpty() && returned.size() - inserted.size() < before.size();
@@ -391,6 +394,13 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
             WriteExecutor.executeWithGeneratedKeys(execution.capture, sql, table), List.of());
   }
 
+  private boolean mayChangeKeyOfReturnedRow() {
+    return dialect.canUpsertRowTwice()
+        && statement.conflictAssignments().stream()
+            .mapToInt(assignment -> table.findColumn(assignment.column().name()))
+            .anyMatch(index -> index < 0 || table.getKey().contains(index));
+  }
+
   private boolean usesCurrentDate() {
     return statement.rows().stream()
         .anyMatch(row -> row.values().contains(new Operand.CurrentDate()));
@@ -411,6 +421,9 @@ final class UpsertPlan implements KeyedBatch.KeyedWrite {
       Capture capture, List<Tuple> images, Map<Tuple, Tuple> afterImages, List<Tuple> inserted)
       throws SQLException {
     checkKeysAreUnchanged(images, afterImages);
+    if (images.size() > 1 && capture.getBranch() != null && dialect.canUpsertRowTwice()) {
+      RowSets.checkNoExchange(table, images, afterImages);
+    }
     capture.recordInsertsAndUpdates(
         table,
         inserted,

@@ -8,6 +8,7 @@ import dev.quorate.jdbc.internal.session.Parameters;
 import dev.quorate.jdbc.internal.session.Session;
 import dev.quorate.jdbc.internal.sql.DiagnosticCalls;
 import dev.quorate.jdbc.internal.sql.Scripts;
+import dev.quorate.jdbc.internal.sql.SqlErrors;
 import dev.quorate.jdbc.internal.sql.SqlFragment;
 import dev.quorate.jdbc.internal.sql.TransactionControl;
 import dev.quorate.jdbc.internal.transaction.WriteStep.Command;
@@ -18,10 +19,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of one call, each with the diagnostics of the one before it. */
 record CallRunner(StatementRouter router) {
+  private static final Pattern WRITE_WITHOUT_ROWS =
+      Pattern.compile("(?is)\\s*(?:INSERT|UPDATE|DELETE|REPLACE)\\b(?!.*RETURNING)");
+
   /** What one statement or batch produced. */
   record Result(Execution execution, @Nullable SQLWarning warnings) {}
 
@@ -31,9 +36,23 @@ record CallRunner(StatementRouter router) {
     List<SqlFragment> statements = Scripts.splitStatements(command.sql(), dialect.getSyntax());
     if (statements.isEmpty()
         || !dialect.acceptsScripts(router.connection().getHolder().getSession().getConnection())) {
+      checkReturnsRows(command, dialect);
       results.add(runStatement(command));
     } else {
       runStatements(statements, command.parameters(), results);
+    }
+  }
+
+  /** Only pgJDBC applies the write for which {@code executeQuery} then fails. */
+  private void checkReturnsRows(Command command, Dialect dialect) throws SQLException {
+    if (router.methodName().equals("executeQuery")
+        && !dialect.returnsAllColumnsAsGeneratedKeys()
+        && WRITE_WITHOUT_ROWS.matcher(command.sql()).lookingAt()) {
+      throw router
+          .connection()
+          .recordRefusal(
+              SqlErrors.createRefusal(
+                  "executeQuery of a write without RETURNING; use executeUpdate"));
     }
   }
 

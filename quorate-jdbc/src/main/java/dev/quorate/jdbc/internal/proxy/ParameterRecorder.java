@@ -89,7 +89,8 @@ final class ParameterRecorder {
       case Types.BIGINT -> value instanceof Long || value instanceof Integer;
       case Types.INTEGER -> value instanceof Integer;
       case Types.VARCHAR -> value instanceof String;
-      case Types.OTHER -> !(value instanceof Number);
+      // Connector/J serializes an array.
+      case Types.OTHER -> !(value instanceof Number || value instanceof byte[]);
       case Types.DECIMAL, Types.NUMERIC ->
           value instanceof BigDecimal number && number.scale() == 0;
       default -> false;
