@@ -1,6 +1,6 @@
 # Clients and connectors, commit 9f826b3
 
-A model ran these tests. The scripts of the finds that are still open are in `known-bugs/`.
+A model ran these tests.
 
 Spring Boot 4.2.1, PostgreSQL 15, MySQL 9.6 and MariaDB 10.11.19. `lib/` extends `../spring/lib`. Each find showed at least twice, and its control exited with 0 once.
 02 also showed on Boot 3.5.16. Causes come from reading the code; none was confirmed with a patched build.

@@ -1,6 +1,6 @@
 # The core at 9f826b3
 
-A model ran these tests. The scripts of the finds that are still open are in `known-bugs/`.
+A model ran these tests.
 
 No lost commit or contradicting outcome was found. All processes shared three cores, which inflates durations.
 Nodes and PostgreSQL are separate processes; the clients of one find share a JVM. Causes come from reading the code.

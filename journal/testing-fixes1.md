@@ -1,6 +1,6 @@
 # Test of a3ae5b1, 6b48aed, b3bf457, 004e1a5 and 1e94a6a, at 558470d
 
-A model ran these tests. The scripts of the finds that are still open are in `known-bugs/`.
+A model ran these tests.
 
 | Find | Result | Commit | At bee8636 |
 |---|---|---|---|

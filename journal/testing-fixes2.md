@@ -1,6 +1,6 @@
 # Test of 558470d, 1cf3060, 9b9ae2c, 99d2d31 and 60d068c, at 0aa1ca8
 
-A model ran these tests. The scripts of the finds that are still open are in `known-bugs/`.
+A model ran these tests.
 
 | Find | Result, worst first | Commit |
 |---|---|---|

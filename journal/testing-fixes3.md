@@ -1,6 +1,6 @@
 # Fixes 3be3e62, dc29a9f, ec5166c and d24b0d7, tested at 9d14542
 
-A model ran these tests. The scripts of the finds that are still open are in `known-bugs/`.
+A model ran these tests.
 
 Worst first. Each control passed its one run. All runs shared four busy cores. Commits after 9d14542 were not tested.
 

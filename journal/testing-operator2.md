@@ -1,6 +1,6 @@
 # Operator's tools at 9f826b3, with TLS, MySQL, Prometheus and a browser
 
-A model ran these tests. The scripts of the finds that are still open are in `known-bugs/`.
+A model ran these tests.
 
 Each numbered directory is one find. 01 failed in 3 of 3 runs, and the others in 2 of 2 (08 in each of its two cases). Each control passed its one run.
 The scripts use `lib/` and `../operator/lib`, and therefore ports 26000 to 26999. 02 needs PostgreSQL, 04 and 07 OpenSSL, 08 MySQL, and 05 and 06 `prometheus` (Debian's package, or `$PROMETHEUS`).

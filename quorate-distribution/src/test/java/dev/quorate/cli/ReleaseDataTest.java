@@ -1,4 +1,5 @@
 package dev.quorate.cli;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static dev.quorate.cli.ReleaseDataWriter.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,8 +48,8 @@ class ReleaseDataTest {
   private AdminClient admin;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1-log", "0.1-snapshot", "0.2-log", "0.2-snapshot"})
-  void pendingWorkSettles(String archiveName) throws Exception {
+  @CsvSource({"0.1-log, 2", "0.1-snapshot, 1", "0.2-log, 0", "0.2-snapshot, 0"})
+  void pendingWorkSettles(String archiveName, int keptCount) throws Exception {
     extractArchive("release-" + archiveName + ".zip");
     NodeConfig config = ReleaseDataWriter.configureNode(directory, 1 << 20);
     admin = AdminClient.create(List.of(config.getAdvertisedAddress()), null, TIMEOUT);
@@ -92,6 +93,7 @@ class ReleaseDataTest {
                     .extracting(resource -> resource.backlogCount() + resource.conflictCount())
                     .containsExactly(0L);
               });
+      assertThat(transactions.listResolutions()).hasSize(keptCount);
       assertThat(transactions.listConflicts(0, 10)).hasSize(1);
       ReleaseDataWriter.executeSql(database, "UPDATE account SET balance = 1 WHERE id = 2");
       long parkedId = transactions.listConflicts(0, 10).getFirst().transactionId();

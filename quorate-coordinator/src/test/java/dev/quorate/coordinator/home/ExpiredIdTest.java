@@ -1,4 +1,6 @@
 package dev.quorate.coordinator.home;
+import dev.quorate.protocol.wire.RollbackCause;
+import net.jqwik.api.Example;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +13,24 @@ import net.jqwik.api.Property;
 
 class ExpiredIdTest {
   private static final long WALL_TIME_MS = 1_800_000_000_000L;
+
+  @Example
+  void idsOfAnEarlierReleaseStayExpiredAfterTheFirstSkip() {
+    TransactionTable table = new TransactionTable(0, 0, 0, 1);
+    List<Long> issuedIds = new ArrayList<>();
+    for (int term = 2; term <= 3; term++) {
+      table.advance(term, 0);
+      issuedIds.add(table.begin(1_000, 0, /* allowsUnloggedMembers= */ false).getId());
+      table.decide(issuedIds.getLast(), RollbackCause.REQUESTED);
+      table.forget(issuedIds.getLast());
+    }
+    table.advance(4, 60_000);
+    table.dropOutcomes(30_000);
+    table.skipSequences(WALL_TIME_MS);
+
+    assertThat(issuedIds).containsExactly((2L << 24) + 1, (3L << 24) + 2).allMatch(table::mayHaveExpired);
+    assertThat(table.mayHaveExpired(5L << 24)).isFalse();
+  }
 
   @Property(seed = "1", tries = 100)
   void onlyIssuedIdsMayHaveExpired(@ForAll long seed) {
