@@ -6,7 +6,7 @@
   <!-- It has no parent, so that Quorate's library versions do not replace Seata's. -->
   <groupId>dev.quorate</groupId>
   <artifactId>seata-comparison-server</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Collects the class path of Apache Seata's published server in target/lib.</description>
 

@@ -1,5 +1,4 @@
 package dev.quorate.cli;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static dev.quorate.cli.ReleaseDataWriter.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +34,7 @@ import java.util.zip.ZipInputStream;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Starts from a node and a database that a release left when it was killed, with a parked conflict,

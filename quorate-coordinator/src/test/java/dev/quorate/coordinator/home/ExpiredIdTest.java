@@ -1,13 +1,13 @@
 package dev.quorate.coordinator.home;
-import dev.quorate.protocol.wire.RollbackCause;
-import net.jqwik.api.Example;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.quorate.protocol.wire.RollbackCause;
 import dev.quorate.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -28,7 +28,9 @@ class ExpiredIdTest {
     table.dropOutcomes(30_000);
     table.skipSequences(WALL_TIME_MS);
 
-    assertThat(issuedIds).containsExactly((2L << 24) + 1, (3L << 24) + 2).allMatch(table::mayHaveExpired);
+    assertThat(issuedIds)
+        .containsExactly((2L << 24) + 1, (3L << 24) + 2)
+        .allMatch(table::mayHaveExpired);
     assertThat(table.mayHaveExpired(5L << 24)).isFalse();
   }
 
