@@ -26,6 +26,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 import org.springframework.web.client.RestTemplate;
 
 /** The open limits of the starter. The README lists them as known issues. */
+@SuppressWarnings("removal") // Spring Boot 4 deprecates RestTemplate.
 class KnownIssueTest {
   private static ConfigurableApplicationContext application;
   private static Transactions transactions;
