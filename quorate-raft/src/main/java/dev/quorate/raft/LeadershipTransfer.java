@@ -15,6 +15,7 @@ final class LeadershipTransfer {
   private @Nullable Replicator target;
   private long requiredMatchIndex;
   private long requiredAppliedIndex;
+  private long startRound;
   private long startMs;
 
   LeadershipTransfer(ReplicaContext context, ReplicatorSet replicators) {
@@ -28,7 +29,7 @@ final class LeadershipTransfer {
 
   /** See {@link Replica#transferLeadership}. */
   boolean startTransfer(int nodeId) {
-    if (target != null && (nodeId == 0 || nodeId == target.getNodeId())) {
+    if (target != null && (nodeId == 0 ? target.isReachable() : nodeId == target.getNodeId())) {
       return true;
     }
     target =
@@ -40,6 +41,7 @@ final class LeadershipTransfer {
             .orElse(null);
     requiredMatchIndex = context.log().getLastIndex();
     requiredAppliedIndex = context.log().getCommitIndex();
+    startRound = target == null ? 0 : target.getSentRound();
     startMs = context.clock().getNowMs();
     return target != null;
   }
@@ -49,7 +51,9 @@ final class LeadershipTransfer {
     if (target == null) {
       return false;
     }
+    // A target that has just failed still counts as reachable.
     if (target.isVoter()
+        && target.getRespondedRound() > startRound
         && target.getMatchIndex() >= requiredMatchIndex
         && target.getAppliedIndex() >= requiredAppliedIndex
         && target.hasSentAllEntries()) {

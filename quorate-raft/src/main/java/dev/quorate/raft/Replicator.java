@@ -90,6 +90,10 @@ final class Replicator {
     return appliedIndex;
   }
 
+  long getSentRound() {
+    return sentRound;
+  }
+
   long getRespondedRound() {
     return respondedRound;
   }

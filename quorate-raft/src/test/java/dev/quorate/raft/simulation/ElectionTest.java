@@ -93,6 +93,24 @@ class ElectionTest {
     assertThat(cluster.getScheduler().getNowMs() - startMs).isLessThan(2_000);
   }
 
+  @Property(seed = "76", tries = 10)
+  void leaderDoesNotStepDownForATargetThatHasJustFailed(@ForAll long seed) {
+    SimulatedCluster cluster = SimulatedCluster.startGroup(seed, 3);
+    SimulatedNode leader = cluster.getNode(1);
+    long term = leader.getStatus().term();
+    cluster.getNode(2).losePower();
+
+    cluster.waitUntil(
+        "the leader steps down",
+        () -> {
+          leader.submit(replica -> replica.transferLeadership(0));
+          return !leader.isLeading();
+        });
+    cluster.runFor(20);
+
+    assertThat(cluster.getNode(3).getStatus().term()).isGreaterThan(term);
+  }
+
   @Property(seed = "7")
   void leaderWithStalledDiskTransfersLeadership(@ForAll long seed) {
     assertThat(
