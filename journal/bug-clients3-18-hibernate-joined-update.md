@@ -8,4 +8,4 @@
 
 **Failed attempt.** With `InlineMutationStrategy` as the default, the update and the delete ran and were undone on PostgreSQL and MariaDB. But its SQL selects the ids without a lock, and then writes by id without the predicate. Two updates with a guard such as `remaining > 0` could both pass, also outside global transactions, whereas InnoDB's `INSERT ... SELECT` of the default strategy locks. That trades a refusal for a wrong value, so it was removed.
 
-**Test.** `HibernateTest.bulkWriteOfJoinedSubclassIsRefused`
+**Test.** `HibernateTest.bulkWriteOfJoinedSubclassIsRefused`; `bulkUpdateOfJoinedSubclassSucceeds` is expected to fail.

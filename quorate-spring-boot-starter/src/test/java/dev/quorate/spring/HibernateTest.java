@@ -2,6 +2,7 @@ package dev.quorate.spring;
 
 import static dev.quorate.spring.Applications.waitForPhaseTwo;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.quorate.testdatabases.DatabaseProduct;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
@@ -228,6 +230,18 @@ class HibernateTest {
                       () -> entities.createQuery(query + " WHERE remaining = 7").executeUpdate()))
           .hasMessageContaining("Quorate refuses");
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void bulkUpdateOfJoinedSubclassSucceeds() {
+    Transactions.Work update =
+        () ->
+            entities
+                .createQuery("UPDATE coupon SET remaining = 0 WHERE remaining = 7")
+                .executeUpdate();
+
+    assertThatCode(() -> transactions.runGlobalAndLocal(update)).doesNotThrowAnyException();
   }
 
   /** Reads through the entity cache, the collection cache and the query cache. */
