@@ -7,7 +7,7 @@ differences between rows may be noise. No run had idle cores. Each figure is the
 
 | Code | Restarts |
 |---|---|
-| ea2fa63c | 3.2, 2.0, 2.3, 3.1; 2.1, 2.1, 3.4, 2.7 |
+| ea2fa63c | 3.2, 2.0, 2.3, 3.1; 2.1, 2.1, 3.4, 2.7; 2.4, 3.6, 3.5, 3.5 |
 | The same with only the first compiler tier | 2.8, 2.2, 2.3, 4.1, 3.2 |
 | With tunnels | 2.9, 3.0, 4.0, 3.2, 2.9, 2.8 |
 | A client probes one node at a time, and keeps its home group for 1.5 s | 3.1, 2.0, 2.4, 1.7 |
